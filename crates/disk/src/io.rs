@@ -1,0 +1,80 @@
+//! The vocabulary shared by every device.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// Matches a [`Completion`] to its [`Io`]. Chosen by the submitter.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct IoId(pub u64);
+
+/// What a device is asked to do. Offsets and lengths are whole sectors.
+#[derive(Debug, Clone)]
+pub enum Command {
+    /// Reads `len` bytes.
+    Read {
+        /// Where, in bytes from the start of the device.
+        offset: u64,
+        /// How many bytes.
+        len: usize,
+    },
+    /// Writes `data`. Once complete it can be read back, but only a flush makes it durable.
+    Write {
+        /// Where, in bytes from the start of the device.
+        offset: u64,
+        /// What; a frozen [`Buffer`](crate::Buffer) spares the device a copy.
+        data: Bytes,
+    },
+    /// Makes durable every write that completed before this was submitted.
+    Flush,
+    /// Does nothing, takes no disk time, and completes soon. A store that has no thread of its
+    /// own uses it to come back to long work after letting others in.
+    Yield,
+}
+
+/// Whether a client is waiting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// A client waits for it.
+    Foreground,
+    /// Housekeeping, which may be overtaken but not starved.
+    Background,
+}
+
+/// One request to a device. Those in flight together may happen in any order.
+#[derive(Debug, Clone)]
+pub struct Io {
+    /// Comes back in the completion.
+    pub id: IoId,
+    /// What to do.
+    pub command: Command,
+    /// How soon.
+    pub priority: Priority,
+}
+
+/// The outcome of one [`Io`].
+#[derive(Debug, Clone)]
+pub struct Completion {
+    /// Which request.
+    pub id: IoId,
+    /// All the bytes of a read; empty for other commands.
+    pub result: Result<Bytes, IoError>,
+}
+
+/// A device could not do what it was asked.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct IoError(pub String);
+
+/// Where a device delivers completions.
+pub type Sink = Arc<dyn Fn(Completion) + Send + Sync>;
+
+/// Something that stores bytes, and works on its own once asked.
+pub trait Device: Send + Sync {
+    /// The device's size.
+    fn size_bytes(&self) -> u64;
+
+    /// Starts `io` without blocking. Its completion goes to `sink` exactly once: never from inside
+    /// this call, and with no lock of the device held, so that the sink may submit more.
+    fn submit(&self, io: Io, sink: &Sink);
+}

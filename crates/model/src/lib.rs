@@ -1,0 +1,1 @@
+//! The reference model that Cairn is checked against.

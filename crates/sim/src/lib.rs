@@ -1,0 +1,1 @@
+//! Deterministic simulation of one store and of a whole cluster.

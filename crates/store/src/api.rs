@@ -1,0 +1,222 @@
+//! What a store is asked, and what it answers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cairn_disk::{IoError, Priority};
+use serde::{Deserialize, Serialize};
+
+use crate::Block;
+
+/// Keys are opaque, and ordered bytewise.
+pub type Key = Bytes;
+
+/// The longest key: S3's 1,024 bytes, and room for what the cluster adds to them.
+pub const MAX_KEY_BYTES: usize = 1280;
+
+/// Orders the writes to one key, field by field. Equal versions must mean equal contents.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Version {
+    /// The epoch in which the version was chosen.
+    pub epoch: u64,
+    /// One more than the highest counter that the writer saw.
+    pub counter: u64,
+    /// Unique to the operation that chose it.
+    #[serde(with = "postcard::fixint::le")]
+    pub writer: u64,
+    /// Room for conditional puts, which must follow a version with nothing between. Zero so far.
+    pub step: u32,
+}
+
+/// What a listing shows of an object, beside its key and size.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    /// The digest in the ETag.
+    pub etag: [u8; 16],
+    /// How many parts it was uploaded in; zero for a plain put.
+    pub parts: u16,
+    /// When it was written, in milliseconds since 1970. Never used for ordering.
+    pub modified_ms: u64,
+}
+
+/// What the index knows of a key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat {
+    /// The highest version written.
+    pub version: Version,
+    /// `None` for a tombstone.
+    pub object: Option<ObjectStat>,
+}
+
+/// What the index knows of an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectStat {
+    /// The length of the body.
+    pub size_bytes: u64,
+    /// As they were put.
+    pub attributes: Attributes,
+    /// Some of its bytes are known to be lost. A put of the same version mends it.
+    pub damaged: bool,
+    /// Where on the disk it starts for now. Sort by this to read many objects in disk order.
+    pub position: u64,
+}
+
+/// Everything about a new object but its body.
+#[derive(Debug, Clone)]
+pub struct Header {
+    /// Where it goes.
+    pub key: Key,
+    /// It is kept only if this is higher than the key's version.
+    pub version: Version,
+    /// Kept in the index.
+    pub attributes: Attributes,
+    /// Opaque, at most one block, and kept next to the body.
+    pub metadata: Bytes,
+}
+
+/// How a write ended. Either way, the key now durably has that version or a higher one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Written {
+    /// The write took effect.
+    Applied,
+    /// The key already had this version, which is at least as high.
+    Superseded(Version),
+}
+
+/// Which bytes of an open object to read.
+#[derive(Debug, Clone)]
+pub struct Span {
+    /// Of the body; clipped to its size. May be empty.
+    pub range: Range<u64>,
+    /// Whether to read the metadata too. For a small object that costs no further disk read.
+    pub metadata: bool,
+    /// Whether a client waits for it.
+    pub priority: Priority,
+}
+
+/// The verified start of a [`Span`]: whole blocks, about a megabyte at most.
+///
+/// The first block may start before the range and the last may end after it. Unless the range
+/// was empty there is at least one; ask again for the rest.
+#[derive(Debug, Clone, Default)]
+pub struct Piece {
+    /// The object's metadata, if it was asked for.
+    pub metadata: Option<Bytes>,
+    /// Where in the body the first block starts.
+    pub offset: u64,
+    /// Consecutive blocks.
+    pub blocks: Vec<Block>,
+}
+
+/// Part of an ordered scan.
+#[derive(Debug, Clone, Default)]
+pub struct Page {
+    /// In key order, tombstones included.
+    pub entries: Vec<(Key, Stat)>,
+    /// Where to go on from, or `None` at the end. A page may be short, or empty, before the end.
+    pub next: Option<Key>,
+}
+
+/// Keeps something up to date with the index, such as digests.
+///
+/// It is called inside the store, so it must be quick and must not call the store. It sees writes
+/// as they are accepted, which is before they are durable.
+pub trait Observer: Send {
+    /// `key` went from `old` to `new`. What was there before observing began comes with no `old`.
+    fn changed(&mut self, key: &[u8], old: Option<&Stat>, new: Option<&Stat>);
+}
+
+/// Names a disk for as long as it is not formatted again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Label(pub [u8; 32]);
+
+/// What opening a disk found.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Opened {
+    /// As it was formatted.
+    pub label: Label,
+    /// How many times it has been opened, this time included. Durable before this is reported.
+    pub openings: u64,
+    /// The flush count that it had reached. See [`Stats::flush_count`].
+    pub flush_count: u64,
+    /// How it had stopped.
+    pub tail: Tail,
+}
+
+/// How far the end of the log can be trusted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Tail {
+    /// The store was closed, or is new. Nothing is missing.
+    Clean,
+    /// The store crashed. Nothing acknowledged is missing, unless the last batches have also
+    /// rotted: that looks the same as a torn write, and only a peer can tell.
+    Uncertain,
+}
+
+/// Something that a store reports unasked.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// A read, a scrub or reclamation found that an object has lost bytes.
+    Damaged {
+        /// Which object.
+        key: Key,
+        /// The version to fetch again.
+        version: Version,
+    },
+    /// The store takes no more writes, and the disk should be replaced.
+    Failed(Error),
+}
+
+/// Why a request failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No room. Nothing was written.
+    #[error("the disk is full; delete objects or add disks")]
+    Full,
+    /// It would not fit even if the disk were empty. Nothing was written.
+    #[error("the object, its key or its metadata is too large for this disk")]
+    TooLarge,
+    /// An upload brought more or fewer bytes than it announced. Nothing was written.
+    #[error("the upload's length is not the one it announced")]
+    WrongLength,
+    /// A link named a part that is not here, intact, at that version. Nothing was written.
+    #[error("part {0} of the link is missing, damaged or of another version")]
+    MissingPart(usize),
+    /// The bytes of this version are lost. To a write: it is superseded, but by a damaged object.
+    #[error("the stored bytes of version {0:?} are damaged; repair them from a replica")]
+    Damaged(Version),
+    /// Both copies of the index block for this key are lost, so it may have any version or none.
+    #[error("part of the disk's index is unreadable; rebuild the disk from its peers")]
+    Unknown,
+    /// A write or a flush failed. Writes that were in flight may or may not have happened.
+    #[error("the disk has failed ({0}); replace it")]
+    Failed(IoError),
+    /// The store was closed, or the upload or reader was.
+    #[error("the store is closed")]
+    Closed,
+}
+
+/// Why a disk could not be opened. Unless it is `Io`, nothing on the disk has been changed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    /// There are only zeros where the root should be.
+    #[error("the disk is blank; format it first")]
+    Blank,
+    /// There is something else where the root should be.
+    #[error("this is not a Cairn disk; check the path")]
+    Foreign,
+    /// A later release formatted it.
+    #[error("the disk has format {0}, which is newer than this program; upgrade Cairn")]
+    NewerFormat(u32),
+    /// Rot hides which keys were written, so the disk can vouch for none.
+    #[error("the disk's {0} is damaged beyond repair; rebuild the disk from its peers")]
+    Damaged(&'static str),
+    /// The sizes asked for, or found, do not work.
+    #[error("{0}")]
+    Geometry(String),
+    /// The device failed.
+    #[error("the disk has failed ({0}); replace it")]
+    Io(IoError),
+}

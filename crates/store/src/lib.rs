@@ -1,0 +1,7 @@
+//! The store of one disk.
+
+mod api;
+mod block;
+
+pub use api::*;
+pub use block::{BLOCK_BYTES, Block};
