@@ -1,1 +1,9 @@
 //! Deterministic simulation of one store and of a whole cluster.
+//!
+//! A [`Simulation`] is a pure function of its seed. A [`Campaign`] runs one on many seeds.
+
+mod campaign;
+mod outcome;
+
+pub use campaign::{Campaign, Summary};
+pub use outcome::{Counters, Run, Simulation, Violation};

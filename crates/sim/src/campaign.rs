@@ -1,0 +1,176 @@
+//! Runs a simulation on many seeds at once, and sums up what happened.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::panic::{self, AssertUnwindSafe, PanicHookInfo};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::{Counters, Run, Violation};
+
+/// Which seeds to run, and when to stop.
+#[derive(Debug, Clone)]
+pub struct Campaign {
+    /// Seeds count up from here.
+    pub first_seed: u64,
+    /// The most seeds to run.
+    pub runs: u64,
+    /// No run starts later than this after the first.
+    pub duration: Duration,
+    /// How many runs go on at once.
+    pub threads: NonZeroUsize,
+    /// No run starts once this many have failed.
+    pub max_violations: usize,
+    /// Whether runs print their steps.
+    pub trace: bool,
+}
+
+/// What a campaign found. It prints as the counters, the violations and a closing line.
+#[derive(Debug, Clone, Default)]
+pub struct Summary {
+    /// How many seeds ran, failed ones included.
+    pub runs: u64,
+    /// Summed over the runs that passed.
+    pub counters: Counters,
+    /// Each seed that failed, and how.
+    pub violations: Vec<(u64, Violation)>,
+}
+
+/// The run that this thread is in, for the panic hook.
+struct Running {
+    seed: u64,
+    summary: Arc<Mutex<Summary>>,
+    panic: Option<Violation>,
+}
+
+thread_local! {
+    static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) };
+}
+
+impl Campaign {
+    /// `runs` seeds from `first_seed` on all cores, up to the first violation.
+    pub fn new(first_seed: u64, runs: u64) -> Self {
+        let threads = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self { first_seed, runs, duration: Duration::MAX, threads, max_violations: 1, trace: false }
+    }
+
+    /// Runs `simulation` until the seeds or the time run out, or enough of them have failed.
+    pub fn run(&self, simulation: impl Fn(Run) -> Result<Counters, Violation> + Sync) -> Summary {
+        watch_for_panics();
+        let started = Instant::now();
+        let taken = AtomicU64::new(0);
+        let summary = Arc::new(Mutex::new(Summary::default()));
+        let work = || {
+            while started.elapsed() < self.duration
+                && summary.lock().violations.len() < self.max_violations
+            {
+                let index = taken.fetch_add(1, Ordering::Relaxed);
+                if index >= self.runs {
+                    break;
+                }
+                let run = Run { seed: self.first_seed.wrapping_add(index), trace: self.trace };
+                let outcome = catching_panics(run.seed, &summary, || simulation(run));
+                summary.lock().record(run.seed, outcome);
+            }
+        };
+        thread::scope(|scope| (0..self.threads.get()).for_each(|_| drop(scope.spawn(work))));
+        std::mem::take(&mut summary.lock())
+    }
+}
+
+impl Summary {
+    /// For tests: the counters, if every run passed.
+    #[track_caller]
+    pub fn expect_no_violation(self) -> Counters {
+        assert!(self.violations.is_empty(), "{self}");
+        self.counters
+    }
+
+    fn record(&mut self, seed: u64, outcome: Result<Counters, Violation>) {
+        self.runs += 1;
+        match outcome {
+            Ok(counters) => self.counters.merge(&counters),
+            Err(violation) => self.violations.push((seed, violation)),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.counters)?;
+        for (seed, violation) in &self.violations {
+            writeln!(f, "VIOLATION (replay it with --seed {seed}): {violation}")?;
+        }
+        let crashes = self.counters.get(Counters::CRASHES);
+        write!(f, "{} runs, {crashes} crashes, {} violations", self.runs, self.violations.len())
+    }
+}
+
+fn catching_panics(
+    seed: u64,
+    summary: &Arc<Mutex<Summary>>,
+    run: impl FnOnce() -> Result<Counters, Violation>,
+) -> Result<Counters, Violation> {
+    RUNNING.set(Some(Running { seed, summary: summary.clone(), panic: None }));
+    let outcome = panic::catch_unwind(AssertUnwindSafe(run));
+    let panic = RUNNING.take().and_then(|running| running.panic);
+    outcome.unwrap_or_else(|_| Err(panic.unwrap_or_else(|| Violation("it panicked".into()))))
+}
+
+fn watch_for_panics() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            usual(info);
+            RUNNING.with_borrow_mut(|running| running.as_mut().map(|running| running.note(info)));
+        }));
+    });
+}
+
+impl Running {
+    fn note(&mut self, info: &PanicHookInfo<'_>) {
+        let violation = Violation(info.to_string().replace('\n', " "));
+        // A release build aborts once the hook returns, and so does a second panic while
+        // unwinding: this is the last chance to name the seed.
+        if cfg!(panic = "abort") || self.panic.is_some() {
+            let mut summary = self.summary.lock();
+            summary.record(self.seed, Err(self.panic.take().unwrap_or(violation)));
+            println!("{summary}");
+            std::process::exit(1);
+        }
+        self.panic = Some(violation);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn crash_as_often_as_the_seed(run: Run) -> Result<Counters, Violation> {
+        assert!(run.seed != 13, "unlucky");
+        let mut counters = Counters::default();
+        counters.add(Counters::CRASHES, run.seed);
+        Ok(counters)
+    }
+
+    #[test]
+    fn every_seed_runs_once_and_counters_add_up() {
+        let summary = Campaign::new(1, 10).run(crash_as_often_as_the_seed);
+        assert!(summary.to_string().ends_with("10 runs, 55 crashes, 0 violations"));
+    }
+
+    #[test]
+    fn a_panic_is_a_violation_that_names_its_seed_and_ends_the_campaign() {
+        let campaign = Campaign { threads: NonZeroUsize::MIN, ..Campaign::new(10, 100) };
+        let summary = campaign.run(crash_as_often_as_the_seed);
+        let [(13, violation)] = &summary.violations[..] else { panic!("{summary}") };
+        assert!(violation.0.contains("unlucky"));
+        assert_eq!(summary.runs, 4);
+    }
+}

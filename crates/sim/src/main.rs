@@ -1,0 +1,72 @@
+//! `cairn-sim`: runs a simulation on fresh seeds, or replays one.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use cairn_sim::{Campaign, Simulation};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{ArgGroup, Parser};
+
+/// Every simulation, by its name on the command line.
+const SIMULATIONS: &[(&str, Simulation)] = &[];
+
+/// Deterministic simulation of one store or of a whole cluster, under faults.
+#[derive(Parser)]
+#[command(group(ArgGroup::new("length").required(true).multiple(true)))]
+struct Arguments {
+    /// What to simulate.
+    #[arg(value_parser = simulation_by_name())]
+    simulation: Simulation,
+    /// Run fresh seeds for this long.
+    #[arg(long, group = "length")]
+    seconds: Option<u64>,
+    /// Run this many seeds.
+    #[arg(long, group = "length")]
+    runs: Option<u64>,
+    /// Replay this seed, and print each step.
+    #[arg(long, group = "length", conflicts_with_all = ["seconds", "runs", "first_seed"])]
+    seed: Option<u64>,
+    /// Count seeds up from here [default: a random one].
+    #[arg(long)]
+    first_seed: Option<u64>,
+    /// How many seeds run at once [default: one for each core].
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Stop once this many seeds have failed.
+    #[arg(long, default_value_t = 1)]
+    max_violations: usize,
+}
+
+fn simulation_by_name() -> impl TypedValueParser<Value = Simulation> {
+    PossibleValuesParser::new(SIMULATIONS.iter().map(|(name, _)| name)).try_map(|wanted| {
+        let found = SIMULATIONS.iter().find(|(name, _)| *name == wanted);
+        found.map(|(_, simulation)| *simulation).ok_or("there is no such simulation")
+    })
+}
+
+impl Arguments {
+    fn campaign(&self) -> Campaign {
+        if let Some(seed) = self.seed {
+            return Campaign { trace: true, ..Campaign::new(seed, 1) };
+        }
+        // Short enough to type, and still too many for two campaigns to meet.
+        let first_seed = self.first_seed.unwrap_or_else(|| rand::random_range(0..1 << 48));
+        let usual = Campaign::new(first_seed, self.runs.unwrap_or(u64::MAX));
+        Campaign {
+            duration: self.seconds.map_or(usual.duration, Duration::from_secs),
+            threads: self.threads.unwrap_or(usual.threads),
+            max_violations: self.max_violations,
+            ..usual
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let campaign = arguments.campaign();
+    println!("starting at seed {}", campaign.first_seed);
+    let summary = campaign.run(arguments.simulation);
+    println!("{summary}");
+    if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
