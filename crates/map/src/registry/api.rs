@@ -1,0 +1,152 @@
+//! What every registry promises.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NodeId};
+
+/// How long [`Registry::watch`] waits before it answers that nothing happened.
+pub const WATCH_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A place in one history of the map.
+///
+/// An epoch alone would not do: a registry restored from a backup goes on to reuse epochs for
+/// other changes. The digest covers everything up to the epoch, so two histories never share a
+/// position after they part.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// Drawn at random whenever a log is founded.
+    pub lineage: u64,
+    /// One more with each delta.
+    pub epoch: Epoch,
+    /// Chained through every delta since the founding.
+    pub digest: u64,
+}
+
+impl Position {
+    /// Where a log starts that is founded at `epoch`. `lineage` must be fresh randomness.
+    pub fn founding(lineage: u64, epoch: Epoch) -> Self {
+        Self { lineage, epoch, digest: lineage }
+    }
+
+    /// Where appending `delta` leads.
+    pub fn after(self, delta: &[u8]) -> Self {
+        let digest = xxhash_rust::xxh3::xxh3_64_with_seed(delta, self.digest);
+        Self { lineage: self.lineage, epoch: Epoch(self.epoch.0 + 1), digest }
+    }
+}
+
+/// A whole map, encoded. It may be of any size.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The last change that it includes.
+    pub position: Position,
+    /// Opaque to the registry.
+    pub map: Bytes,
+}
+
+/// One change to the map, encoded. It may be of any size.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Where the change leads.
+    pub position: Position,
+    /// Opaque to the registry.
+    pub delta: Bytes,
+}
+
+/// What takes a reader from where it was to the head of the log.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    /// Start from this instead: the reader had nothing, or the deltas it needs were trimmed.
+    pub snapshot: Option<Snapshot>,
+    /// Consecutive changes.
+    pub entries: Vec<Entry>,
+}
+
+impl Tail {
+    /// Where the reader ends up, or `None` if it was at the head already.
+    pub fn end(&self) -> Option<Position> {
+        let snapshot = self.snapshot.as_ref().map(|snapshot| snapshot.position);
+        self.entries.last().map(|entry| entry.position).or(snapshot)
+    }
+}
+
+/// The latest thing that a node said about itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Whose it is.
+    pub node: NodeId,
+    /// Different after each report, even of the same bytes. A reader tells that a node is alive by
+    /// seeing it change, so no two clocks are ever compared.
+    pub stamp: u64,
+    /// Opaque to the registry; a few kilobytes at most.
+    pub body: Bytes,
+}
+
+/// Why a call failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// No answer in time. A change may have happened, and may still.
+    #[error(
+        "the registry cannot be reached ({0}); check that it runs and that its address is right"
+    )]
+    Unavailable(String),
+    /// The head is not where the caller thought. This call changed nothing.
+    #[error("the map was changed by someone else meanwhile; read it and try again")]
+    Conflict,
+    /// No log was ever founded here, or its data is lost.
+    #[error("the registry holds no map; found the cluster, or rebuild the registry from the nodes")]
+    Empty,
+    /// The caller's position is not in this log, whose head is given.
+    #[error(
+        "the registry (at epoch {}) lacks changes that this node has seen, as after a restore \
+         from a backup; rebuild it from the nodes", .0.epoch.0
+    )]
+    Diverged(Position),
+}
+
+/// The answer to a call.
+pub type Reply<'a, T> = BoxFuture<'a, Result<T, Error>>;
+
+/// Keeps the log of the map, the controller's lease and the nodes' reports.
+///
+/// Every call is linearizable, ends by itself within seconds, and may be dropped at any point.
+/// What a call has acknowledged is durable, except for the lease.
+pub trait Registry: Send + Sync + 'static {
+    /// Starts a new log at `snapshot`, if the head is `replacing` (`None`: if there is no log).
+    /// All deltas and reports of the old one are dropped.
+    fn found(&self, replacing: Option<Position>, snapshot: Snapshot) -> Reply<'_, ()>;
+
+    /// Appends `delta` if the head is `after`, and gives the new head.
+    fn append(&self, after: Position, delta: Bytes) -> Reply<'_, Position>;
+
+    /// Everything after `after`, up to the head; for `None`, from the snapshot on.
+    ///
+    /// A position from before the oldest delta that is kept can be checked only for its lineage.
+    fn read(&self, after: Option<Position>) -> Reply<'_, Tail>;
+
+    /// Like [`read`](Self::read), but waits up to [`WATCH_PATIENCE`] for there to be something,
+    /// and need not reach the head. Call it in a loop: the position is all that resuming takes.
+    fn watch(&self, after: Position) -> Reply<'_, Tail>;
+
+    /// Stores a newer snapshot, and trims the deltas up to the one that it replaces, so that a
+    /// reader a little behind still gets deltas. One that is not newer is ignored.
+    fn compact(&self, snapshot: Snapshot) -> Reply<'_, ()>;
+
+    /// Takes the controller's lease if it is free, or renews it if `node` has it, for about `term`
+    /// (whole seconds, two or more). Gives the holder. The lease only keeps controllers from
+    /// getting in each other's way; safety rests on [`append`](Self::append) alone.
+    fn campaign(&self, node: NodeId, term: Duration) -> Reply<'_, NodeId>;
+
+    /// Gives up the lease, if `node` has it.
+    fn resign(&self, node: NodeId) -> Reply<'_, ()>;
+
+    /// Replaces `node`'s report, which then stays until it is replaced; `None` removes it.
+    fn report(&self, node: NodeId, body: Option<Bytes>) -> Reply<'_, ()>;
+
+    /// The report of one node, or with `None` those of all, in order of node.
+    fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>>;
+}
