@@ -1,0 +1,57 @@
+//! Programs that come from Debian's packages.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{run, succeeds};
+
+/// A package, and a command that succeeds once it is installed.
+struct Package {
+    name: &'static str,
+    probe: &'static str,
+}
+
+const PACKAGES: &[Package] = &[
+    Package { name: "etcd-server", probe: "etcd --version" },
+    Package { name: "nftables", probe: "nft --version" },
+    Package { name: "iproute2", probe: "ip -Version" },
+    Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },
+];
+
+impl Package {
+    fn is_installed(&self) -> bool {
+        succeeds("sh", &["-c", &format!("PATH='{}' {}", search_path(), self.probe)])
+    }
+}
+
+/// `PATH`, and the folders of administrators' tools, which Debian leaves out for other users.
+pub fn search_path() -> String {
+    format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default())
+}
+
+/// Installs whichever of the packages are missing, through `sudo` unless we are root.
+pub fn install() -> Result<()> {
+    let missing = missing();
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let advice = format!("the tests need {}; install them and try again", missing.join(", "));
+    run(apt_get().arg("update")).context(advice.clone())?;
+    run(apt_get().args(["install", "--yes", "--no-install-recommends"]).args(&missing))
+        .context(advice)?;
+    let broken = self::missing();
+    ensure!(broken.is_empty(), "{} installed, but does not run; check PATH", broken.join(", "));
+    Ok(())
+}
+
+fn missing() -> Vec<&'static str> {
+    PACKAGES.iter().filter(|package| !package.is_installed()).map(|package| package.name).collect()
+}
+
+fn apt_get() -> Command {
+    let is_root = succeeds("sh", &["-c", r#"[ "$(id -u)" = 0 ]"#]);
+    let mut command = Command::new(if is_root { "env" } else { "sudo" });
+    command.args(["DEBIAN_FRONTEND=noninteractive", "apt-get"]);
+    command
+}
