@@ -1,5 +1,6 @@
 //! The vocabulary shared by every device.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,6 +31,28 @@ pub enum Command {
     /// Does nothing, takes no disk time, and completes soon. A store that has no thread of its
     /// own uses it to come back to long work after letting others in.
     Yield,
+}
+
+impl Command {
+    /// The bytes of the device that it reads or writes.
+    pub fn span(&self) -> Option<Range<u64>> {
+        let (offset, len) = match self {
+            Self::Read { offset, len } => (*offset, *len),
+            Self::Write { offset, data } => (*offset, data.len()),
+            Self::Flush | Self::Yield => return None,
+        };
+        Some(offset..offset.saturating_add(len as u64))
+    }
+
+    pub(crate) fn check(&self, size_bytes: u64, sector_bytes: usize) -> Result<(), IoError> {
+        let Some(span) = self.span() else { return Ok(()) };
+        if span.end > size_bytes || (span.start | span.end) % sector_bytes as u64 != 0 {
+            return Err(IoError(format!(
+                "bytes {span:?} are not whole sectors of {sector_bytes} on a disk of {size_bytes}"
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// Whether a client is waiting.

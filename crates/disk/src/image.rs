@@ -1,0 +1,62 @@
+//! Sparse memory.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+/// The contents of a disk: zeros, but for what was written. Clones share their bytes.
+#[derive(Debug, Clone, Default)]
+pub struct Image {
+    /// By offset. None is empty, and no two overlap.
+    pieces: BTreeMap<u64, Bytes>,
+}
+
+impl Image {
+    /// Replaces the bytes from `offset` on.
+    pub fn write(&mut self, offset: u64, data: Bytes) {
+        if data.is_empty() {
+            return;
+        }
+        let end = offset + data.len() as u64;
+        while let Some((&start, piece)) = self.pieces.range(..end).next_back()
+            && start + piece.len() as u64 > offset
+        {
+            let piece = piece.clone();
+            if start + piece.len() as u64 > end {
+                self.pieces.insert(end, piece.slice((end - start) as usize..));
+            }
+            if start < offset {
+                self.pieces.insert(start, piece.slice(..(offset - start) as usize));
+            } else {
+                self.pieces.remove(&start);
+            }
+        }
+        self.pieces.insert(offset, data);
+    }
+
+    /// The `len` bytes from `offset` on.
+    pub fn read(&self, offset: u64, len: usize) -> Vec<u8> {
+        let mut bytes = vec![0; len];
+        self.lay_over(offset, &mut bytes);
+        bytes
+    }
+
+    /// The places that were written, in order.
+    pub fn written(&self) -> impl ExactSizeIterator<Item = Range<u64>> {
+        self.pieces.iter().map(|(&start, piece)| start..start + piece.len() as u64)
+    }
+
+    /// Copies what was written onto `bytes`, which start at `offset`, and leaves the rest of them.
+    pub(crate) fn lay_over(&self, offset: u64, bytes: &mut [u8]) {
+        let end = offset + bytes.len() as u64;
+        for (&start, piece) in self.pieces.range(..end).rev() {
+            let (from, to) = (start.max(offset), end.min(start + piece.len() as u64));
+            if to <= from {
+                break;
+            }
+            bytes[(from - offset) as usize..(to - offset) as usize]
+                .copy_from_slice(&piece[(from - start) as usize..(to - start) as usize]);
+        }
+    }
+}

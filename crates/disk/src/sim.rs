@@ -1,0 +1,316 @@
+//! A disk in memory that does nothing until it is told to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use indexmap::IndexMap;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::FxBuildHasher;
+
+use crate::cache::{CachedWrite, Mark, WriteCache};
+use crate::crash::{Crash, Fate};
+use crate::faults::Fault;
+use crate::{Command, Completion, Faults, Image, Io, IoError, IoId};
+
+/// A simulated disk, with no threads or clock. The same seed and calls give the same results.
+///
+/// A request takes effect when the caller completes it. One that is unaligned or out of bounds is
+/// a bug in the submitter, and panics.
+#[derive(Debug, Clone)]
+pub struct SimDisk {
+    size_bytes: u64,
+    sector_bytes: usize,
+    rng: Xoshiro256PlusPlus,
+    faults: Faults,
+    medium: Image,
+    cache: WriteCache,
+    unreadable_sectors: BTreeSet<u64>,
+    in_flight: IndexMap<IoId, InFlight, FxBuildHasher>,
+    by_age: BTreeMap<u64, IoId>,
+    counters: Counters,
+}
+
+#[derive(Debug, Clone)]
+struct InFlight {
+    io: Io,
+    serial: u64,
+    submitted_at: Mark,
+}
+
+/// What a simulated disk has done and suffered.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Requests of any kind that were submitted.
+    pub submitted: u64,
+    /// Reads that completed, well or badly.
+    pub reads: u64,
+    /// The bytes that they asked for.
+    pub read_bytes: u64,
+    /// Writes that completed, well or badly.
+    pub writes: u64,
+    /// The bytes that they carried.
+    pub written_bytes: u64,
+    /// Flushes that completed, well or badly.
+    pub flushes: u64,
+    /// Requests that failed.
+    pub errors: u64,
+    /// Requests that succeeded with a wrong bit.
+    pub flips: u64,
+    /// Writes that landed in the wrong place.
+    pub misdirected_writes: u64,
+    /// Writes of which a crash or an error left nothing.
+    pub dropped_writes: u64,
+    /// Writes of which a crash or an error left a part.
+    pub torn_writes: u64,
+}
+
+impl SimDisk {
+    /// A healthy disk of zeros.
+    pub fn new(size_bytes: u64, sector_bytes: usize, seed: u64) -> Self {
+        Self {
+            size_bytes,
+            sector_bytes,
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            faults: Faults::default(),
+            medium: Image::default(),
+            cache: WriteCache::default(),
+            unreadable_sectors: BTreeSet::new(),
+            in_flight: IndexMap::default(),
+            by_age: BTreeMap::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// The disk's size.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// What has happened so far.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Starts a new random sequence, so that clones can meet different fates.
+    pub fn reseed(&mut self, seed: u64) {
+        self.rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    }
+
+    /// Applies to requests that complete from now on, and outlasts crashes.
+    pub fn set_faults(&mut self, faults: Faults) {
+        self.faults = faults;
+    }
+
+    /// Puts `io` in flight.
+    pub fn submit(&mut self, io: Io) {
+        if let Err(error) = io.command.check(self.size_bytes, self.sector_bytes) {
+            panic!("{error}");
+        }
+        let (id, serial) = (io.id, self.counters.submitted);
+        self.counters.submitted += 1;
+        self.by_age.insert(serial, id);
+        let request = InFlight { io, serial, submitted_at: self.cache.mark() };
+        assert!(self.in_flight.insert(id, request).is_none(), "{id:?} is already in flight");
+    }
+
+    /// The requests in flight, oldest first.
+    pub fn in_flight(&self) -> impl ExactSizeIterator<Item = &Io> + DoubleEndedIterator {
+        self.by_age.values().map(|id| &self.in_flight[id].io)
+    }
+
+    /// How many writes have completed and are not yet durable.
+    pub fn unflushed_writes(&self) -> usize {
+        self.cache.len()
+    }
+
+    /// Completes the request that has waited longest.
+    pub fn complete_oldest(&mut self) -> Option<Completion> {
+        let id = *self.by_age.values().next()?;
+        Some(self.complete(id))
+    }
+
+    /// Completes the request that `choice` picks, modulo their number, in constant time.
+    pub fn complete_any(&mut self, choice: usize) -> Option<Completion> {
+        let (&id, _) = self.in_flight.get_index(choice.checked_rem(self.in_flight.len())?)?;
+        Some(self.complete(id))
+    }
+
+    /// Carries out `id`, which must be in flight.
+    pub fn complete(&mut self, id: IoId) -> Completion {
+        let request = self.in_flight.swap_remove(&id).expect("only what is in flight completes");
+        self.by_age.remove(&request.serial);
+        let command = request.io.command;
+        let fault = self.faults.draw(&mut self.rng, &command, self.size_bytes, self.sector_bytes);
+        let mut result = Ok(Bytes::new());
+        match command {
+            Command::Read { offset, len } => result = self.read(offset, len, fault),
+            Command::Write { offset, data } => self.write(offset, &data, fault),
+            Command::Flush => self.flush(request.submitted_at, fault),
+            Command::Yield => {}
+        }
+        let result = fault.and_then(Fault::error).map_or(result, Err);
+        self.counters.errors += u64::from(result.is_err());
+        self.counters.flips += u64::from(matches!(fault, Some(Fault::Flip(_))));
+        Completion { id, result }
+    }
+
+    /// The submitter dies and the power stays on. Completed writes stay readable and volatile.
+    /// Those in flight join them wholly, partly or not at all. Nothing in flight completes.
+    pub fn kill_process(&mut self) {
+        let writes = self.abandon_in_flight();
+        for write in self.survivors(writes) {
+            self.cache.push(write.offset, write.data);
+        }
+    }
+
+    /// The power fails: every write that is not durable is kept, dropped or torn, in any order.
+    /// Nothing in flight completes.
+    pub fn lose_power(&mut self) {
+        let mut writes = self.cache.take_before(self.cache.mark());
+        writes.extend(self.abandon_in_flight());
+        let survivors = self.survivors(writes);
+        self.persist(survivors);
+    }
+
+    /// A random byte that was durably written, if any was.
+    pub fn random_written_offset(&mut self) -> Option<u64> {
+        let pieces = self.medium.written().len();
+        let piece = self.medium.written().nth(self.rng.random_range(0..pieces.max(1)))?;
+        Some(self.rng.random_range(piece))
+    }
+
+    /// Rot: inverts one random bit of the durable byte at `offset`.
+    pub fn flip_bit(&mut self, offset: u64) {
+        let mut byte = self.medium.read(offset, 1);
+        Fault::Flip(self.rng.random_range(0..8)).corrupt(&mut byte);
+        self.medium.write(offset, byte.into());
+    }
+
+    /// Rot: reads of the sector that holds `offset` fail until it is written again.
+    pub fn spoil_sector(&mut self, offset: u64) {
+        self.unreadable_sectors.insert(offset / self.sector_bytes as u64);
+    }
+
+    /// What a faultless read would return now.
+    pub fn peek(&self, offset: u64, len: usize) -> Vec<u8> {
+        let mut bytes = self.medium.read(offset, len);
+        self.cache.lay_over(offset, &mut bytes);
+        bytes
+    }
+
+    /// What is durable now.
+    pub fn snapshot(&self) -> Image {
+        self.medium.clone()
+    }
+
+    /// Makes `image` the disk's contents, and forgets all else: what is in flight, cached or
+    /// unreadable. An empty image makes a blank disk.
+    pub fn roll_back(&mut self, image: Image) {
+        self.abandon_in_flight();
+        self.cache = WriteCache::default();
+        self.unreadable_sectors.clear();
+        self.medium = image;
+    }
+
+    fn read(&mut self, offset: u64, len: usize, fault: Option<Fault>) -> Result<Bytes, IoError> {
+        self.counters.reads += 1;
+        self.counters.read_bytes += len as u64;
+        if let Some(sector) = self.unreadable_sectors.range(self.sectors(offset, len)).next() {
+            return Err(IoError(format!("sector {sector} is unreadable")));
+        }
+        let mut bytes = self.peek(offset, len);
+        if let Some(fault) = fault {
+            fault.corrupt(&mut bytes);
+        }
+        Ok(bytes.into())
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8], fault: Option<Fault>) {
+        self.counters.writes += 1;
+        self.counters.written_bytes += data.len() as u64;
+        // A copy, because the submitter's buffer may be far larger than the write.
+        let mut data = data.to_vec();
+        let (offset, fate) = match fault {
+            None => (offset, Fate::Kept),
+            Some(Fault::Refused) => return,
+            Some(Fault::Interrupted) => (offset, Fate::draw(&mut self.rng)),
+            Some(Fault::Misdirected(elsewhere)) => {
+                self.counters.misdirected_writes += 1;
+                (elsewhere, Fate::Kept)
+            }
+            Some(flip @ Fault::Flip(_)) => {
+                flip.corrupt(&mut data);
+                (offset, Fate::Kept)
+            }
+        };
+        if fate == Fate::Kept {
+            let sectors = self.sectors(offset, data.len());
+            self.unreadable_sectors.retain(|sector| !sectors.contains(sector));
+        }
+        for part in self.landed(CachedWrite { offset, data: data.into() }, fate) {
+            self.cache.push(part.offset, part.data);
+        }
+    }
+
+    fn flush(&mut self, mark: Mark, fault: Option<Fault>) {
+        self.counters.flushes += 1;
+        if fault != Some(Fault::Refused) {
+            let writes = self.cache.take_before(mark);
+            let writes = if fault.is_some() { self.survivors(writes) } else { writes };
+            self.persist(writes);
+        }
+    }
+
+    fn persist(&mut self, writes: Vec<CachedWrite>) {
+        for write in writes {
+            self.medium.write(write.offset, write.data);
+        }
+    }
+
+    /// Forgets what is in flight, and returns the writes among it that could still land.
+    fn abandon_in_flight(&mut self) -> Vec<CachedWrite> {
+        let writes = self.in_flight().filter_map(|io| match &io.command {
+            Command::Write { offset, data } if !self.faults.failed => {
+                Some(CachedWrite { offset: *offset, data: Bytes::copy_from_slice(data) })
+            }
+            _ => None,
+        });
+        let writes = writes.collect();
+        self.in_flight.clear();
+        self.by_age.clear();
+        writes
+    }
+
+    /// What one crash leaves of `writes`, in the order in which it lands.
+    fn survivors(&mut self, writes: Vec<CachedWrite>) -> Vec<CachedWrite> {
+        let crash = Crash::draw(&mut self.rng, writes.len());
+        let mut survivors = Vec::new();
+        for (index, write) in writes.into_iter().enumerate() {
+            let fate = crash.fate(&mut self.rng, index);
+            survivors.extend(self.landed(write, fate));
+        }
+        if self.rng.random() {
+            survivors.shuffle(&mut self.rng);
+        }
+        survivors
+    }
+
+    fn landed(&mut self, write: CachedWrite, fate: Fate) -> Vec<CachedWrite> {
+        self.counters.dropped_writes += u64::from(fate == Fate::Dropped);
+        self.counters.torn_writes += u64::from(fate == Fate::Torn);
+        let parts = fate.landed(&mut self.rng, write.data.len(), self.sector_bytes).into_iter();
+        parts
+            .map(|part| CachedWrite {
+                offset: write.offset + part.start as u64,
+                data: write.data.slice(part),
+            })
+            .collect()
+    }
+
+    fn sectors(&self, offset: u64, len: usize) -> std::ops::Range<u64> {
+        let first = offset / self.sector_bytes as u64;
+        first..first + (len / self.sector_bytes) as u64
+    }
+}
