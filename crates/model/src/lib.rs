@@ -1,1 +1,3 @@
 //! The reference model that Cairn is checked against.
+
+pub mod register;

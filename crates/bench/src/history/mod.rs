@@ -1,0 +1,124 @@
+//! What clients sent and got back, and the check that it is linearizable.
+//!
+//! The search is [Porcupine](https://docs.rs/porcupine-rs)'s, and the specification is
+//! [`cairn_model::register`]. This module only prepares the question: it splits a history by key,
+//! settles the writes whose outcome is unknown, and leaves out what cannot change the verdict. It
+//! uses no threads, clock or randomness, so a simulation can call it.
+
+mod reduce;
+mod search;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use search::Verdict;
+
+/// Names one put's bytes. No two puts to a key may share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ValueId(pub u64);
+
+/// What a client learned about its write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It took effect before the answer came.
+    Acknowledged,
+    /// An error, a timeout or no answer: it may take effect at any later time, or never.
+    Unknown,
+    /// It certainly had no effect, for instance because it was never sent whole.
+    Refused,
+}
+
+/// A request and its answer. A get that failed says nothing, and is not recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// A put of these bytes.
+    Put(ValueId, Outcome),
+    /// A delete.
+    Delete(Outcome),
+    /// A get, head or listing that showed these bytes, or that the key is absent.
+    Get(Option<ValueId>),
+}
+
+/// One line of a history.
+///
+/// All times come from one clock, in any unit. Operations whose times touch count as concurrent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operation {
+    /// The key, which is absent when the history begins.
+    pub key: u64,
+    /// The node that was asked. It only helps the reader of a violation.
+    pub node: u32,
+    /// A time before the request was sent.
+    pub start: u64,
+    /// A time after the answer came, or after the client gave up.
+    pub end: u64,
+    /// What was asked and answered.
+    pub action: Action,
+}
+
+/// Why a history did not pass.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Violation {
+    /// No order explains these operations, which are a small part of those on their key.
+    NotLinearizable(Vec<Operation>),
+    /// So many writes to this key overlap that the search was given up.
+    Undecided {
+        /// The key.
+        key: u64,
+    },
+}
+
+/// Checks that `history`, which may be in any order, is linearizable.
+pub fn check(history: &[Operation]) -> Result<(), Violation> {
+    let mut history = history.to_vec();
+    history.sort_by_key(|operation| (operation.key, operation.start));
+    let mut undecided = Ok(());
+    for of_key in history.chunk_by(|a, b| a.key == b.key) {
+        let essentials = reduce::essentials(of_key);
+        for stretch in reduce::stretches(&essentials) {
+            match search::judge(stretch) {
+                Verdict::Linearizable => {}
+                Verdict::Illegal => {
+                    return Err(Violation::NotLinearizable(search::witness(stretch, &essentials)));
+                }
+                Verdict::Undecided => undecided = Err(Violation::Undecided { key: of_key[0].key }),
+            }
+        }
+    }
+    undecided
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { key, node, start, end, action } = self;
+        write!(f, "{start:>14} ..{end:>14}  key {key} at node {node}: ")?;
+        match action {
+            Action::Put(ValueId(value), outcome) => write!(f, "put {value:#x} ({outcome:?})"),
+            Action::Delete(outcome) => write!(f, "delete ({outcome:?})"),
+            Action::Get(Some(ValueId(value))) => write!(f, "get gave {value:#x}"),
+            Action::Get(None) => write!(f, "get gave nothing"),
+        }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NotLinearizable(witness) => {
+                write!(f, "not linearizable: no order explains these operations")?;
+                witness.iter().try_for_each(|operation| write!(f, "\n{operation}"))
+            }
+            Self::Undecided { key } => write!(
+                f,
+                "too many writes to key {key} overlap to check it; record with fewer clients a key"
+            ),
+        }
+    }
+}
+
+impl std::error::Error for Violation {}

@@ -1,0 +1,3 @@
+//! A verifying load generator and a checker of client histories, for any S3 endpoint.
+
+pub mod history;
