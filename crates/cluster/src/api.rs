@@ -1,0 +1,181 @@
+//! What a coordinator is asked, and what it answers.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use cairn_store::{Attributes, Stat, Version};
+use serde::{Deserialize, Serialize};
+
+/// The longest key that a client may use.
+pub const MAX_KEY_BYTES: usize = 1024;
+
+/// Which bytes of an object to read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ByteRange {
+    /// None: only what is known about it.
+    Nothing,
+    /// From this offset to the end.
+    From(u64),
+    /// From the first offset to the second, which is included.
+    Between(u64, u64),
+    /// This many, at the end.
+    Last(u64),
+}
+
+impl ByteRange {
+    /// The whole object.
+    pub const ALL: Self = Self::From(0);
+
+    /// What it means for an object of `size_bytes`. Empty if nothing of it lies inside.
+    pub fn clip(self, size_bytes: u64) -> Range<u64> {
+        let (start, end) = match self {
+            Self::Nothing => (0, 0),
+            Self::From(first) => (first, size_bytes),
+            Self::Between(first, last) => (first, last.saturating_add(1).min(size_bytes)),
+            Self::Last(count) => (size_bytes.saturating_sub(count), size_bytes),
+        };
+        if start < end { start..end } else { 0..0 }
+    }
+}
+
+/// How to read an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Read {
+    /// Which bytes.
+    pub range: ByteRange,
+    /// Answer with what the last survivor of three replicas has, rather than with
+    /// [`Error::PossiblyStale`].
+    pub possibly_stale: bool,
+}
+
+impl From<ByteRange> for Read {
+    fn from(range: ByteRange) -> Self {
+        Self { range, possibly_stale: false }
+    }
+}
+
+/// What is known of an object without reading it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ObjectInfo {
+    /// Orders the writes to its key.
+    pub version: Version,
+    /// The length of its body.
+    pub size_bytes: u64,
+    /// Its ETag and time.
+    pub attributes: Attributes,
+}
+
+impl ObjectInfo {
+    /// `None` for a tombstone.
+    pub fn of(stat: &Stat) -> Option<Self> {
+        let object = stat.object?;
+        let (size_bytes, attributes) = (object.size_bytes, object.attributes);
+        Some(Self { version: stat.version, size_bytes, attributes })
+    }
+}
+
+/// Which page of a listing.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ListQuery {
+    /// Only keys that start with this.
+    pub prefix: String,
+    /// Keys that are alike up to where this first follows the prefix are shown as one.
+    pub delimiter: Option<String>,
+    /// Only keys and common prefixes that sort after this.
+    pub after: Option<String>,
+    /// The most entries and common prefixes, together.
+    pub limit: usize,
+}
+
+/// One page of a listing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listing<T> {
+    /// In key order.
+    pub entries: Vec<(String, T)>,
+    /// In order, each ending with the delimiter.
+    pub prefixes: Vec<String>,
+    /// If there is more: the last key or prefix here, to pass as [`ListQuery::after`].
+    pub next: Option<String>,
+}
+
+/// Names a multipart upload. Ids sort by when they were made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UploadId(pub u128);
+
+impl UploadId {
+    /// When the upload began, in milliseconds since 1970.
+    pub fn created_ms(self) -> u64 {
+        (self.0 >> 64) as u64
+    }
+}
+
+impl fmt::Display for UploadId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+impl FromStr for UploadId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        u128::from_str_radix(text, 16).map(Self).map_err(|_| Error::NoSuchUpload)
+    }
+}
+
+/// Why a request failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No bucket has that name.
+    #[error("the bucket does not exist")]
+    NoSuchBucket,
+    /// A bucket already has that name.
+    #[error("the bucket already exists")]
+    BucketExists,
+    /// The bucket holds objects.
+    #[error("the bucket is not empty; delete its objects first")]
+    BucketNotEmpty,
+    /// The key has no value.
+    #[error("the key does not exist")]
+    NoSuchKey,
+    /// The upload was completed, aborted or never begun.
+    #[error("the upload does not exist; it may have been completed or aborted, or have expired")]
+    NoSuchUpload,
+    /// The part with this number is missing or has another ETag.
+    #[error("part {0} was not uploaded, or has another ETag")]
+    InvalidPart(u16),
+    /// The parts are out of order, or there are none.
+    #[error("list one part or more, in ascending order of number")]
+    InvalidPartOrder,
+    /// The part with this number is not the last, and is too small.
+    #[error("part {0} is too small; only the last part may be")]
+    PartTooSmall(u16),
+    /// A body was longer or shorter than announced. Nothing was written.
+    #[error("the body's length is not the one announced")]
+    WrongLength,
+    /// The key is longer than [`MAX_KEY_BYTES`].
+    #[error("the key is longer than {MAX_KEY_BYTES} bytes")]
+    KeyTooLong,
+    /// The object or its metadata would not fit even on an empty disk.
+    #[error("the object or its metadata is too large for the cluster's disks")]
+    TooLarge,
+    /// Too few replicas have room. A write may have taken effect, or may yet.
+    #[error("the disks for this key are full; delete objects or add disks")]
+    Full,
+    /// A queue is full. A write may have taken effect, or may yet.
+    #[error("the cluster is overloaded; slow down and try again")]
+    Overloaded,
+    /// No quorum answered. A write may have taken effect, or may yet.
+    #[error("too few replicas can be reached; try again")]
+    Unavailable,
+    /// No replica that can be reached has the bytes intact.
+    #[error("every reachable copy of the object is damaged; put it again")]
+    Damaged,
+    /// Two replicas were lost, and the third may have missed writes.
+    #[error(
+        "two of this key's three disks were lost, and the third may have missed writes; read it \
+         as possibly stale, or have an operator accept the survivor's state"
+    )]
+    PossiblyStale,
+}
