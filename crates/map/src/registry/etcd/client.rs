@@ -1,0 +1,201 @@
+//! Calls to whichever member of an etcd cluster answers.
+
+use std::ops;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, stream};
+use prost::Message;
+use tokio::sync::watch;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::metadata::MetadataValue;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Code, Request, Status, Streaming};
+use tonic_prost::ProstCodec;
+
+use super::EtcdConfig;
+use super::messages::{
+    Compare, KeyValue, Operation, Range, RangeReply, Transaction, TransactionReply,
+};
+use crate::registry::Error;
+
+/// Longer than an election, which takes etcd one to two seconds by default.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Keeps one reply to a few megabytes: no value is larger than a piece of a blob.
+const PAGE_KEYS: i64 = 64;
+
+pub(super) struct Client {
+    members: Vec<(String, Channel)>,
+    /// The member to try first.
+    current: watch::Sender<usize>,
+}
+
+/// A reply, and whether the request may also have reached a member that gave none.
+pub(super) struct Replied<T> {
+    pub reply: T,
+    pub repeated: bool,
+}
+
+impl Client {
+    pub(super) fn new(config: &EtcdConfig) -> Result<Self, String> {
+        let mut members = Vec::new();
+        for url in &config.endpoints {
+            let channel = endpoint(url, config).map_err(|why| format!("{url}: {why}"))?;
+            members.push((url.clone(), channel.connect_lazy()));
+        }
+        if members.is_empty() {
+            return Err("name at least one member of etcd".into());
+        }
+        let first = config.first_endpoint % members.len();
+        Ok(Self { members, current: watch::Sender::new(first) })
+    }
+
+    /// Changes when a member has failed us, which is when streams from it are suspect too.
+    pub(super) fn failovers(&self) -> watch::Receiver<usize> {
+        self.current.subscribe()
+    }
+
+    /// Tries `attempt` on each member at most once, until one answers.
+    async fn on_any_member<T, F>(&self, attempt: impl Fn(Channel) -> F) -> Result<Replied<T>, Error>
+    where
+        F: Future<Output = Result<T, Status>>,
+    {
+        let first = *self.current.borrow();
+        let mut failures = Vec::new();
+        for index in (first..self.members.len()).chain(0..first) {
+            let (url, channel) = &self.members[index];
+            let outcome = tokio::time::timeout(MEMBER_TIMEOUT, attempt(channel.clone())).await;
+            match outcome.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer in time"))) {
+                Ok(reply) => return Ok(Replied { reply, repeated: !failures.is_empty() }),
+                Err(status) => {
+                    failures.push(format!("{url}: {}", root_cause(&status)));
+                    if matches!(status.code(), Code::OutOfRange | Code::NotFound) {
+                        break; // About the request, so every member would say the same.
+                    }
+                }
+            }
+            let next = (index + 1) % self.members.len();
+            self.current.send_if_modified(|current| {
+                let moves = *current == index && next != index;
+                if moves {
+                    *current = next;
+                }
+                moves
+            });
+        }
+        Err(Error::Unavailable(failures.join("; ")))
+    }
+
+    /// Calls a method that gives one reply to one request.
+    pub(super) async fn call<R: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        request: impl Message + Clone + 'static,
+    ) -> Result<Replied<R>, Error> {
+        let request = &request;
+        self.on_any_member(|channel| async move {
+            let mut replies = open(channel, method, stream::iter([request.clone()])).await?;
+            let reply = replies.message().await?.ok_or_else(|| Status::unknown("no reply"))?;
+            // Leaving before the trailers would reset the stream.
+            replies.trailers().await?;
+            Ok(reply)
+        })
+        .await
+    }
+
+    /// Calls a method that goes on replying for as long as we go on listening.
+    pub(super) async fn subscribe<R: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        request: impl Message + Clone + 'static,
+    ) -> Result<Streaming<R>, Error> {
+        let requests = || stream::iter([request.clone()]).chain(stream::pending());
+        Ok(self.on_any_member(|channel| open(channel, method, requests())).await?.reply)
+    }
+
+    pub(super) async fn range(&self, range: Range) -> Result<RangeReply, Error> {
+        Ok(self.call("/etcdserverpb.KV/Range", range).await?.reply)
+    }
+
+    /// All of `keys` as they were at `revision`, or if that is zero at one instant of now.
+    pub(super) async fn scan(
+        &self,
+        keys: ops::Range<String>,
+        revision: i64,
+    ) -> Result<Vec<KeyValue>, Error> {
+        let mut range = Range { key: keys.start, end: keys.end, limit: PAGE_KEYS, revision };
+        let mut pairs = Vec::new();
+        loop {
+            let page = self.range(range.clone()).await?;
+            pairs.extend(page.pairs);
+            let Some(last) = pairs.last().filter(|_| page.more) else { return Ok(pairs) };
+            range.key = format!("{}\0", last.key);
+            if range.revision == 0 {
+                range.revision = page.header.revision;
+            }
+        }
+    }
+
+    /// Carries out `operations` if all `conditions` hold, and otherwise gives [`Error::Conflict`].
+    pub(super) async fn transact(
+        &self,
+        conditions: Vec<Compare>,
+        operations: Vec<Operation>,
+    ) -> Result<(), Error> {
+        let transaction = Transaction { conditions, operations };
+        match self.call("/etcdserverpb.KV/Txn", transaction).await? {
+            Replied { reply: TransactionReply { succeeded: true }, .. } => Ok(()),
+            Replied { repeated: false, .. } => Err(Error::Conflict),
+            // What broke the conditions may have been our own first attempt.
+            Replied { repeated: true, .. } => {
+                Err(Error::Unavailable("a member failed during a change".into()))
+            }
+        }
+    }
+}
+
+async fn open<Q: Message + 'static, R: Message + Default + 'static>(
+    channel: Channel,
+    method: &'static str,
+    requests: impl Stream<Item = Q> + Send + 'static,
+) -> Result<Streaming<R>, Status> {
+    let mut grpc = tonic::client::Grpc::new(channel).max_decoding_message_size(1 << 30);
+    grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+    let mut request = Request::new(requests);
+    // A member that is cut off from the others then refuses, where it would hang.
+    request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+    let path = PathAndQuery::from_static(method);
+    Ok(grpc.streaming(request, path, ProstCodec::default()).await?.into_inner())
+}
+
+fn endpoint(url: &str, config: &EtcdConfig) -> Result<Endpoint, String> {
+    let endpoint = Endpoint::from_shared(url.to_owned())
+        .map_err(|_| "this is not a URL")?
+        .connect_timeout(MEMBER_TIMEOUT)
+        .local_address(config.source)
+        // Without pings, a connection to a machine that lost power would be kept for many
+        // minutes. etcd hangs up on clients that ping more often than every five seconds.
+        .http2_keep_alive_interval(Duration::from_secs(10))
+        .keep_alive_timeout(MEMBER_TIMEOUT);
+    match (endpoint.uri().scheme_str(), &config.tls) {
+        (Some("http"), None) => Ok(endpoint),
+        (Some("https"), Some(tls)) => {
+            let mut settings =
+                ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&tls.authority));
+            if let Some((certificate, key)) = &tls.identity {
+                settings = settings.identity(Identity::from_pem(certificate, key));
+            }
+            endpoint.tls_config(settings).map_err(|error| root_cause(&error))
+        }
+        (Some("http"), Some(_)) => Err("TLS is configured, so this must be https://".into()),
+        (Some("https"), None) => Err("https needs the certificate of etcd's authority".into()),
+        _ => Err("this must start with http:// or https://".into()),
+    }
+}
+
+/// The outer errors of a transport say no more than "transport error".
+fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
+    let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
+    cause
+        .downcast_ref::<Status>()
+        .map_or_else(|| cause.to_string(), |status| status.message().into())
+}

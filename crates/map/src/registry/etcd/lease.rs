@@ -1,0 +1,90 @@
+//! The controller's lease, and the housekeeping of etcd that goes with holding it.
+
+use std::time::{Duration, Instant};
+
+use super::Etcd;
+use super::layout::{decode, encode};
+use super::messages::{Compaction, Compare, LeaseGrant, LeaseId, LeaseReply, Operation, Range};
+use crate::NodeId;
+use crate::registry::Error;
+
+/// A revision of etcd, and when it was the latest.
+#[derive(Clone, Copy)]
+pub(super) struct Sighting {
+    revision: i64,
+    at: Instant,
+}
+
+impl Etcd {
+    pub(super) async fn take_lease(&self, node: NodeId, term: Duration) -> Result<NodeId, Error> {
+        let Self { client, layout, .. } = self;
+        loop {
+            match self.holder().await? {
+                (Some((holder, _)), _) if holder != node => return Ok(holder),
+                (Some((_, lease)), revision) => {
+                    let renewed = client.call("/etcdserverpb.Lease/LeaseKeepAlive", lease).await?;
+                    let LeaseReply { seconds, .. } = renewed.reply;
+                    if seconds == 0 {
+                        return Err(Error::Unavailable(
+                            "the lease ran out as it was renewed".into(),
+                        ));
+                    }
+                    self.drop_history(revision).await;
+                    return Ok(node);
+                }
+                (None, _) => {
+                    let grant = LeaseGrant { seconds: term.as_secs_f64().ceil() as i64 };
+                    let lease: LeaseReply =
+                        client.call("/etcdserverpb.Lease/LeaseGrant", grant).await?.reply;
+                    let vacant = Compare::is(layout.controller(), None);
+                    let take = Operation::put_leased(layout.controller(), encode(&node), lease.id);
+                    match client.transact(vec![vacant], vec![take]).await {
+                        // Our lease, now unused, runs out by itself.
+                        Err(Error::Conflict) => {}
+                        taken => return taken.map(|()| node),
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) async fn give_up_lease(&self, node: NodeId) -> Result<(), Error> {
+        if let (Some((holder, lease)), _) = self.holder().await?
+            && holder == node
+        {
+            self.client.call::<()>("/etcdserverpb.Lease/LeaseRevoke", lease).await?;
+        }
+        Ok(())
+    }
+
+    /// Who has the lease, and etcd's revision.
+    async fn holder(&self) -> Result<(Option<(NodeId, LeaseId)>, i64), Error> {
+        let reply =
+            self.client.range(Range { key: self.layout.controller(), ..Range::default() }).await?;
+        let holder = match reply.pairs.first() {
+            Some(pair) => Some((decode(pair)?, LeaseId { id: pair.lease })),
+            None => None,
+        };
+        Ok((holder, reply.header.revision))
+    }
+
+    /// etcd keeps every old value until it is told otherwise, and stops at its quota. A thousand
+    /// nodes that report every second would fill the default of 2 GB within hours.
+    async fn drop_history(&self, revision: i64) {
+        let Some(keep) = self.keep_history else { return };
+        let now = Sighting { revision, at: Instant::now() };
+        let due = {
+            let mut sighting = self.sighting.lock();
+            let due = sighting.take_if(|sighting| sighting.at.elapsed() >= keep);
+            sighting.get_or_insert(now);
+            due
+        };
+        if let Some(Sighting { revision, .. }) = due
+            && let Err(error) =
+                self.client.call::<()>("/etcdserverpb.KV/Compact", Compaction { revision }).await
+        {
+            // Most likely somebody else has compacted further already.
+            tracing::debug!(%error, "etcd's history was not compacted");
+        }
+    }
+}

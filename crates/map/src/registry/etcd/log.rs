@@ -1,0 +1,178 @@
+//! The log of the map, in etcd.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::Etcd;
+use super::layout::{Body, Record, decode, encode, unreadable};
+use super::messages::{Compare, KeyValue, Operation, Range};
+use crate::registry::{Entry, Error, Position, Snapshot, Tail};
+
+/// Longer records go in blobs. Every watcher is sent every record, wanted or not.
+const INLINE_BYTES: usize = 32 << 10;
+/// Well within the 1.5 MiB that etcd allows a request by default.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// The ends of the log at one revision of etcd.
+pub(super) struct Bounds {
+    pub revision: i64,
+    base: Position,
+    head: Position,
+    snapshot: Record,
+    snapshot_value: Bytes,
+}
+
+impl Etcd {
+    pub(super) async fn found_log(
+        &self,
+        replacing: Option<Position>,
+        snapshot: Snapshot,
+    ) -> Result<(), Error> {
+        let Self { client, layout, .. } = self;
+        let position = snapshot.position;
+        let mut operations = vec![
+            Operation::put(layout.snapshot(), self.store(position, snapshot.map, 0).await?),
+            Operation::put(layout.base(), encode(&position)),
+            Operation::put(layout.head(), encode(&position)),
+            Operation::delete(layout.deltas()),
+            Operation::delete(layout.reports(None)),
+        ];
+        operations.extend(layout.blobs_of_other_lineages(position.lineage).map(Operation::delete));
+        client.transact(vec![self.head_is(replacing)], operations).await
+    }
+
+    pub(super) async fn append_delta(
+        &self,
+        after: Position,
+        delta: Bytes,
+    ) -> Result<Position, Error> {
+        let head = after.after(&delta);
+        let operations = vec![
+            Operation::put(self.layout.delta(head), self.store(head, delta, INLINE_BYTES).await?),
+            Operation::put(self.layout.head(), encode(&head)),
+        ];
+        self.client.transact(vec![self.head_is(Some(after))], operations).await?;
+        Ok(head)
+    }
+
+    pub(super) async fn compact_log(&self, snapshot: Snapshot) -> Result<(), Error> {
+        let Self { client, layout, .. } = self;
+        let position = snapshot.position;
+        loop {
+            let bounds = self.bounds().await?;
+            let previous = bounds.snapshot.position;
+            self.entries_after(position, &bounds).await?;
+            if position.epoch <= previous.epoch {
+                return Ok(());
+            }
+            let mut operations = vec![
+                Operation::put(
+                    layout.snapshot(),
+                    self.store(position, snapshot.map.clone(), 0).await?,
+                ),
+                Operation::put(layout.base(), encode(&previous)),
+            ];
+            operations.extend(layout.up_to(previous).map(Operation::delete));
+            let unchanged = Compare::is(layout.snapshot(), Some(bounds.snapshot_value));
+            match client.transact(vec![unchanged], operations).await {
+                Err(Error::Conflict) => {}
+                done => return done,
+            }
+        }
+    }
+
+    pub(super) async fn bounds(&self) -> Result<Bounds, Error> {
+        let keys = self.layout.bounds();
+        let range = Range { key: keys.start.clone(), end: keys.end, ..Range::default() };
+        let reply = self.client.range(range).await?;
+        match &reply.pairs[..] {
+            [] => Err(Error::Empty),
+            [base, head, snapshot] => Ok(Bounds {
+                revision: reply.header.revision,
+                base: decode(base)?,
+                head: decode(head)?,
+                snapshot: decode(snapshot)?,
+                snapshot_value: snapshot.value.clone(),
+            }),
+            _ => Err(unreadable(&keys.start)),
+        }
+    }
+
+    pub(super) async fn tail(
+        &self,
+        after: Option<Position>,
+        bounds: &Bounds,
+    ) -> Result<Tail, Error> {
+        if let Some(after) = after
+            && let Some(entries) = self.entries_after(after, bounds).await?
+        {
+            return Ok(Tail { snapshot: None, entries });
+        }
+        let position = bounds.snapshot.position;
+        let map = self.load(&bounds.snapshot, bounds.revision).await?;
+        let entries = self.entries_after(position, bounds).await?;
+        let entries = entries.ok_or_else(|| unreadable(&self.layout.base()))?;
+        Ok(Tail { snapshot: Some(Snapshot { position, map }), entries })
+    }
+
+    /// `None` if some of them have been trimmed.
+    async fn entries_after(
+        &self,
+        after: Position,
+        bounds: &Bounds,
+    ) -> Result<Option<Vec<Entry>>, Error> {
+        let head = bounds.head;
+        if after == head {
+            return Ok(Some(Vec::new()));
+        }
+        if after.lineage != head.lineage || after.epoch >= head.epoch {
+            return Err(Error::Diverged(head));
+        }
+        if after.epoch < bounds.base.epoch {
+            return Ok(None);
+        }
+        let keys = self.layout.after_delta(after)..self.layout.after_delta(head);
+        let mut entries = Vec::new();
+        for pair in self.client.scan(keys, bounds.revision).await? {
+            entries.push(self.entry(&pair, bounds.revision).await?);
+        }
+        // The digests lead from `after` to the head only if `after` is in this log.
+        let reached = entries.iter().fold(after, |position, entry| position.after(&entry.delta));
+        if reached == head { Ok(Some(entries)) } else { Err(Error::Diverged(head)) }
+    }
+
+    pub(super) async fn entry(&self, pair: &KeyValue, revision: i64) -> Result<Entry, Error> {
+        let record: Record = decode(pair)?;
+        Ok(Entry { position: record.position, delta: self.load(&record, revision).await? })
+    }
+
+    fn head_is(&self, head: Option<Position>) -> Compare {
+        Compare::is(self.layout.head(), head.as_ref().map(encode))
+    }
+
+    /// Gives the record for `bytes`, having first written them as a blob if they are over the
+    /// limit. A blob whose record never follows is swept up when the log is trimmed past it.
+    async fn store(&self, position: Position, bytes: Bytes, limit: usize) -> Result<Bytes, Error> {
+        if bytes.len() <= limit {
+            return Ok(encode(&Record { position, body: Body::Inline(bytes) }));
+        }
+        let hash = xxh3_128(&bytes);
+        let folder = self.layout.blob(position, hash).start;
+        for (index, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+            let put = Operation::put(format!("{folder}{index:08x}"), bytes.slice_ref(piece));
+            self.client.transact(Vec::new(), vec![put]).await?;
+        }
+        Ok(encode(&Record { position, body: Body::Blob { hash } }))
+    }
+
+    async fn load(&self, record: &Record, revision: i64) -> Result<Bytes, Error> {
+        let hash = match &record.body {
+            Body::Inline(bytes) => return Ok(bytes.clone()),
+            Body::Blob { hash } => *hash,
+        };
+        let keys = self.layout.blob(record.position, hash);
+        let pieces = self.client.scan(keys.clone(), revision).await?;
+        let bytes = pieces.iter().map(|piece| &piece.value[..]).collect::<Vec<_>>().concat();
+        if xxh3_128(&bytes) == hash { Ok(bytes.into()) } else { Err(unreadable(&keys.start)) }
+    }
+}

@@ -1,0 +1,119 @@
+//! The registry of a cluster on several machines, kept in etcd 3.4 or later.
+
+mod client;
+mod layout;
+mod lease;
+mod log;
+mod messages;
+mod watch;
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use self::client::Client;
+use self::layout::Layout;
+use self::messages::Operation;
+use super::{Position, Registry, Reply, Report, Snapshot, Tail};
+use crate::NodeId;
+
+/// How to reach etcd.
+#[derive(Clone)]
+pub struct EtcdConfig {
+    /// The members' client URLs.
+    pub endpoints: Vec<String>,
+    /// Which to try first, modulo their number. Nodes spread their load by differing in this.
+    pub first_endpoint: usize,
+    /// Where this cluster's keys lie, so that several can share one etcd.
+    pub prefix: String,
+    /// Needed exactly when the endpoints are `https`.
+    pub tls: Option<EtcdTls>,
+    /// The address to dial from.
+    pub source: Option<IpAddr>,
+    /// The controller compacts etcd's history, of all keys, down to about this much. With `None`,
+    /// something else must.
+    pub keep_history: Option<Duration>,
+}
+
+/// Certificates and a key, in PEM.
+#[derive(Clone)]
+pub struct EtcdTls {
+    /// Who signed the members' certificates.
+    pub authority: Vec<u8>,
+    /// This client's certificate and key, if etcd asks for one.
+    pub identity: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+/// A registry in etcd.
+pub struct Etcd {
+    client: Client,
+    layout: Layout,
+    keep_history: Option<Duration>,
+    subscription: Mutex<Option<watch::Subscription>>,
+    sighting: Mutex<Option<lease::Sighting>>,
+}
+
+impl Etcd {
+    /// Checks `config`, but dials only when first used. Call it inside a tokio runtime.
+    pub fn new(config: &EtcdConfig) -> Result<Self, String> {
+        Ok(Self {
+            client: Client::new(config)?,
+            layout: Layout::new(&config.prefix),
+            keep_history: config.keep_history,
+            subscription: Mutex::default(),
+            sighting: Mutex::default(),
+        })
+    }
+}
+
+impl Registry for Etcd {
+    fn found(&self, replacing: Option<Position>, snapshot: Snapshot) -> Reply<'_, ()> {
+        Box::pin(self.found_log(replacing, snapshot))
+    }
+
+    fn append(&self, after: Position, delta: Bytes) -> Reply<'_, Position> {
+        Box::pin(self.append_delta(after, delta))
+    }
+
+    fn read(&self, after: Option<Position>) -> Reply<'_, Tail> {
+        Box::pin(async move { self.tail(after, &self.bounds().await?).await })
+    }
+
+    fn watch(&self, after: Position) -> Reply<'_, Tail> {
+        Box::pin(self.watch_log(after))
+    }
+
+    fn compact(&self, snapshot: Snapshot) -> Reply<'_, ()> {
+        Box::pin(self.compact_log(snapshot))
+    }
+
+    fn campaign(&self, node: NodeId, term: Duration) -> Reply<'_, NodeId> {
+        Box::pin(self.take_lease(node, term))
+    }
+
+    fn resign(&self, node: NodeId) -> Reply<'_, ()> {
+        Box::pin(self.give_up_lease(node))
+    }
+
+    fn report(&self, node: NodeId, body: Option<Bytes>) -> Reply<'_, ()> {
+        let keys = self.layout.reports(Some(node));
+        let operation = match body {
+            Some(body) => Operation::put(keys.start, body),
+            None => Operation::delete(keys),
+        };
+        Box::pin(self.client.transact(Vec::new(), vec![operation]))
+    }
+
+    fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>> {
+        Box::pin(async move {
+            let pairs = self.client.scan(self.layout.reports(node), 0).await?;
+            let reports = pairs.into_iter().map(|pair| {
+                let node = self.layout.reporter(&pair.key)?;
+                Ok(Report { node, stamp: pair.mod_revision as u64, body: pair.value })
+            });
+            reports.collect()
+        })
+    }
+}
