@@ -1,0 +1,258 @@
+//! The calling end of one lane to one peer: its queue, and the task that dials and drives it.
+
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::net::TcpSocket;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::frame::{CallId, Frame, Kind, violation};
+use crate::link::Link;
+use crate::timing::{Pulse, SILENT_BEATS, Tick};
+use crate::{CallError, Message, Timing, WINDOW_BYTES};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+
+pub(crate) struct Dialer {
+    pub(crate) tls: Arc<rustls::ClientConfig>,
+    pub(crate) source: Option<IpAddr>,
+    pub(crate) timing: Timing,
+    pub(crate) runtime: tokio::runtime::Handle,
+}
+
+impl Dialer {
+    pub(crate) async fn dial(&self, address: SocketAddr) -> io::Result<Link> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if let Some(source) = self.source {
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        let tls = rustls::ClientConnection::new(self.tls.clone(), address.ip().into());
+        let tls = tls.map_err(io::Error::other)?;
+        let handshake = async {
+            let mut link = Link::new(socket.connect(address).await?, tls)?;
+            // In TLS 1.3 a client is done before the server has judged it, so wait to be greeted.
+            let mut greeting = Vec::new();
+            while greeting.is_empty() {
+                link.exchange(&mut greeting, usize::MAX).await?;
+            }
+            Ok(link)
+        };
+        timeout(self.timing.silence, handshake).await.unwrap_or_else(|_| Err(silence()))
+    }
+}
+
+fn silence() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "it is silent")
+}
+
+pub(crate) struct Caller {
+    address: SocketAddr,
+    dialer: Arc<Dialer>,
+    window: Arc<Semaphore>,
+    state: Mutex<State>,
+    queued: Notify,
+}
+
+enum State {
+    /// No connection and no task.
+    Unused,
+    /// A task has a connection or is making one, and will send these requests.
+    Open(Vec<(Message, Waiter)>),
+    /// A task redials, for as long as calls keep being turned away.
+    Down { reason: Arc<str>, last_wanted: Instant },
+}
+
+/// Where a call's outcome goes. It holds the call's share of the window even when the caller has
+/// given up, because the server is still at work.
+struct Waiter {
+    outcome: oneshot::Sender<Result<Message, CallError>>,
+    _window: OwnedSemaphorePermit,
+}
+
+impl Waiter {
+    fn finish(self, outcome: Result<Message, CallError>) {
+        let _ = self.outcome.send(outcome);
+    }
+}
+
+impl Caller {
+    pub(crate) fn new(address: SocketAddr, dialer: Arc<Dialer>) -> Self {
+        let window = Arc::new(Semaphore::new(WINDOW_BYTES));
+        Self { address, dialer, window, state: Mutex::new(State::Unused), queued: Notify::new() }
+    }
+
+    pub(crate) fn is_down(&self) -> bool {
+        matches!(*self.state.lock(), State::Down { .. })
+    }
+
+    pub(crate) async fn call(self: &Arc<Self>, request: Message) -> Result<Message, CallError> {
+        if request.is_too_large() {
+            return Err(CallError::TooLarge);
+        }
+        let share = self.window.clone().acquire_many_owned(request.window_bytes() as u32);
+        // Otherwise tokio may put off a task that has used up its turn, and reorder the calls.
+        let share = tokio::task::unconstrained(share).await.expect("the window is never closed");
+        let (outcome, finished) = oneshot::channel();
+        self.enqueue(request, Waiter { outcome, _window: share })?;
+        let stopped = |_| Err(CallError::Broken(self.describe("this node is stopping")));
+        finished.await.unwrap_or_else(stopped)
+    }
+
+    fn enqueue(self: &Arc<Self>, request: Message, waiter: Waiter) -> Result<(), CallError> {
+        let mut state = self.state.lock();
+        match &mut *state {
+            State::Unused => {
+                *state = State::Open(vec![(request, waiter)]);
+                drop(state);
+                self.dialer.runtime.spawn(self.clone().run());
+            }
+            State::Open(queue) => {
+                queue.push((request, waiter));
+                if queue.len() == 1 {
+                    drop(state);
+                    self.queued.notify_one();
+                }
+            }
+            State::Down { reason, last_wanted } => {
+                *last_wanted = Instant::now();
+                return Err(CallError::Unreachable(reason.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps a connection for as long as there is a use for one.
+    async fn run(self: Arc<Self>) {
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            match self.dialer.dial(self.address).await {
+                Ok(link) => {
+                    backoff = FIRST_BACKOFF;
+                    self.mark_up();
+                    self.use_connection(link).await;
+                }
+                Err(error) => {
+                    self.mark_down(&error);
+                    sleep(backoff).await;
+                    backoff = self.dialer.timing.max_backoff.min(backoff * 2);
+                }
+            }
+            if self.retire() {
+                return;
+            }
+        }
+    }
+
+    async fn use_connection(&self, link: Link) {
+        let mut sent = FxHashMap::default();
+        let Err(error) = self.converse(link, &mut sent).await else { return };
+        // After a reset the peer may well be back, and one dial will tell. After silence that dial
+        // would keep the next calls waiting just as long again.
+        if error.kind() == ErrorKind::TimedOut {
+            self.mark_down(&error);
+        }
+        let broken = CallError::Broken(self.describe(error));
+        sent.into_values().for_each(|waiter| waiter.finish(Err(broken.clone())));
+    }
+
+    /// Sends requests and hands out replies until the connection is idle or fails.
+    async fn converse(
+        &self,
+        mut link: Link,
+        sent: &mut FxHashMap<CallId, Waiter>,
+    ) -> io::Result<()> {
+        let mut pulse = Pulse::new(self.dialer.timing);
+        let (mut batch, mut frames) = (Vec::new(), Vec::new());
+        let (mut call, mut silent_beats) = (CallId::default(), 0);
+        self.queued.notify_one();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.queued.notified() => {
+                    if let State::Open(queue) = &mut *self.state.lock() {
+                        mem::swap(queue, &mut batch);
+                    }
+                    for (message, waiter) in batch.drain(..) {
+                        call.0 += 1;
+                        sent.insert(call, waiter);
+                        link.push(Frame { kind: Kind::Request, call, message });
+                    }
+                    pulse.stir();
+                }
+                tick = pulse.tick() => match tick {
+                    Tick::Idle => return Ok(()),
+                    Tick::Beat if sent.is_empty() => {}
+                    Tick::Beat if silent_beats == SILENT_BEATS => return Err(silence()),
+                    Tick::Beat => {
+                        silent_beats += 1;
+                        pulse.stir();
+                    }
+                },
+                result = link.exchange(&mut frames, usize::MAX) => {
+                    silent_beats = 0;
+                    frames.drain(..).try_for_each(|frame| deliver(frame, sent))?;
+                    result?;
+                }
+            }
+        }
+    }
+
+    fn mark_up(&self) {
+        let mut state = self.state.lock();
+        if let State::Down { .. } = *state {
+            tracing::info!("reached {} again", self.address);
+            *state = State::Open(Vec::new());
+        }
+    }
+
+    fn mark_down(&self, error: &io::Error) {
+        let reason = self.describe(error);
+        let mut state = self.state.lock();
+        if let State::Down { reason: earlier, .. } = &mut *state {
+            *earlier = reason;
+            return;
+        }
+        let down = State::Down { reason: reason.clone(), last_wanted: Instant::now() };
+        let State::Open(unsent) = mem::replace(&mut *state, down) else { return };
+        drop(state);
+        tracing::warn!("cannot reach {reason}");
+        for (_, waiter) in unsent {
+            waiter.finish(Err(CallError::Unreachable(reason.clone())));
+        }
+    }
+
+    /// Goes back to having no task if nobody needs one, and says whether it did.
+    fn retire(&self) -> bool {
+        let mut state = self.state.lock();
+        let needed = match &*state {
+            State::Unused => false,
+            State::Open(queue) => !queue.is_empty(),
+            State::Down { last_wanted, .. } => last_wanted.elapsed() < self.dialer.timing.idle,
+        };
+        if !needed {
+            *state = State::Unused;
+        }
+        !needed
+    }
+
+    fn describe(&self, what: impl std::fmt::Display) -> Arc<str> {
+        format!("{}: {what}", self.address).into()
+    }
+}
+
+fn deliver(frame: Frame, sent: &mut FxHashMap<CallId, Waiter>) -> io::Result<()> {
+    let outcome = match frame.kind {
+        Kind::Reply => Ok(frame.message),
+        Kind::Unanswered => Err(CallError::Unanswered),
+        Kind::Heartbeat => return Ok(()),
+        Kind::Request => return Err(violation("a request to a client")),
+    };
+    sent.remove(&frame.call).ok_or_else(|| violation("a reply to no call"))?.finish(outcome);
+    Ok(())
+}

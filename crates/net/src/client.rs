@@ -1,0 +1,89 @@
+//! Making calls: the peers that a node knows, and whether each can be reached.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use crate::caller::{Caller, Dialer};
+use crate::{Credentials, Message, Timing};
+
+/// Which of a peer's two connections carries a call and its reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// For calls that somebody is waiting on, and that are small in both directions.
+    Small,
+    /// For the rest, so that no small call queues behind them.
+    Bulk,
+}
+
+/// Why a call has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request was not sent.
+    #[error("cannot reach {0}")]
+    Unreachable(Arc<str>),
+    /// The request may or may not have been handled.
+    #[error("lost the connection to {0}")]
+    Broken(Arc<str>),
+    /// The handler dropped its responder, or its reply was too large to send.
+    #[error("the peer took the call and did not answer it")]
+    Unanswered,
+    /// The request has too many bytes or pieces, and was not sent.
+    #[error("the request is too large for one message")]
+    TooLarge,
+}
+
+/// A node's outgoing connections. Clones share them.
+#[derive(Clone)]
+pub struct Client {
+    dialer: Arc<Dialer>,
+    peers: Arc<RwLock<FxHashMap<SocketAddr, Peer>>>,
+}
+
+impl Client {
+    /// Dials from `source` if one is given. Connections run on the current tokio runtime, but
+    /// calls may be made from anywhere.
+    pub fn new(credentials: Credentials, source: Option<IpAddr>, timing: Timing) -> Self {
+        let runtime = tokio::runtime::Handle::current();
+        let dialer = Arc::new(Dialer { tls: credentials.client, source, timing, runtime });
+        Self { dialer, peers: Arc::default() }
+    }
+
+    /// The peer that listens at `address`. Nothing is dialed before the first call.
+    pub fn peer(&self, address: SocketAddr) -> Peer {
+        if let Some(peer) = self.peers.read().get(&address) {
+            return peer.clone();
+        }
+        let caller = || Arc::new(Caller::new(address, self.dialer.clone()));
+        let peer = || Peer { small: caller(), bulk: caller() };
+        self.peers.write().entry(address).or_insert_with(peer).clone()
+    }
+}
+
+/// Another node, to make calls to.
+#[derive(Clone)]
+pub struct Peer {
+    small: Arc<Caller>,
+    bulk: Arc<Caller>,
+}
+
+impl Peer {
+    /// Sends `request` and waits for the reply, for as long as the peer shows that it is alive.
+    ///
+    /// The calls of a lane reach the handler in the order in which they were first polled, unless
+    /// the window is full. Dropping the future abandons the reply, but does not take back a request
+    /// that the window has admitted.
+    pub async fn call(&self, lane: Lane, request: Message) -> Result<Message, CallError> {
+        match lane {
+            Lane::Small => self.small.call(request).await,
+            Lane::Bulk => self.bulk.call(request).await,
+        }
+    }
+
+    /// Whether the peer refused the last dial or fell silent, so that calls fail at once.
+    pub fn is_down(&self) -> bool {
+        self.small.is_down() || self.bulk.is_down()
+    }
+}

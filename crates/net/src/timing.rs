@@ -1,0 +1,91 @@
+//! How long connections wait, and the timer that each of them runs.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use tokio::time::{Instant, Sleep};
+
+/// A server that owes replies speaks at every beat, so this many silent ones mean trouble.
+pub(crate) const SILENT_BEATS: u32 = 8;
+
+/// How long connections wait. Every node of a cluster should use the same values.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// A peer that owes a reply or a handshake, and sends nothing for this long, is down.
+    pub silence: Duration,
+    /// A connection that carries no call for this long is closed.
+    pub idle: Duration,
+    /// The longest pause between two dials of a peer that is down.
+    pub max_backoff: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            silence: Duration::from_secs(2),
+            idle: Duration::from_secs(60),
+            max_backoff: Duration::from_millis(200),
+        }
+    }
+}
+
+/// Beats while a connection is in use, and otherwise sleeps until it is time to close it.
+///
+/// Silence is counted in beats and not read off the clock, so that a process that was itself
+/// paused does not blame its peers when it wakes.
+pub(crate) struct Pulse {
+    timer: Pin<Box<Sleep>>,
+    beat: Duration,
+    idle: Duration,
+    state: Activity,
+}
+
+#[derive(PartialEq)]
+enum Activity {
+    Stirred,
+    Calm,
+    Dozing,
+}
+
+pub(crate) enum Tick {
+    Beat,
+    Idle,
+}
+
+impl Pulse {
+    pub(crate) fn new(timing: Timing) -> Self {
+        let beat = timing.silence / SILENT_BEATS;
+        let timer = Box::pin(tokio::time::sleep(beat));
+        Self { timer, beat, idle: timing.idle, state: Activity::Calm }
+    }
+
+    /// Notes that the connection is in use, which earns it one more beat.
+    pub(crate) fn stir(&mut self) {
+        if self.state == Activity::Dozing {
+            self.wake_after(self.beat);
+        }
+        self.state = Activity::Stirred;
+    }
+
+    pub(crate) async fn tick(&mut self) -> Tick {
+        loop {
+            self.timer.as_mut().await;
+            match self.state {
+                Activity::Stirred => {
+                    self.state = Activity::Calm;
+                    self.wake_after(self.beat);
+                    return Tick::Beat;
+                }
+                Activity::Calm => {
+                    self.state = Activity::Dozing;
+                    self.wake_after(self.idle);
+                }
+                Activity::Dozing => return Tick::Idle,
+            }
+        }
+    }
+
+    fn wake_after(&mut self, pause: Duration) {
+        self.timer.as_mut().reset(Instant::now() + pause);
+    }
+}
