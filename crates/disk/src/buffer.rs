@@ -1,6 +1,8 @@
 //! Memory that direct I/O accepts.
 
-use bytes::Bytes;
+use std::mem::MaybeUninit;
+
+use bytes::{Buf, Bytes};
 
 const ALIGN_BYTES: usize = 4096;
 
@@ -35,7 +37,37 @@ impl Buffer {
 
     /// The contents, shareable and still aligned.
     pub fn freeze(self) -> Bytes {
-        Bytes::from(self.memory).slice(self.start..)
+        let mut bytes = Bytes::from(self.memory);
+        bytes.advance(self.start);
+        bytes
+    }
+
+    /// `data` itself if direct I/O accepts it, or else a copy that it does.
+    pub(crate) fn aligned(data: &Bytes) -> Bytes {
+        if data.as_ptr().addr().is_multiple_of(ALIGN_BYTES) {
+            return data.clone();
+        }
+        let mut copy = Self::with_capacity(data.len());
+        copy.extend_from_slice(data);
+        copy.freeze()
+    }
+
+    /// The room after the contents, for the kernel to fill without it being zeroed first.
+    pub(crate) fn spare(&mut self) -> &mut [MaybeUninit<u8>] {
+        let room = self.capacity - self.len();
+        &mut self.memory.spare_capacity_mut()[..room]
+    }
+
+    /// Adds the first `len` spare bytes to the contents.
+    ///
+    /// # Safety
+    ///
+    /// They must all have been written.
+    #[expect(unsafe_code)]
+    pub(crate) unsafe fn assume_filled(&mut self, len: usize) {
+        assert!(self.len() + len <= self.capacity, "a buffer cannot grow");
+        // SAFETY: within the capacity as just checked, and initialized as the caller promises.
+        unsafe { self.memory.set_len(self.memory.len() + len) }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use rand::Rng;
 
 /// Chooses the fate of each unflushed write.
@@ -67,28 +68,40 @@ impl Fate {
         [Self::Kept, Self::Dropped, Self::Torn][rng.random_range(0..3)]
     }
 
-    /// Which bytes of a write of `len` reach the medium. The others keep their old values.
-    pub fn landed(self, rng: &mut impl Rng, len: usize, sector_bytes: usize) -> Vec<Range<usize>> {
-        match self {
-            Self::Kept => std::iter::once(0..len).collect(),
-            Self::Dropped => Vec::new(),
+    /// The parts of a write that land, each with its offset. Other bytes keep their old values.
+    pub fn parts<R: Rng>(
+        self,
+        rng: &mut R,
+        offset: u64,
+        data: &Bytes,
+        sector_bytes: usize,
+    ) -> impl Iterator<Item = (u64, Bytes)> + use<R> {
+        let (len, data) = (data.len(), data.clone());
+        let whole = (self == Self::Kept).then_some(0..len);
+        let torn = match self {
+            Self::Kept | Self::Dropped => Vec::new(),
             Self::Torn if len > sector_bytes && rng.random_bool(0.6) => {
                 tear(rng, len, sector_bytes)
             }
             Self::Torn => tear(rng, len, 1),
-        }
+        };
+        let parts = whole.into_iter().chain(torn);
+        parts.map(move |part| (offset + part.start as u64, data.slice(part)))
     }
 }
 
 /// Cuts `0..len` at a few multiples of `unit_bytes`, and keeps every other part.
 fn tear(rng: &mut impl Rng, len: usize, unit_bytes: usize) -> Vec<Range<usize>> {
     let units = len / unit_bytes;
+    if units < 2 {
+        return Vec::new();
+    }
     let mut cuts = vec![0, units];
-    let cut = rng.random_range(1..units.max(2));
+    let cut = rng.random_range(1..units);
     match rng.random_range(0..3) {
         0 => cuts.push(cut),
         1 => cuts.extend([cut - 1, cut]),
-        _ => cuts.extend((0..rng.random_range(2..8)).map(|_| rng.random_range(1..units.max(2)))),
+        _ => cuts.extend((0..rng.random_range(2..8)).map(|_| rng.random_range(1..units))),
     }
     cuts.sort_unstable();
     cuts.dedup();

@@ -1,8 +1,10 @@
 //! What can go wrong with one request to a running disk.
 
+use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::crash::Fate;
 use crate::{Command, IoError};
 
 /// How a disk misbehaves. Rates are chances for each request, from 0 to 1.
@@ -79,6 +81,30 @@ impl Fault {
     pub fn corrupt(self, bytes: &mut [u8]) {
         if let Self::Flip(bit) = self {
             bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+    }
+}
+
+/// What a disk makes of a write, before any crash.
+pub(crate) struct Placement {
+    pub offset: u64,
+    pub data: Bytes,
+    pub fate: Fate,
+}
+
+impl Placement {
+    pub fn of(rng: &mut impl Rng, offset: u64, data: Bytes, fault: Option<Fault>) -> Self {
+        let intended = Self { offset, data, fate: Fate::Kept };
+        match fault {
+            None => intended,
+            Some(Fault::Refused) => Self { fate: Fate::Dropped, ..intended },
+            Some(Fault::Interrupted) => Self { fate: Fate::draw(rng), ..intended },
+            Some(Fault::Misdirected(offset)) => Self { offset, ..intended },
+            Some(flip @ Fault::Flip(_)) => {
+                let mut data = intended.data.to_vec();
+                flip.corrupt(&mut data);
+                Self { data: data.into(), ..intended }
+            }
         }
     }
 }

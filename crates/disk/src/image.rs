@@ -19,10 +19,7 @@ impl Image {
             return;
         }
         let end = offset + data.len() as u64;
-        while let Some((&start, piece)) = self.pieces.range(..end).next_back()
-            && start + piece.len() as u64 > offset
-        {
-            let piece = piece.clone();
+        for (start, piece) in self.excerpt(offset..end).pieces {
             if start + piece.len() as u64 > end {
                 self.pieces.insert(end, piece.slice((end - start) as usize..));
             }
@@ -50,13 +47,20 @@ impl Image {
     /// Copies what was written onto `bytes`, which start at `offset`, and leaves the rest of them.
     pub(crate) fn lay_over(&self, offset: u64, bytes: &mut [u8]) {
         let end = offset + bytes.len() as u64;
-        for (&start, piece) in self.pieces.range(..end).rev() {
+        for (&start, piece) in self.touching(offset..end) {
             let (from, to) = (start.max(offset), end.min(start + piece.len() as u64));
-            if to <= from {
-                break;
-            }
             bytes[(from - offset) as usize..(to - offset) as usize]
                 .copy_from_slice(&piece[(from - start) as usize..(to - start) as usize]);
         }
+    }
+
+    /// An image that equals this one within `span`.
+    pub(crate) fn excerpt(&self, span: Range<u64>) -> Self {
+        Self { pieces: self.touching(span).map(|(&start, piece)| (start, piece.clone())).collect() }
+    }
+
+    fn touching(&self, span: Range<u64>) -> impl Iterator<Item = (&u64, &Bytes)> {
+        let before_end = self.pieces.range(..span.end).rev();
+        before_end.take_while(move |(start, piece)| *start + piece.len() as u64 > span.start)
     }
 }

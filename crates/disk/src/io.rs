@@ -89,6 +89,12 @@ pub struct Completion {
 #[error("{0}")]
 pub struct IoError(pub String);
 
+impl From<std::io::Error> for IoError {
+    fn from(error: std::io::Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
 /// Where a device delivers completions.
 pub type Sink = Arc<dyn Fn(Completion) + Send + Sync>;
 

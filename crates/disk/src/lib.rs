@@ -1,4 +1,8 @@
 //! Devices: what a store reads, writes and flushes. Nothing here knows what the bytes mean.
+//!
+//! [`open`] gives a real [`Disk`], and [`SimDisk`] is its stand-in for simulations. Both suffer
+//! the same [`Faults`] and power cuts, and can be timed as the same [`Hdd`].
+//! `docs/disk-assumptions.md` says what a store may rely on.
 
 mod buffer;
 mod cache;
@@ -7,6 +11,7 @@ mod faults;
 mod hdd;
 mod image;
 mod io;
+mod real;
 mod sim;
 
 pub use buffer::Buffer;
@@ -14,4 +19,5 @@ pub use faults::Faults;
 pub use hdd::{DiskTime, Hdd, Head, Usage};
 pub use image::Image;
 pub use io::{Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
+pub use real::{Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open};
 pub use sim::{Counters, SimDisk};

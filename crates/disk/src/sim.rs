@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::cache::{CachedWrite, Mark, WriteCache};
 use crate::crash::{Crash, Fate};
-use crate::faults::Fault;
+use crate::faults::{Fault, Placement};
 use crate::{Command, Completion, Faults, Image, Io, IoError, IoId};
 
 /// A simulated disk, with no threads or clock. The same seed and calls give the same results.
@@ -230,26 +230,15 @@ impl SimDisk {
     fn write(&mut self, offset: u64, data: &[u8], fault: Option<Fault>) {
         self.counters.writes += 1;
         self.counters.written_bytes += data.len() as u64;
+        self.counters.misdirected_writes += u64::from(matches!(fault, Some(Fault::Misdirected(_))));
         // A copy, because the submitter's buffer may be far larger than the write.
-        let mut data = data.to_vec();
-        let (offset, fate) = match fault {
-            None => (offset, Fate::Kept),
-            Some(Fault::Refused) => return,
-            Some(Fault::Interrupted) => (offset, Fate::draw(&mut self.rng)),
-            Some(Fault::Misdirected(elsewhere)) => {
-                self.counters.misdirected_writes += 1;
-                (elsewhere, Fate::Kept)
-            }
-            Some(flip @ Fault::Flip(_)) => {
-                flip.corrupt(&mut data);
-                (offset, Fate::Kept)
-            }
-        };
+        let data = Bytes::copy_from_slice(data);
+        let Placement { offset, data, fate } = Placement::of(&mut self.rng, offset, data, fault);
         if fate == Fate::Kept {
             let sectors = self.sectors(offset, data.len());
             self.unreadable_sectors.retain(|sector| !sectors.contains(sector));
         }
-        for part in self.landed(CachedWrite { offset, data: data.into() }, fate) {
+        for part in self.landed(CachedWrite { offset, data }, fate) {
             self.cache.push(part.offset, part.data);
         }
     }
@@ -297,16 +286,15 @@ impl SimDisk {
         survivors
     }
 
-    fn landed(&mut self, write: CachedWrite, fate: Fate) -> Vec<CachedWrite> {
+    fn landed(
+        &mut self,
+        write: CachedWrite,
+        fate: Fate,
+    ) -> impl Iterator<Item = CachedWrite> + use<> {
         self.counters.dropped_writes += u64::from(fate == Fate::Dropped);
         self.counters.torn_writes += u64::from(fate == Fate::Torn);
-        let parts = fate.landed(&mut self.rng, write.data.len(), self.sector_bytes).into_iter();
-        parts
-            .map(|part| CachedWrite {
-                offset: write.offset + part.start as u64,
-                data: write.data.slice(part),
-            })
-            .collect()
+        let parts = fate.parts(&mut self.rng, write.offset, &write.data, self.sector_bytes);
+        parts.map(|(offset, data)| CachedWrite { offset, data })
     }
 
     fn sectors(&self, offset: u64, len: usize) -> std::ops::Range<u64> {

@@ -1,0 +1,167 @@
+//! Opening, locking and creating a disk's file, and blocking I/O on it.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+
+use crate::{Buffer, Command, IoError};
+
+/// The unit of every request to a real disk.
+pub const SECTOR_BYTES: usize = 4096;
+
+/// A killed process keeps its lock until the kernel has finished its I/O, which is what stops a
+/// late write from landing under its successor. So a successor is patient.
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+const LOCK_RETRY: Duration = Duration::from_millis(5);
+
+/// Why a disk's file could not be opened. Its contents are untouched.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// There is no such file, and none was to be made.
+    #[error("the disk {0} does not exist; check the path, and that its drive is attached")]
+    Missing(PathBuf),
+    /// Another process has it, or it is a mounted device.
+    #[error("the disk {0} is in use; stop the process that has it open, or unmount it")]
+    InUse(PathBuf),
+    /// It is a directory, a pipe or the like.
+    #[error("{0} is neither a file nor a block device; check the path")]
+    NotADisk(PathBuf),
+    /// The operating system refused.
+    #[error("cannot open the disk {path} ({source}); check its folder and permissions")]
+    Io {
+        /// Which disk.
+        path: PathBuf,
+        /// What the operating system said.
+        source: io::Error,
+    },
+}
+
+/// A file or block device that this process has to itself.
+#[derive(Debug)]
+pub(super) struct DiskFile {
+    file: File,
+    size_bytes: u64,
+    direct: bool,
+}
+
+impl DiskFile {
+    pub fn open(path: &Path, create_bytes: Option<u64>) -> Result<Self, OpenError> {
+        Self::claim(path, create_bytes).map_err(|source| match source.kind() {
+            ErrorKind::NotFound if create_bytes.is_none() => OpenError::Missing(path.into()),
+            ErrorKind::ResourceBusy => OpenError::InUse(path.into()),
+            ErrorKind::NotSeekable => OpenError::NotADisk(path.into()),
+            _ => OpenError::Io { path: path.into(), source },
+        })
+    }
+
+    fn claim(path: &Path, create_bytes: Option<u64>) -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).mode(0o600);
+        match path.metadata().map(|metadata| metadata.file_type()) {
+            // On a block device this flag makes the kernel refuse one that is mounted.
+            Ok(kind) if kind.is_block_device() => options.custom_flags(OFlags::EXCL.bits() as i32),
+            Ok(kind) if !kind.is_file() => return Err(ErrorKind::NotSeekable.into()),
+            _ => options.create(create_bytes.is_some()),
+        };
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        let mut file = loop {
+            match options.open(path).and_then(lock) {
+                Err(busy)
+                    if busy.kind() == ErrorKind::ResourceBusy && Instant::now() < deadline =>
+                {
+                    std::thread::sleep(LOCK_RETRY);
+                }
+                outcome => break outcome?,
+            }
+        };
+        // A crash in mid-creation leaves an empty file, so that counts as missing.
+        if let Some(size_bytes) = create_bytes
+            && file.seek(SeekFrom::End(0))? == 0
+        {
+            sync_folder_of(path)?;
+            file.set_len(size_bytes)?;
+            file.sync_all()?;
+        }
+        let len = file.seek(SeekFrom::End(0))?;
+        let direct = bypass_page_cache(&file)?;
+        Ok(Self { file, size_bytes: len - len % SECTOR_BYTES as u64, direct })
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.direct
+    }
+
+    pub fn check(&self, command: &Command) -> Result<(), IoError> {
+        command.check(self.size_bytes, SECTOR_BYTES)
+    }
+
+    pub fn execute(&self, command: &Command) -> Result<Bytes, IoError> {
+        self.check(command)?;
+        match command {
+            Command::Read { offset, len } => return Ok(self.read(*offset, *len)?.freeze()),
+            Command::Write { offset, data } => self.write(*offset, data)?,
+            Command::Flush => self.flush()?,
+            Command::Yield => {}
+        }
+        Ok(Bytes::new())
+    }
+
+    pub fn read(&self, offset: u64, len: usize) -> io::Result<Buffer> {
+        let mut buffer = Buffer::with_capacity(len);
+        buffer.resize(len);
+        self.file.read_exact_at(&mut buffer, offset)?;
+        Ok(buffer)
+    }
+
+    pub fn write(&self, offset: u64, data: &Bytes) -> io::Result<()> {
+        self.file.write_all_at(&Buffer::aligned(data), offset)
+    }
+
+    pub fn flush(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+impl AsRawFd for DiskFile {
+    fn as_raw_fd(&self) -> RawFd {
+        self.file.as_raw_fd()
+    }
+}
+
+fn lock(file: File) -> io::Result<File> {
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(ErrorKind::ResourceBusy.into()),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
+/// Turns direct I/O on where it works. Some file systems take the flag and then refuse requests.
+fn bypass_page_cache(file: &File) -> io::Result<bool> {
+    let flags = fcntl_getfl(file)?;
+    if fcntl_setfl(file, flags | OFlags::DIRECT).is_err() {
+        return Ok(false);
+    }
+    let mut probe = Buffer::with_capacity(SECTOR_BYTES);
+    probe.resize(SECTOR_BYTES);
+    if file.read_at(&mut probe, 0).is_err_and(|error| error.kind() == ErrorKind::InvalidInput) {
+        fcntl_setfl(file, flags)?;
+        return Ok(false);
+    }
+    Ok(true)
+}

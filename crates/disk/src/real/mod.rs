@@ -1,0 +1,149 @@
+//! Real disks: a locked file, a way to drive it, and for tests faults and a timing profile.
+//!
+//! ```text
+//! Disk ─ [Paced] ─┬─ Ring ─────────────────┬─ DiskFile
+//!                 └─ Threads ─ [FaultyFile] ┘
+//! ```
+
+mod control;
+mod faulty;
+mod file;
+mod paced;
+mod queue;
+mod ring;
+mod threads;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::control::Control;
+use self::control::ControlFile;
+use self::faulty::FaultyFile;
+use self::file::DiskFile;
+pub use self::file::{OpenError, SECTOR_BYTES};
+use self::paced::Paced;
+use self::ring::Ring;
+use self::threads::Threads;
+use crate::{Device, Io, Sink, Usage};
+
+/// How to open a disk.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Options {
+    /// If the file is missing or empty, makes it sparse and of this size.
+    pub create_bytes: Option<u64>,
+    /// Makes the death of this process act like a power cut, and obeys the disk's [`Control`].
+    pub faults: bool,
+    /// How fast the disk is.
+    pub profile: Profile,
+    /// How requests reach the kernel.
+    pub interface: Interface,
+}
+
+/// How fast a disk is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Profile {
+    /// As fast as it really is.
+    #[default]
+    Native,
+    /// No faster than an [`Hdd`](crate::Hdd).
+    Hdd,
+}
+
+/// How requests reach the kernel.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Interface {
+    /// io_uring where it is allowed, and otherwise threads.
+    #[default]
+    Auto,
+    /// Plain blocking calls on a pool of threads. The fault layer always uses these.
+    Threads,
+}
+
+/// An open file or block device.
+///
+/// Sinks run on its own threads. Once it is dropped, requests in flight still complete, and then
+/// the file is unlocked.
+pub struct Disk {
+    size_bytes: u64,
+    driver: Arc<dyn Driver>,
+    paced: Option<Paced>,
+    description: String,
+}
+
+/// Carries out requests, as [`Device::submit`] describes.
+trait Driver: Send + Sync {
+    fn submit(&self, io: Io, sink: &Sink);
+}
+
+/// Opens the disk at `path` for this process alone. Blocks, for seconds if it is in use.
+pub fn open(path: &Path, options: &Options) -> Result<Arc<Disk>, OpenError> {
+    let failed = |source| OpenError::Io { path: path.into(), source };
+    let file = Arc::new(DiskFile::open(path, options.create_bytes)?);
+    let size_bytes = file.size_bytes();
+    let caching = if file.is_direct() { "direct" } else { "buffered" };
+    let control = options.faults.then(|| Arc::new(ControlFile::beside(path)));
+    let (driver, interface) = drive(file, control.clone(), options).map_err(failed)?;
+    let mut description = format!("{interface}, {caching}");
+    let paced = match options.profile {
+        Profile::Native => None,
+        Profile::Hdd => {
+            description += ", hdd profile";
+            Some(Paced::start(driver.clone(), control).map_err(failed)?)
+        }
+    };
+    Ok(Arc::new(Disk { size_bytes, driver, paced, description }))
+}
+
+fn drive(
+    file: Arc<DiskFile>,
+    control: Option<Arc<ControlFile>>,
+    options: &Options,
+) -> std::io::Result<(Arc<dyn Driver>, &'static str)> {
+    if let Some(control) = control {
+        let faulty = FaultyFile::new(file, control, options.profile);
+        let threads = Threads::start(move |command| faulty.execute(command))?;
+        return Ok((Arc::new(threads), "fault layer"));
+    }
+    if options.interface == Interface::Auto {
+        match Ring::start(file.clone()) {
+            Ok(ring) => return Ok((Arc::new(ring), "io_uring")),
+            Err(error) => tracing::info!(%error, "io_uring is unavailable; using threads"),
+        }
+    }
+    Ok((Arc::new(Threads::start(move |command| file.execute(command))?), "threads"))
+}
+
+impl Disk {
+    /// How it is driven, for a log line: `io_uring, direct`, say.
+    pub fn description(&self) -> &str {
+        &self.description
+    }
+
+    /// Where its time has gone, if it has the `hdd` profile.
+    pub fn usage(&self) -> Option<Usage> {
+        self.paced.as_ref().map(Paced::usage)
+    }
+}
+
+impl Device for Disk {
+    fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn submit(&self, io: Io, sink: &Sink) {
+        match &self.paced {
+            Some(paced) => paced.submit(io, sink),
+            None => self.driver.submit(io, sink),
+        }
+    }
+}
+
+impl std::fmt::Debug for Disk {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Disk({} bytes, {})", self.size_bytes, self.description)
+    }
+}

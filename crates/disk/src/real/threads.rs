@@ -1,0 +1,92 @@
+//! Drives a disk with blocking calls, on a pool of threads that grows with the load.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::Driver;
+use super::queue::Queue;
+use crate::{Command, Completion, Io, IoError, Sink};
+
+const MAX_THREADS: usize = 32;
+
+type Execute = dyn Fn(&Command) -> Result<Bytes, IoError> + Send + Sync;
+
+pub(super) struct Threads(Arc<Pool>);
+
+struct Pool {
+    execute: Box<Execute>,
+    state: Mutex<State>,
+    work: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    queue: Queue,
+    threads: usize,
+    busy_threads: usize,
+    closed: bool,
+}
+
+impl Threads {
+    pub fn start(
+        execute: impl Fn(&Command) -> Result<Bytes, IoError> + Send + Sync + 'static,
+    ) -> std::io::Result<Self> {
+        let pool =
+            Pool { execute: Box::new(execute), state: Mutex::default(), work: Condvar::new() };
+        let pool = Arc::new(pool);
+        pool.grow(&mut pool.state.lock())?;
+        Ok(Self(pool))
+    }
+}
+
+impl Driver for Threads {
+    fn submit(&self, io: Io, sink: &Sink) {
+        let mut state = self.0.state.lock();
+        state.queue.push(io, sink);
+        let wanted = MAX_THREADS.min(state.busy_threads + state.queue.ready());
+        if state.threads < wanted
+            && let Err(error) = self.0.grow(&mut state)
+        {
+            tracing::debug!(%error, "no further disk thread; the others will do the work");
+        }
+        drop(state);
+        self.0.work.notify_one();
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.state.lock().closed = true;
+        self.0.work.notify_all();
+    }
+}
+
+impl Pool {
+    fn grow(self: &Arc<Self>, state: &mut State) -> std::io::Result<()> {
+        let pool = self.clone();
+        std::thread::Builder::new().name("disk-io".into()).spawn(move || pool.serve())?;
+        state.threads += 1;
+        Ok(())
+    }
+
+    fn serve(&self) {
+        let mut state = self.state.lock();
+        loop {
+            if let Some((Io { id, command, priority }, sink)) = state.queue.pop() {
+                state.busy_threads += 1;
+                // The sink is also dropped unlocked: it may own the last handle to this pool.
+                MutexGuard::unlocked(&mut state, move || {
+                    sink(Completion { id, result: (self.execute)(&command) });
+                });
+                state.busy_threads -= 1;
+                state.queue.finished(priority);
+            } else if state.closed {
+                return;
+            } else {
+                self.work.wait(&mut state);
+            }
+        }
+    }
+}

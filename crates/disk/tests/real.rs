@@ -1,0 +1,242 @@
+//! Real files, under every way of driving them.
+
+#![cfg(test)]
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cairn_disk::{
+    Command, Completion, Control, Device, Disk, Faults, Interface, Io, IoError, IoId, OpenError,
+    Options, Priority, Profile, SECTOR_BYTES, Sink, open,
+};
+
+const SECTORS: usize = 2048;
+const PLAIN: Options = Options {
+    create_bytes: Some((SECTORS * SECTOR_BYTES) as u64),
+    faults: false,
+    profile: Profile::Native,
+    interface: Interface::Auto,
+};
+const FAULTY: Options = Options { faults: true, ..PLAIN };
+const HDD: Options = Options { profile: Profile::Hdd, ..PLAIN };
+const EVERY_KIND: [Options; 5] = [
+    PLAIN,
+    Options { interface: Interface::Threads, ..PLAIN },
+    FAULTY,
+    HDD,
+    Options { faults: true, ..HDD },
+];
+
+struct Scratch {
+    _folder: tempfile::TempDir,
+    path: PathBuf,
+    disk: Arc<Disk>,
+}
+
+impl Scratch {
+    fn new(options: &Options) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("disk");
+        Self { disk: open(&path, options).unwrap(), path, _folder: folder }
+    }
+
+    fn submit(&self, commands: impl IntoIterator<Item = Command>) -> mpsc::Receiver<Completion> {
+        let (sender, completions) = mpsc::channel();
+        let sink: Sink = Arc::new(move |completion| sender.send(completion).unwrap());
+        for (id, command) in (0..).map(IoId).zip(commands) {
+            let priority = if id.0 % 3 == 2 { Priority::Background } else { Priority::Foreground };
+            self.disk.submit(Io { id, command, priority }, &sink);
+        }
+        completions
+    }
+
+    fn run_all(&self, commands: impl IntoIterator<Item = Command>) -> Vec<Bytes> {
+        let mut completions: Vec<_> = self.submit(commands).iter().collect();
+        completions.sort_by_key(|completion| completion.id);
+        completions.into_iter().map(|completion| completion.result.unwrap()).collect()
+    }
+
+    fn run(&self, command: Command) -> Result<Bytes, IoError> {
+        self.submit([command]).recv().unwrap().result
+    }
+
+    fn control(&self, slowdown: u32, faults: Faults) {
+        Control { slowdown, faults }.apply_to(&self.path).unwrap();
+        // By now the last reading is stale, so the next request reads the file again.
+        std::thread::sleep(Duration::from_millis(100));
+    }
+
+    /// What a SIGKILL would leave now.
+    fn file_start(&self, sectors: usize) -> Vec<u8> {
+        let mut bytes = vec![0; sectors * SECTOR_BYTES];
+        std::fs::File::open(&self.path).unwrap().read_exact_at(&mut bytes, 0).unwrap();
+        bytes
+    }
+}
+
+fn filled(fill: usize) -> Vec<u8> {
+    vec![fill as u8; SECTOR_BYTES]
+}
+
+fn write(sector: usize, fill: usize) -> Command {
+    Command::Write { offset: (sector * SECTOR_BYTES) as u64, data: filled(fill).into() }
+}
+
+fn read(sector: usize) -> Command {
+    Command::Read { offset: (sector * SECTOR_BYTES) as u64, len: SECTOR_BYTES }
+}
+
+#[test]
+fn more_requests_than_fit_in_flight_each_complete_once_with_the_right_bytes() {
+    for options in EVERY_KIND {
+        let scratch = Scratch::new(&options);
+        let count = if options.profile == Profile::Hdd { 12 } else { 600 };
+        let expected: Vec<_> = (0..count).map(filled).collect();
+        assert_eq!(scratch.run_all((0..count).map(|at| write(at, at))).len(), count);
+        assert_eq!(scratch.run_all((0..count).map(read)), expected, "{options:?}");
+        scratch.run_all([Command::Yield, Command::Flush]);
+        assert!(scratch.file_start(count) == expected.concat(), "{options:?}");
+    }
+}
+
+#[test]
+fn a_request_off_the_disk_or_off_a_sector_fails_and_changes_nothing() {
+    for options in EVERY_KIND {
+        let scratch = Scratch::new(&options);
+        scratch.run(write(SECTORS, 1)).unwrap_err();
+        scratch.run(Command::Write { offset: 1, data: filled(1).into() }).unwrap_err();
+        assert_eq!(Some(scratch.path.metadata().unwrap().len()), options.create_bytes);
+        assert_eq!(scratch.run(read(0)).unwrap(), filled(0));
+    }
+}
+
+#[test]
+fn a_file_that_shrinks_gives_errors_rather_than_zeros() {
+    for options in EVERY_KIND {
+        let scratch = Scratch::new(&options);
+        let file = std::fs::File::options().write(true).open(&scratch.path).unwrap();
+        file.set_len(SECTOR_BYTES as u64).unwrap();
+        scratch.run(Command::Read { offset: 0, len: 2 * SECTOR_BYTES }).unwrap_err();
+    }
+}
+
+#[test]
+fn a_sink_may_submit_more_and_may_drop_the_disk() {
+    fn chain(disk: Arc<Disk>, left: usize, done: mpsc::Sender<()>) {
+        let io = Io { id: IoId(0), command: write(left, 1), priority: Priority::Foreground };
+        let next = disk.clone();
+        let sink: Sink = Arc::new(move |_| match left {
+            0 => done.send(()).unwrap(),
+            _ => chain(next.clone(), left - 1, done.clone()),
+        });
+        disk.submit(io, &sink);
+    }
+    for options in EVERY_KIND {
+        let Scratch { _folder, path, disk } = Scratch::new(&options);
+        let (done, finished) = mpsc::channel();
+        chain(disk, 10, done);
+        finished.recv().unwrap();
+        open(&path, &options).expect("the lock went with the last handle");
+    }
+}
+
+#[test]
+fn requests_in_flight_outlive_the_handle() {
+    for options in EVERY_KIND {
+        let scratch = Scratch::new(&options);
+        let completions = scratch.submit((0..30).map(read));
+        drop(scratch);
+        assert_eq!(completions.iter().filter(|completion| completion.result.is_ok()).count(), 30);
+    }
+}
+
+#[test]
+fn a_new_file_is_sparse_and_an_old_one_keeps_its_size() {
+    let Scratch { _folder, path, disk } =
+        Scratch::new(&Options { create_bytes: Some(1 << 34), ..PLAIN });
+    assert!(path.metadata().unwrap().blocks() < 1000);
+    drop(disk);
+    assert_eq!(open(&path, &PLAIN).unwrap().size_bytes(), 1 << 34);
+}
+
+#[test]
+fn what_is_missing_in_use_or_no_file_is_refused() {
+    let scratch = Scratch::new(&PLAIN);
+    scratch.run_all([write(0, 1)]);
+    assert!(matches!(open(&scratch.path, &PLAIN), Err(OpenError::InUse(_))));
+    assert_eq!(scratch.file_start(1), filled(1));
+
+    let missing = scratch.path.with_file_name("missing");
+    assert!(matches!(open(&missing, &Options::default()), Err(OpenError::Missing(_))));
+    assert!(!missing.exists());
+    assert!(matches!(open("/dev/null".as_ref(), &PLAIN), Err(OpenError::NotADisk(_))));
+}
+
+#[test]
+fn the_hdd_profile_is_never_faster_than_its_arithmetic() {
+    let (scratch, started) = (Scratch::new(&HDD), Instant::now());
+    scratch.run_all((1..=20).map(|at| read(at * 2)).chain([Command::Flush]));
+    let usage = scratch.disk.usage().unwrap();
+    let spent = usage.foreground.total() + usage.background.total();
+    assert_eq!(spent, Duration::from_nanos(20 * (7_000_000 + 4096 * 5) + 8_000_000));
+    assert!(started.elapsed() >= spent);
+}
+
+#[test]
+fn between_flushes_the_file_shows_what_a_power_cut_might_leave() {
+    let scratch = Scratch::new(&FAULTY);
+    let mut seen = BTreeSet::new();
+    let wanted = ["kept kept", "kept dropped", "dropped kept", "dropped dropped", "torn kept"];
+    for round in 1..2000 {
+        scratch.run_all([write(0, round)]);
+        scratch.run_all([write(1, round)]);
+        assert_eq!(scratch.run_all([read(0), read(1)]), [filled(round), filled(round)]);
+        let file = scratch.file_start(2);
+        assert!(file.iter().all(|&byte| byte == round as u8 || byte == (round - 1) as u8));
+        let fates = file.chunks(SECTOR_BYTES).map(|sector| match sector {
+            _ if sector == filled(round) => "kept",
+            _ if sector == filled(round - 1) => "dropped",
+            _ => "torn",
+        });
+        seen.insert(fates.collect::<Vec<_>>().join(" "));
+
+        scratch.run_all([Command::Flush]);
+        assert!(scratch.file_start(2) == filled(round).repeat(2));
+        if wanted.iter().all(|state| seen.contains(*state)) {
+            return;
+        }
+    }
+    panic!("only ever saw {seen:?}");
+}
+
+#[test]
+fn a_control_file_switches_faults_on_and_off() {
+    let (scratch, healthy) = (Scratch::new(&FAULTY), Faults::default());
+    scratch.control(1, Faults { read_flip: 1.0, flush_error: 1.0, write_error: 1.0, ..healthy });
+    let flipped = scratch.run(read(0)).unwrap();
+    assert_eq!(flipped.iter().map(|byte| byte.count_ones()).sum::<u32>(), 1);
+    scratch.run(write(9, 1)).unwrap_err();
+    scratch.run(Command::Flush).unwrap_err();
+
+    scratch.control(1, Faults { failed: true, ..healthy });
+    scratch.run(read(0)).unwrap_err();
+    scratch.run(write(0, 1)).unwrap_err();
+
+    scratch.control(1, healthy);
+    assert_eq!(scratch.run(read(0)).unwrap(), filled(0));
+}
+
+#[test]
+fn a_slowed_disk_takes_a_hundred_times_as_long() {
+    for (profile, least_millis) in [(Profile::Native, 9), (Profile::Hdd, 700)] {
+        let scratch = Scratch::new(&Options { profile, ..FAULTY });
+        scratch.control(100, Faults::default());
+        let started = Instant::now();
+        scratch.run_all([read(5)]);
+        assert!(started.elapsed() >= Duration::from_millis(least_millis));
+    }
+}
