@@ -1,6 +1,37 @@
 //! The cluster map and placement as pure functions, and the registry that keeps the map.
+//!
+//! A [`Map`] says which disks hold each partition and how far each can be trusted. It changes only
+//! by [`Change`]s, whose preconditions are the rules of the protocol: whoever proposes one may be
+//! paused, stale or confused, so nothing that matters for safety is left to the proposer's timing.
+//!
+//! - [`Members`] answers what a put or a get needs to know: who votes, and what a quorum is.
+//! - [`Map::grade`] says what a sync round has proved.
+//! - [`Map::troubles`] says why the cluster is not whole.
 
+mod apply;
+mod change;
+mod codec;
+mod disk;
 mod ids;
+mod map;
+mod members;
+mod partition;
+mod partition_set;
 pub mod registry;
+mod round;
+mod rule;
+mod tenant;
+mod trouble;
 
-pub use ids::{Epoch, NodeId};
+pub use change::{Change, Refusal};
+pub use codec::Undecodable;
+pub use disk::{Disk, Loss, Node, Presence};
+pub use ids::{BucketId, ClusterId, DiskId, Epoch, NodeId, PartitionId};
+pub use map::Map;
+pub use members::{Member, Members};
+pub use partition::{Move, Partition, REPLICAS};
+pub use partition_set::PartitionSet;
+pub use round::{Grade, Synced};
+pub use rule::Rule;
+pub use tenant::{AccessKey, Bucket};
+pub use trouble::Trouble;

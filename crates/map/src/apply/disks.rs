@@ -1,0 +1,114 @@
+//! The lives of nodes and disks.
+
+use std::sync::Arc;
+
+use super::{Applied, require};
+use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Presence, Refusal};
+
+impl Map {
+    pub(super) fn put_node(&mut self, name: &str, zone: &str, address: &str) -> Applied {
+        let known = self.node_named(name);
+        let node = Node {
+            id: known.map_or(NodeId(self.last_node.0 + 1), |node| node.id),
+            name: name.into(),
+            zone: zone.into(),
+            address: address.into(),
+            disks: known.map(|node| node.disks.clone()).unwrap_or_default(),
+        };
+        require(known != Some(&node), Refusal::AlreadySo)?;
+        self.last_node = self.last_node.max(node.id);
+        self.nodes.insert(node.id, Arc::new(node));
+        Ok(())
+    }
+
+    pub(super) fn remove_node(&mut self, id: NodeId) -> Applied {
+        let node = self.node(id).ok_or(Refusal::NoSuchNode(id))?;
+        require(node.disks.is_empty(), Refusal::NodeInUse(id))?;
+        self.nodes.remove(&id);
+        Ok(())
+    }
+
+    pub(super) fn add_disk(&mut self, node: NodeId, path: &str, capacity_bytes: u64) -> Applied {
+        require(self.disk_at(node, path).is_none(), Refusal::AlreadySo)?;
+        let owner = self.nodes.get_mut(&node).ok_or(Refusal::NoSuchNode(node))?;
+        self.last_disk.0 += 1;
+        let id = self.last_disk;
+        Arc::make_mut(owner).disks.push(id);
+        self.disks.insert(id, Arc::new(Disk::new(id, node, path.into(), capacity_bytes)));
+        Ok(())
+    }
+
+    pub(super) fn remove_disk(&mut self, id: DiskId) -> Applied {
+        let disk = self.disk(id).ok_or(Refusal::NoSuchDisk(id))?;
+        require(disk.partitions.is_empty(), Refusal::DiskInUse(id))?;
+        let node = disk.node;
+        let owner = self.nodes.get_mut(&node).ok_or(Refusal::NoSuchNode(node))?;
+        Arc::make_mut(owner).disks.retain(|&disk| disk != id);
+        self.disks.remove(&id);
+        Ok(())
+    }
+
+    pub(super) fn set_draining(&mut self, id: DiskId, draining: bool) -> Applied {
+        require(self.live_disk(id)?.draining != draining, Refusal::AlreadySo)?;
+        self.disk_mut(id).draining = draining;
+        Ok(())
+    }
+
+    pub(super) fn set_presence(&mut self, id: DiskId, opened_at: Epoch, new: Presence) -> Applied {
+        let disk = self.running_disk(id, opened_at)?;
+        require(disk.presence != new, Refusal::AlreadySo)?;
+        require(new != Presence::Up || disk.stopped.is_none(), Refusal::Overtaken)?;
+        match new {
+            Presence::Lost(loss) => return self.lose_disk(id, loss),
+            _ => self.disk_mut(id).presence = new,
+        }
+        Ok(())
+    }
+
+    pub(super) fn open_disk(
+        &mut self,
+        id: DiskId,
+        path: &str,
+        stamp: u64,
+        closed: Option<u64>,
+    ) -> Applied {
+        require(stamp > self.live_disk(id)?.stamp, Refusal::Overtaken)?;
+        let now = self.epoch;
+        let disk = self.disk_mut(id);
+        // A disk that never opened never received a write, so it has none to have lost.
+        let intact = disk.opened_at == Epoch(0) || (closed.is_some() && closed == disk.stopped);
+        if !intact {
+            disk.unsynced = disk.partitions.clone();
+            disk.voteless = disk.partitions.clone();
+        }
+        disk.path = path.into();
+        disk.presence = Presence::Up;
+        disk.opened_at = now;
+        disk.fenced_at = now;
+        disk.stamp = stamp;
+        disk.stopped = None;
+        // The opening fences as a round's beginning would, which saves it one.
+        disk.catching_up_since = Some(now);
+        Ok(())
+    }
+
+    pub(super) fn stop_disk(&mut self, id: DiskId, opened_at: Epoch, flush_count: u64) -> Applied {
+        self.running_disk(id, opened_at)?;
+        let disk = self.disk_mut(id);
+        disk.stopped = Some(flush_count);
+        disk.presence = Presence::Silent;
+        Ok(())
+    }
+
+    pub(super) fn lose_disk(&mut self, id: DiskId, loss: Loss) -> Applied {
+        let partitions = self.live_disk(id)?.partitions.clone();
+        let now = self.epoch;
+        let disk = self.disk_mut(id);
+        disk.presence = Presence::Lost(loss);
+        disk.fenced_at = now;
+        for partition in partitions.iter() {
+            self.mourn(partition, id);
+        }
+        Ok(())
+    }
+}

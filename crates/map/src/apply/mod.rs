@@ -1,0 +1,110 @@
+//! Applying changes. Every node does this, to the same deltas, and must get the same map.
+
+mod disks;
+mod rounds;
+mod seats;
+mod tenants;
+
+use std::sync::Arc;
+
+use crate::{Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, Refusal};
+
+type Applied = Result<(), Refusal>;
+
+impl Map {
+    /// Goes on to the next epoch by making all of `changes`, or else changes nothing.
+    pub fn apply(&mut self, changes: &[Change]) -> Applied {
+        let mut next = self.successor();
+        changes.iter().try_for_each(|change| next.amend(change))?;
+        *self = next;
+        Ok(())
+    }
+
+    /// This map at the next epoch, for a proposer to [`amend`](Self::amend).
+    pub fn successor(&self) -> Self {
+        Self { epoch: Epoch(self.epoch.0 + 1), ..self.clone() }
+    }
+
+    /// Makes one more change within this map's epoch. A refusal leaves the map as it was.
+    pub fn amend(&mut self, change: &Change) -> Applied {
+        match *change {
+            Change::PutNode { ref name, ref zone, ref address } => {
+                self.put_node(name, zone, address)
+            }
+            Change::RemoveNode { node } => self.remove_node(node),
+            Change::AddDisk { node, ref path, capacity_bytes } => {
+                self.add_disk(node, path, capacity_bytes)
+            }
+            Change::SetDraining { disk, draining } => self.set_draining(disk, draining),
+            Change::SetPresence { disk, opened_at, presence } => {
+                self.set_presence(disk, opened_at, presence)
+            }
+            Change::LoseDisk { disk, loss } => self.lose_disk(disk, loss),
+            Change::RemoveDisk { disk } => self.remove_disk(disk),
+            Change::OpenDisk { disk, ref path, stamp, closed } => {
+                self.open_disk(disk, path, stamp, closed)
+            }
+            Change::StopDisk { disk, opened_at, flush_count } => {
+                self.stop_disk(disk, opened_at, flush_count)
+            }
+            Change::MarkBehind { disk } => self.mark_behind(disk),
+            Change::BeginRound { disk, opened_at } => self.begin_round(disk, opened_at),
+            Change::FinishRound { disk, opened_at, stamp, ref synced } => {
+                self.finish_round(disk, opened_at, stamp, synced)
+            }
+            Change::Forgot { disk, opened_at, stamp, began, ref partitions } => {
+                self.forgot(disk, opened_at, stamp, began, partitions)
+            }
+            Change::Seal { partition, seal } => self.seal(partition, seal),
+            Change::Place { ref seats } => self.place(seats),
+            Change::Split { count } => self.split(count),
+            Change::StartMove { partition, from, to } => self.start_move(partition, from, to),
+            Change::CancelMove { partition } => self.cancel_move(partition),
+            Change::Reseat { partition, seats } => self.reseat(partition, seats),
+            Change::AcceptSurvivor { partition } => self.accept_survivor(partition),
+            Change::CreateBucket { ref name, created_ms, grouping_depth } => {
+                self.create_bucket(name, created_ms, grouping_depth)
+            }
+            Change::CloseBucket { bucket } => self.close_bucket(bucket),
+            Change::ReopenBucket { bucket, closing } => self.reopen_bucket(bucket, closing),
+            Change::RemoveBucket { bucket, closing } => self.remove_bucket(bucket, closing),
+            Change::PutAccessKey(ref key) => {
+                self.access_keys.insert(key.id.clone(), Arc::new(key.clone()));
+                Ok(())
+            }
+            Change::RemoveAccessKey { ref id } => {
+                self.access_keys.remove(id).map(drop).ok_or(Refusal::NoSuchAccessKey)
+            }
+        }
+    }
+
+    /// A disk that is in the map and not lost.
+    fn live_disk(&self, id: DiskId) -> Result<&Disk, Refusal> {
+        let disk = self.disk(id).ok_or(Refusal::NoSuchDisk(id))?;
+        require(!disk.is_lost(), Refusal::Lost(id))?;
+        Ok(disk)
+    }
+
+    /// A live disk that has not opened again since `opened_at`.
+    fn running_disk(&self, id: DiskId, opened_at: Epoch) -> Result<&Disk, Refusal> {
+        let disk = self.live_disk(id)?;
+        require(disk.opened_at == opened_at, Refusal::Overtaken)?;
+        Ok(disk)
+    }
+
+    fn known_partition(&self, id: PartitionId) -> Result<&Partition, Refusal> {
+        self.partition(id).ok_or(Refusal::NoSuchPartition(id))
+    }
+
+    fn disk_mut(&mut self, id: DiskId) -> &mut Disk {
+        Arc::make_mut(self.disks.get_mut(&id).expect("checked before anything is changed"))
+    }
+
+    fn partition_mut(&mut self, id: PartitionId) -> &mut Partition {
+        &mut self.partitions[id.0 as usize]
+    }
+}
+
+fn require(condition: bool, otherwise: Refusal) -> Applied {
+    if condition { Ok(()) } else { Err(otherwise) }
+}

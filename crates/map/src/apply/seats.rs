@@ -1,0 +1,149 @@
+//! Changes to which disks hold a partition.
+
+use super::{Applied, require};
+use crate::{DiskId, Map, Move, Partition, PartitionId, REPLICAS, Refusal};
+
+const MAX_PARTITIONS: usize = 1 << 24;
+
+impl Map {
+    pub(super) fn place(&mut self, placement: &[[DiskId; REPLICAS]]) -> Applied {
+        require(self.partitions.is_empty(), Refusal::AlreadySo)?;
+        let count = placement.len();
+        require(count.is_power_of_two() && count <= MAX_PARTITIONS, Refusal::BadPartitionCount)?;
+        let numbered = || (0..).map(PartitionId).zip(placement.iter().copied());
+        numbered().try_for_each(|(id, seats)| self.check_seats(id, seats, &[]))?;
+        for (id, seats) in numbered() {
+            self.partitions.push_back(Partition::new(seats, self.epoch));
+            seats.into_iter().for_each(|seat| self.disk_mut(seat).partitions.insert(id));
+        }
+        Ok(())
+    }
+
+    /// Checks that `seats` are on different nodes, and that all but the `kept` ones may join.
+    fn check_seats(&self, id: PartitionId, seats: [DiskId; REPLICAS], kept: &[DiskId]) -> Applied {
+        let [a, b, c] = seats.map(|seat| self.live_disk(seat));
+        let [a, b, c] = [a?, b?, c?];
+        let apart = a.node != b.node && b.node != c.node && c.node != a.node;
+        let willing = [a, b, c].iter().all(|disk| kept.contains(&disk.id) || disk.takes(id));
+        require(apart && willing, Refusal::BadSeats(id))
+    }
+
+    pub(super) fn split(&mut self, count: u32) -> Applied {
+        require(count > 0 && count == self.partition_count(), Refusal::Overtaken)?;
+        require(self.partitions.len() < MAX_PARTITIONS, Refusal::BadPartitionCount)?;
+        let now = self.epoch;
+        self.partitions.iter_mut().for_each(|partition| partition.reseated(now));
+        self.partitions = self.partitions.iter().chain(&self.partitions).cloned().collect();
+        for id in self.disks.keys().copied().collect::<Vec<_>>() {
+            self.disk_mut(id).sets_mut().into_iter().for_each(|set| set.double(count));
+        }
+        for set in [&mut self.moving, &mut self.doubted] {
+            set.extend(set.clone().into_iter().map(|id| PartitionId(id.0 + count)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_move(&mut self, id: PartitionId, from: DiskId, to: DiskId) -> Applied {
+        let partition = self.known_partition(id)?;
+        let mut staying = partition.seats.into_iter().filter(|&seat| seat != from);
+        let free = partition.moving.is_none() && partition.seat_of(from).is_some();
+        // A lost member is replaced before any other, or the next three would have no quorum.
+        require(free && staying.all(|seat| !self.seated(seat).is_lost()), Refusal::Overtaken)?;
+        require(self.may_join(id, from, to), Refusal::BadSeats(id))?;
+        let now = self.epoch;
+        let partition = self.partition_mut(id);
+        partition.moving = Some(Move { from, to });
+        partition.reseated(now);
+        self.disk_mut(to).partitions.insert(id);
+        self.moving.insert(id);
+        Ok(())
+    }
+
+    /// Always safe: every quorum during the move had two of the previous three.
+    pub(super) fn cancel_move(&mut self, id: PartitionId) -> Applied {
+        let moving = self.known_partition(id)?.moving.ok_or(Refusal::AlreadySo)?;
+        self.end_move(id, moving.to);
+        Ok(())
+    }
+
+    pub(super) fn finish_move(&mut self, id: PartitionId) {
+        let partition = self.partition_mut(id);
+        let Some(Move { from, to }) = partition.moving else { return };
+        let seat = partition.seat_of(from).expect("a move starts from a seat");
+        partition.seats[seat] = to;
+        partition.newcomers[seat] = false;
+        self.end_move(id, from);
+    }
+
+    fn end_move(&mut self, id: PartitionId, leaving: DiskId) {
+        let now = self.epoch;
+        let partition = self.partition_mut(id);
+        partition.moving = None;
+        partition.reseated(now);
+        self.disk_mut(leaving).leave(id);
+        self.moving.remove(&id);
+    }
+
+    /// Draws the consequences, for one of its partitions, of `lost` having just been lost.
+    pub(super) fn mourn(&mut self, id: PartitionId, lost: DiskId) {
+        if let Some(moving) = self.partitions[id.0 as usize].moving
+            && moving.from != lost
+        {
+            self.end_move(id, moving.to);
+        }
+        let partition = &self.partitions[id.0 as usize];
+        let mut seats = partition.seats.into_iter().zip(partition.newcomers);
+        if seats.all(|(seat, newcomer)| newcomer || self.seated(seat).is_lost()) {
+            // Nobody is left who held the older keys, so the newcomers have nobody to wait for.
+            self.cast_doubt(id);
+            let partition = self.partition_mut(id);
+            partition.promoted = false;
+            partition.newcomers = [false; REPLICAS];
+        }
+    }
+
+    fn cast_doubt(&mut self, id: PartitionId) {
+        self.partition_mut(id).doubt = Some(self.epoch);
+        self.doubted.insert(id);
+    }
+
+    pub(super) fn reseat(&mut self, id: PartitionId, seats: [DiskId; REPLICAS]) -> Applied {
+        require(self.awaits_reseating(id), Refusal::Overtaken)?;
+        let previous = self.known_partition(id)?.clone();
+        let lost = previous.seats.map(|seat| self.seated(seat).is_lost());
+        let survivor = lost.iter().position(|&lost| !lost);
+        require(survivor.is_none_or(|at| seats[at] == previous.seats[at]), Refusal::BadSeats(id))?;
+        self.check_seats(id, seats, survivor.map(|at| seats[at]).as_slice())?;
+
+        if !previous.promoted {
+            self.cast_doubt(id);
+        }
+        let now = self.epoch;
+        let partition = self.partition_mut(id);
+        partition.seats = seats;
+        partition.promoted = false;
+        partition.newcomers = lost.map(|lost| lost && survivor.is_some());
+        partition.reseated(now);
+        for at in (0..REPLICAS).filter(|&at| lost[at]) {
+            self.disk_mut(previous.seats[at]).leave(id);
+            let disk = self.disk_mut(seats[at]);
+            disk.partitions.insert(id);
+            disk.unsynced.insert(id);
+            disk.voteless.insert(id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn accept_survivor(&mut self, id: PartitionId) -> Applied {
+        let partition = self.known_partition(id)?;
+        let unproven = self.losses(id) > 1 && !partition.promoted;
+        require(unproven || partition.doubt.is_some(), Refusal::AlreadySo)?;
+        let now = self.epoch;
+        let partition = self.partition_mut(id);
+        partition.promoted |= unproven;
+        partition.doubt = None;
+        partition.fenced_at = now;
+        self.doubted.remove(&id);
+        Ok(())
+    }
+}

@@ -1,0 +1,49 @@
+//! Changes to buckets.
+
+use std::sync::Arc;
+
+use super::{Applied, require};
+use crate::{Bucket, BucketId, Epoch, Map, Refusal};
+
+impl Map {
+    pub(super) fn create_bucket(
+        &mut self,
+        name: &str,
+        created_ms: u64,
+        grouping_depth: u8,
+    ) -> Applied {
+        require(self.bucket_named(name).is_none(), Refusal::BucketExists)?;
+        self.last_bucket.0 += 1;
+        let id = self.last_bucket;
+        let bucket = Bucket { id, name: name.into(), created_ms, grouping_depth, closing: None };
+        self.buckets.insert(id, Arc::new(bucket));
+        self.bucket_names.insert(name.into(), id);
+        Ok(())
+    }
+
+    pub(super) fn close_bucket(&mut self, id: BucketId) -> Applied {
+        let bucket = self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?;
+        Arc::make_mut(bucket).closing = Some(self.epoch);
+        self.fenced_at = self.epoch;
+        Ok(())
+    }
+
+    pub(super) fn reopen_bucket(&mut self, id: BucketId, closing: Epoch) -> Applied {
+        Arc::make_mut(self.closed_bucket(id, closing)?).closing = None;
+        Ok(())
+    }
+
+    pub(super) fn remove_bucket(&mut self, id: BucketId, closing: Epoch) -> Applied {
+        let name = self.closed_bucket(id, closing)?.name.clone();
+        self.bucket_names.remove(&name);
+        self.buckets.remove(&id);
+        self.removed_buckets.insert(id);
+        Ok(())
+    }
+
+    fn closed_bucket(&mut self, id: BucketId, closing: Epoch) -> Result<&mut Arc<Bucket>, Refusal> {
+        let bucket = self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?;
+        require(bucket.closing == Some(closing), Refusal::Overtaken)?;
+        Ok(bucket)
+    }
+}

@@ -1,0 +1,113 @@
+//! Everything that can happen to the map, and why it may be refused.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccessKey, BucketId, DiskId, Epoch, Loss, NodeId, PartitionId, Presence, REPLICAS, Synced,
+};
+
+/// One step from a map to the next. Several may share an epoch.
+///
+/// A proposer cannot always tell whether its change was made, so each is harmless if it comes late
+/// or twice. Those that speak for a running disk name the epoch in which it opened, and are refused
+/// once it has opened again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "fields are named after what they set in the map")]
+pub enum Change {
+    /// Adds a node, or updates the one of that name.
+    PutNode { name: String, zone: String, address: String },
+    /// Removes a node that has no disks.
+    RemoveNode { node: NodeId },
+    /// Gives an id to a disk that is about to be formatted.
+    AddDisk { node: NodeId, path: String, capacity_bytes: u64 },
+    /// Starts or stops emptying a disk.
+    SetDraining { disk: DiskId, draining: bool },
+    /// Says whether a disk answers. This neither loses a disk nor brings a lost one back.
+    SetPresence { disk: DiskId, opened_at: Epoch, presence: Presence },
+    /// Gives up a disk's contents for ever.
+    LoseDisk { disk: DiskId, loss: Loss },
+    /// Removes a disk that is in no partition.
+    RemoveDisk { disk: DiskId },
+
+    /// A disk starts to serve, having durably raised its stamp. It is unsynced, unless `closed`
+    /// is the flush count that it reported when it stopped.
+    OpenDisk { disk: DiskId, path: String, stamp: u64, closed: Option<u64> },
+    /// A disk has flushed all that it received, and stopped.
+    StopDisk { disk: DiskId, opened_at: Epoch, flush_count: u64 },
+    /// A write is about to be acknowledged that a disk has not received. Afterwards the write must
+    /// still find [`Member::excused`](crate::Member::excused), at the epoch of its quorum.
+    MarkBehind { disk: DiskId },
+    /// Fences a disk's partitions, so that a round can clear its behind record.
+    BeginRound { disk: DiskId, opened_at: Epoch },
+    /// Records what a round proved. Partitions that have since been overtaken are passed over.
+    FinishRound { disk: DiskId, opened_at: Epoch, stamp: u64, synced: Vec<Synced> },
+    /// A disk has no keys left of partitions that it had left by `began`.
+    Forgot {
+        disk: DiskId,
+        opened_at: Epoch,
+        stamp: u64,
+        began: Epoch,
+        partitions: Vec<PartitionId>,
+    },
+    /// Refuses client commits with versions from before `seal`, an epoch that the partition
+    /// reached minutes ago. The floor follows once each member has had a round with both peers.
+    Seal { partition: PartitionId, seal: Epoch },
+
+    /// Creates the partitions: a power of two of them.
+    Place { seats: Vec<[DiskId; REPLICAS]> },
+    /// Doubles the number of partitions from `count`, moving no data.
+    Split { count: u32 },
+    /// Starts a move. It ends by itself, when the joining disk finishes a round.
+    StartMove { partition: PartitionId, from: DiskId, to: DiskId },
+    /// Abandons a move.
+    CancelMove { partition: PartitionId },
+    /// Gives away the lost seats of a partition that has two or three. The survivor keeps its own.
+    Reseat { partition: PartitionId, seats: [DiskId; REPLICAS] },
+    /// An operator takes what is left of a partition for the truth.
+    AcceptSurvivor { partition: PartitionId },
+
+    /// Creates a bucket.
+    CreateBucket { name: String, created_ms: u64, grouping_depth: u8 },
+    /// Stops a bucket's writes, and fences every partition, so that it can be seen to be empty.
+    CloseBucket { bucket: BucketId },
+    /// Undoes the closing at that epoch.
+    ReopenBucket { bucket: BucketId, closing: Epoch },
+    /// Removes a bucket that has been closed since that epoch.
+    RemoveBucket { bucket: BucketId, closing: Epoch },
+    /// Adds an access key, or replaces the one of that id.
+    PutAccessKey(AccessKey),
+    /// Revokes an access key.
+    RemoveAccessKey { id: String },
+}
+
+/// Why a change does not apply to a map.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's message documents it")]
+pub enum Refusal {
+    #[error("that is already so")]
+    AlreadySo,
+    #[error("the map has moved on since this was decided; try again")]
+    Overtaken,
+    #[error("{0} is not in the cluster")]
+    NoSuchNode(NodeId),
+    #[error("{0} is not in the cluster")]
+    NoSuchDisk(DiskId),
+    #[error("there is no {0}")]
+    NoSuchPartition(PartitionId),
+    #[error("there is no such bucket")]
+    NoSuchBucket,
+    #[error("there is no such access key")]
+    NoSuchAccessKey,
+    #[error("a bucket of that name exists")]
+    BucketExists,
+    #[error("{0} is lost; it can only rejoin under a new id")]
+    Lost(DiskId),
+    #[error("{0} still holds partitions; drain it first")]
+    DiskInUse(DiskId),
+    #[error("{0} still has disks; remove them first")]
+    NodeInUse(NodeId),
+    #[error("{0} needs three disks in service, on different nodes, with nothing of it left over")]
+    BadSeats(PartitionId),
+    #[error("the number of partitions must be a power of two, up to 2^24")]
+    BadPartitionCount,
+}

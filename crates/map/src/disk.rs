@@ -1,0 +1,160 @@
+//! Nodes and disks, as the map knows them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, Epoch, NodeId, PartitionId, PartitionSet};
+
+/// One process, with its disks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Given by the map.
+    pub id: NodeId,
+    /// Given by the operator; unique.
+    pub name: String,
+    /// Its rack or site: what may fail together with it.
+    pub zone: String,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Every disk of its that is in the map, lost ones too.
+    pub disks: Vec<DiskId>,
+}
+
+/// Whether a disk can be counted on to answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    /// It serves, as far as the controller knows.
+    Up,
+    /// It has stopped, or has not been heard of for some seconds. Only a hint.
+    Silent,
+    /// It has been away so long that its partitions are rebuilt elsewhere. Its contents are still
+    /// trusted if it returns: a timeout never loses a disk.
+    GivenUp,
+    /// Its contents will never be used again.
+    Lost(Loss),
+}
+
+/// How a disk was lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// There was nothing on it.
+    Blank,
+    /// It lacked something that it was known to hold.
+    Old,
+    /// A write failed, or it no longer knows which keys it has.
+    Failed,
+    /// An operator said so.
+    Declared,
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Blank => "it came back blank",
+            Self::Old => "it came back old",
+            Self::Failed => "it failed",
+            Self::Declared => "an operator said so",
+        })
+    }
+}
+
+/// One disk: where it is, what it holds, and the marks against it.
+///
+/// Marks are kept here and not with the partitions, so that a disk's crash changes one entry of
+/// the map, and a healthy disk's marks take no room.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    /// Given by the map, and written on the disk.
+    pub id: DiskId,
+    /// Whose it is.
+    pub node: NodeId,
+    /// Where its node last found it. That is all there is to tell a blank disk by.
+    pub path: String,
+    /// Its weight in placement.
+    pub capacity_bytes: u64,
+    /// Whether it answers.
+    pub presence: Presence,
+    /// An operator wants it emptied.
+    pub draining: bool,
+
+    /// When it last opened; zero if it never has.
+    pub opened_at: Epoch,
+    /// When it last opened, began a round or was lost. None of its partitions has a lower epoch.
+    pub fenced_at: Epoch,
+    /// A count that the disk raises, durably, before it tells the map anything about its contents.
+    /// A disk that shows a lower one is old.
+    pub stamp: u64,
+    /// Its final flush count, if it has stopped cleanly since it last opened.
+    pub stopped: Option<u64>,
+    /// When it began a round, unless it has been recorded as behind since. Until this is set, one
+    /// behind record covers every later write, so an outage costs one change to the map.
+    pub catching_up_since: Option<Epoch>,
+
+    /// Those that it is a member of, or is joining.
+    pub partitions: PartitionSet,
+    /// Where it has not had a round with both peers since it crashed.
+    pub unsynced: PartitionSet,
+    /// Where it is unsynced, and has not got its vote back by merging with one peer either.
+    pub voteless: PartitionSet,
+    /// Where writes may have been acknowledged that it never received.
+    pub behind: PartitionSet,
+    /// Those that it has left but still has keys of. It may not join them.
+    pub leftover: PartitionSet,
+}
+
+impl Disk {
+    pub(crate) fn new(id: DiskId, node: NodeId, path: String, capacity_bytes: u64) -> Self {
+        Self {
+            id,
+            node,
+            path,
+            capacity_bytes,
+            presence: Presence::Silent,
+            draining: false,
+            opened_at: Epoch(0),
+            fenced_at: Epoch(0),
+            stamp: 0,
+            stopped: None,
+            catching_up_since: None,
+            partitions: PartitionSet::default(),
+            unsynced: PartitionSet::default(),
+            voteless: PartitionSet::default(),
+            behind: PartitionSet::default(),
+            leftover: PartitionSet::default(),
+        }
+    }
+
+    /// Whether its contents will never be used again.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.presence, Presence::Lost(_))
+    }
+
+    /// Whether it is lost or given up: its partitions are to be rebuilt without waiting for it.
+    pub fn is_gone(&self) -> bool {
+        self.is_lost() || self.presence == Presence::GivenUp
+    }
+
+    /// Whether it could stand alone for `partition`, if both its peers were lost.
+    pub fn is_unmarked(&self, partition: PartitionId) -> bool {
+        !self.unsynced.contains(partition) && !self.behind.contains(partition)
+    }
+
+    /// Whether it is in service, and has nothing to do with `partition` so far.
+    pub fn takes(&self, partition: PartitionId) -> bool {
+        let known = self.partitions.contains(partition) || self.leftover.contains(partition);
+        !known && !self.is_gone() && !self.draining
+    }
+
+    pub(crate) fn sets_mut(&mut self) -> [&mut PartitionSet; 5] {
+        let Self { partitions, unsynced, voteless, behind, leftover, .. } = self;
+        [partitions, unsynced, voteless, behind, leftover]
+    }
+
+    pub(crate) fn leave(&mut self, partition: PartitionId) {
+        self.sets_mut().into_iter().for_each(|set| set.remove(partition));
+        if !self.is_lost() {
+            self.leftover.insert(partition);
+        }
+    }
+}

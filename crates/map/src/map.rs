@@ -1,0 +1,202 @@
+//! The map itself, and how to look things up in it.
+
+use std::hash::Hasher;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::{
+    AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
+    PartitionId, Rule,
+};
+
+/// The whole cluster at one epoch.
+///
+/// Its collections share structure, so a clone costs nothing, and a change costs in proportion to
+/// what it touches however large the cluster is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    pub(crate) cluster: ClusterId,
+    /// Secret, so that a client cannot choose keys that all land on the same disks.
+    pub(crate) hash_key: (u64, u64),
+    pub(crate) omitted: Option<Rule>,
+    pub(crate) epoch: Epoch,
+    /// No partition has a lower epoch.
+    pub(crate) fenced_at: Epoch,
+    pub(crate) last_node: NodeId,
+    pub(crate) last_disk: DiskId,
+    pub(crate) last_bucket: BucketId,
+    pub(crate) nodes: OrdMap<NodeId, Arc<Node>>,
+    pub(crate) disks: OrdMap<DiskId, Arc<Disk>>,
+    /// None at first, and then a power of two.
+    pub(crate) partitions: Vector<Partition>,
+    /// Those with a move under way.
+    pub(crate) moving: OrdSet<PartitionId>,
+    /// Those with a doubt.
+    pub(crate) doubted: OrdSet<PartitionId>,
+    pub(crate) buckets: OrdMap<BucketId, Arc<Bucket>>,
+    pub(crate) bucket_names: OrdMap<String, BucketId>,
+    pub(crate) removed_buckets: OrdSet<BucketId>,
+    pub(crate) access_keys: OrdMap<String, Arc<AccessKey>>,
+}
+
+impl Map {
+    /// A cluster with nothing in it, at epoch one. Both arguments must be fresh randomness.
+    pub fn new(cluster: ClusterId, hash_key: (u64, u64)) -> Self {
+        Self {
+            cluster,
+            hash_key,
+            omitted: None,
+            epoch: Epoch(1),
+            fenced_at: Epoch(0),
+            last_node: NodeId(0),
+            last_disk: DiskId(0),
+            last_bucket: BucketId(0),
+            nodes: OrdMap::new(),
+            disks: OrdMap::new(),
+            partitions: Vector::new(),
+            moving: OrdSet::new(),
+            doubted: OrdSet::new(),
+            buckets: OrdMap::new(),
+            bucket_names: OrdMap::new(),
+            removed_buckets: OrdSet::new(),
+            access_keys: OrdMap::new(),
+        }
+    }
+
+    /// The same cluster, but unsafe. For simulations, which must notice.
+    pub fn omitting(self, rule: Option<Rule>) -> Self {
+        Self { omitted: rule, ..self }
+    }
+
+    /// Always true outside simulations.
+    pub fn obeys(&self, rule: Rule) -> bool {
+        self.omitted != Some(rule)
+    }
+
+    /// Which cluster this is.
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// Which version of the map this is.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// One node.
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(&id).map(Arc::as_ref)
+    }
+
+    /// One node, by the operator's name for it. This searches them all.
+    pub fn node_named(&self, name: &str) -> Option<&Node> {
+        self.nodes().find(|node| node.name == name)
+    }
+
+    /// In order of id.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values().map(Arc::as_ref)
+    }
+
+    /// One disk.
+    pub fn disk(&self, id: DiskId) -> Option<&Disk> {
+        self.disks.get(&id).map(Arc::as_ref)
+    }
+
+    /// In order of id.
+    pub fn disks(&self) -> impl Iterator<Item = &Disk> {
+        self.disks.values().map(Arc::as_ref)
+    }
+
+    /// The disks of one node.
+    pub fn disks_of(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
+        self.node(node).into_iter().flat_map(|node| &node.disks).map(|&id| self.seated(id))
+    }
+
+    /// The disk at `path` on `node`, unless it is lost.
+    pub fn disk_at(&self, node: NodeId, path: &str) -> Option<&Disk> {
+        self.disks_of(node).find(|disk| disk.path == path && !disk.is_lost())
+    }
+
+    /// A disk that a partition or a node of this map names.
+    pub fn seated(&self, id: DiskId) -> &Disk {
+        self.disk(id).expect("a disk is removed only once nothing names it")
+    }
+
+    /// Zero until the first placement, and then a power of two that only grows.
+    pub fn partition_count(&self) -> u32 {
+        self.partitions.len() as u32
+    }
+
+    /// One partition.
+    pub fn partition(&self, id: PartitionId) -> Option<&Partition> {
+        self.partitions.get(id.0 as usize)
+    }
+
+    /// In order of id.
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        (0..).map(PartitionId).zip(&self.partitions)
+    }
+
+    /// The partitions that `disk` is a member of, or is joining.
+    pub fn partitions_of<'a>(
+        &'a self,
+        disk: &'a Disk,
+    ) -> impl Iterator<Item = (PartitionId, &'a Partition)> {
+        disk.partitions.iter().map(|id| (id, &self.partitions[id.0 as usize]))
+    }
+
+    /// The partitions with a move under way.
+    pub fn moving(&self) -> impl Iterator<Item = PartitionId> {
+        self.moving.iter().copied()
+    }
+
+    /// The partitions that wait for an operator to accept their survivor.
+    pub fn doubted(&self) -> impl Iterator<Item = PartitionId> {
+        self.doubted.iter().copied()
+    }
+
+    /// The partition of the keys of `bucket` that are grouped under `group`; `None` before the
+    /// first placement. When the count doubles from n, partition p becomes p and p + n.
+    pub fn partition_of(&self, bucket: BucketId, group: &[u8]) -> Option<PartitionId> {
+        let mask = self.partition_count().checked_sub(1)?;
+        let mut hasher = SipHasher13::new_with_keys(self.hash_key.0, self.hash_key.1);
+        hasher.write(&bucket.0.to_le_bytes());
+        hasher.write(group);
+        Some(PartitionId(hasher.finish() as u32 & mask))
+    }
+
+    /// One bucket.
+    pub fn bucket(&self, id: BucketId) -> Option<&Arc<Bucket>> {
+        self.buckets.get(&id)
+    }
+
+    /// One bucket, by the clients' name for it.
+    pub fn bucket_named(&self, name: &str) -> Option<&Arc<Bucket>> {
+        self.bucket(*self.bucket_names.get(name)?)
+    }
+
+    /// In order of name.
+    pub fn buckets(&self) -> impl Iterator<Item = &Arc<Bucket>> {
+        self.bucket_names.values().filter_map(|&id| self.bucket(id))
+    }
+
+    /// The buckets whose keys are garbage. That a bucket is not in the map would be too weak a
+    /// reason to destroy them: the map may have been rebuilt from an older copy.
+    pub fn removed_buckets(&self) -> &OrdSet<BucketId> {
+        &self.removed_buckets
+    }
+
+    /// One access key.
+    pub fn access_key(&self, id: &str) -> Option<&AccessKey> {
+        self.access_keys.get(id).map(Arc::as_ref)
+    }
+
+    /// In order of id.
+    pub fn access_keys(&self) -> impl Iterator<Item = &AccessKey> {
+        self.access_keys.values().map(Arc::as_ref)
+    }
+}

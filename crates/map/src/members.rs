@@ -1,0 +1,100 @@
+//! All that a put or a get needs to know about its partition.
+
+use smallvec::SmallVec;
+
+use crate::{DiskId, Epoch, Map, NodeId, PartitionId, Presence, REPLICAS, Rule};
+
+/// One disk's standing in one partition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Member {
+    /// Which disk.
+    pub disk: DiskId,
+    /// Where it is.
+    pub node: NodeId,
+    /// Whether it is worth asking.
+    pub presence: Presence,
+    /// Whether its answer to a version query counts. Its flushes count unless it is lost.
+    pub votes: bool,
+    /// Whether a write whose quorum is from [`Members::epoch`] may be acknowledged without this
+    /// disk having received it: it is lost, or on record as behind.
+    pub excused: bool,
+    previous: bool,
+    next: bool,
+}
+
+impl Member {
+    /// Whether its contents will never be used again.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.presence, Presence::Lost(_))
+    }
+}
+
+/// A partition's disks at one epoch.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Members {
+    /// Which partition.
+    pub partition: PartitionId,
+    /// The partition's epoch. All the answers that make one quorum must come from the same.
+    pub epoch: Epoch,
+    /// Client commits with versions from epochs before this one are refused.
+    pub seal: Epoch,
+    /// Tombstones with versions from epochs before this one equal absence.
+    pub floor: Epoch,
+    /// If set, absence and versions from epochs before this one may be stale.
+    pub doubt: Option<Epoch>,
+    /// Three, and during a move the joining disk after them.
+    pub disks: SmallVec<[Member; REPLICAS + 1]>,
+}
+
+impl Members {
+    /// The standing of `disk`, if it is a member or is joining.
+    pub fn get(&self, disk: DiskId) -> Option<&Member> {
+        self.disks.iter().find(|member| member.disk == disk)
+    }
+
+    /// Whether the chosen disks include two of the previous three and two of the next three.
+    pub fn is_quorum(&self, mut chosen: impl FnMut(&Member) -> bool) -> bool {
+        let (mut previous, mut next) = (0, 0);
+        for member in self.disks.iter().filter(|member| !member.is_lost() && chosen(member)) {
+            previous += usize::from(member.previous);
+            next += usize::from(member.next);
+        }
+        previous > REPLICAS / 2 && next > REPLICAS / 2
+    }
+}
+
+impl Map {
+    /// The standing of each disk of a partition.
+    pub fn members(&self, id: PartitionId) -> Option<Members> {
+        let partition = self.partition(id)?;
+        let next_seats = partition.next_seats();
+        let mut epoch = self.fenced_at.max(partition.fenced_at);
+        let mut disks = SmallVec::new();
+        for disk in partition.disks().map(|disk| self.seated(disk)) {
+            epoch = epoch.max(disk.fenced_at);
+            let next = next_seats.contains(&disk.id);
+            let joining = partition.is_joined_by(disk.id);
+            // A joining disk may vote with nothing on it: every quorum has two of the previous
+            // three as well, and they have all that it lacks.
+            let trusted = joining || !disk.voteless.contains(id);
+            let on_record = disk.catching_up_since.is_none() && disk.behind.contains(id);
+            disks.push(Member {
+                disk: disk.id,
+                node: disk.node,
+                presence: disk.presence,
+                votes: !disk.is_lost() && (trusted || !self.obeys(Rule::UnsyncedDoNotVote)),
+                excused: disk.is_lost() || on_record || !self.obeys(Rule::BehindRecords),
+                previous: if self.obeys(Rule::JointQuorums) { !joining } else { next },
+                next,
+            });
+        }
+        Some(Members {
+            partition: id,
+            epoch,
+            seal: if self.obeys(Rule::Seal) { partition.seal } else { Epoch(0) },
+            floor: partition.floor,
+            doubt: partition.doubt,
+            disks,
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! A partition, as the map knows it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, Epoch};
+
+/// How many disks hold each partition.
+pub const REPLICAS: usize = 3;
+
+/// One member giving its seat to another disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The member that leaves.
+    pub from: DiskId,
+    /// The disk that joins.
+    pub to: DiskId,
+}
+
+/// Who holds a partition, and what may be forgotten in it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// Its members; during a move, the previous three.
+    pub seats: [DiskId; REPLICAS],
+    /// The move under way.
+    pub moving: Option<Move>,
+    /// Client commits with versions from epochs before this one are refused.
+    pub seal: Epoch,
+    /// Tombstones with versions from epochs before this one equal absence.
+    pub floor: Epoch,
+    /// For each seat, the seal as of its last round with both peers: below that, it has all that
+    /// they have. The floor is the least of the three.
+    pub settled: [Epoch; REPLICAS],
+    /// Two members are lost, and the third has shown that it has every acknowledged write.
+    pub promoted: bool,
+    /// For each seat, whether it was given away after two losses, to a disk that has not yet
+    /// copied the survivor.
+    pub newcomers: [bool; REPLICAS],
+    /// Two members were lost and the third could not vouch for them. Absence, and versions from
+    /// epochs before this one, may be stale.
+    pub doubt: Option<Epoch>,
+    /// When its seats or its move last changed. Rounds from before then prove nothing.
+    pub seated_at: Epoch,
+    /// When it was last fenced on its own account. Its members' fences count as well.
+    pub(crate) fenced_at: Epoch,
+}
+
+impl Partition {
+    pub(crate) fn new(seats: [DiskId; REPLICAS], now: Epoch) -> Self {
+        Self {
+            seats,
+            moving: None,
+            seal: Epoch(0),
+            floor: Epoch(0),
+            settled: [Epoch(0); REPLICAS],
+            promoted: false,
+            newcomers: [false; REPLICAS],
+            doubt: None,
+            seated_at: now,
+            fenced_at: now,
+        }
+    }
+
+    /// Its members, and the disk that is joining it.
+    pub fn disks(&self) -> impl Iterator<Item = DiskId> + Clone + use<> {
+        self.seats.into_iter().chain(self.moving.map(|moving| moving.to))
+    }
+
+    /// Its members once the move under way is done.
+    pub fn next_seats(&self) -> [DiskId; REPLICAS] {
+        self.seats.map(|seat| match self.moving {
+            Some(moving) if moving.from == seat => moving.to,
+            _ => seat,
+        })
+    }
+
+    /// Where `disk` sits.
+    pub fn seat_of(&self, disk: DiskId) -> Option<usize> {
+        self.seats.iter().position(|&seat| seat == disk)
+    }
+
+    /// Whether `disk` is joining it.
+    pub fn is_joined_by(&self, disk: DiskId) -> bool {
+        self.moving.is_some_and(|moving| moving.to == disk)
+    }
+
+    /// Starts a new epoch for a change of members. What the old ones had settled among themselves
+    /// says nothing about the new.
+    pub(crate) fn reseated(&mut self, now: Epoch) {
+        self.seated_at = now;
+        self.fenced_at = now;
+        self.settled = [self.floor; REPLICAS];
+    }
+}

@@ -1,0 +1,118 @@
+//! What a sync round proves.
+//!
+//! A round belongs to one disk, which copies from its peers whatever is newer. What that is worth
+//! depends on who the peers were.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{DiskId, Epoch, Map, PartitionId, REPLICAS};
+
+/// What a round proves about the disk that ran it, from least to most.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grade {
+    /// Both peers are lost, and it has flushed every write that was ever acknowledged.
+    Promoted,
+    /// It has merged with the one peer that is present, and may vote again.
+    Merged,
+    /// It has all that two voting members had, so it is no longer behind.
+    CaughtUp,
+    /// It has all that the other members had. A joining disk takes its seat by this.
+    Synced,
+}
+
+/// One partition's part in a finished round.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Synced {
+    /// Which partition.
+    pub partition: PartitionId,
+    /// The epoch of the map that each source had reached before it was compared.
+    pub began: Epoch,
+    /// The peers that were copied from.
+    pub sources: SmallVec<[DiskId; REPLICAS]>,
+    /// What that was worth in that map. A source that got its vote later adds nothing to it.
+    pub grade: Grade,
+    /// The partition's seal in that map.
+    pub seal: Epoch,
+}
+
+impl Map {
+    /// What `disk` would prove by copying `id` from `sources`, starting now.
+    pub fn grade(&self, id: PartitionId, disk: DiskId, sources: &[DiskId]) -> Option<Grade> {
+        let (partition, members) = (self.partition(id)?, self.members(id)?);
+        let usable = |disk| members.get(disk).is_some_and(|member| !member.is_lost());
+        if !usable(disk) || !sources.iter().all(|&source| usable(source)) {
+            return None;
+        }
+        let took_part = |seat: DiskId| seat == disk || sources.contains(&seat);
+        let present = || members.disks[..REPLICAS].iter().filter(|seat| took_part(seat.disk));
+        let away = || partition.seats.iter().filter(|&&seat| !took_part(seat));
+        let mut seats = partition.seats.iter().zip(partition.newcomers);
+        if !seats.any(|(&seat, newcomer)| took_part(seat) && !newcomer) {
+            return None;
+        }
+
+        let two_voters = present().filter(|seat| seat.votes).count() > REPLICAS / 2;
+        let joining = partition.is_joined_by(disk);
+        match present().count() {
+            REPLICAS => Some(Grade::Synced),
+            _ if joining => two_voters.then_some(Grade::Synced),
+            2 if two_voters => Some(Grade::CaughtUp),
+            // Whatever the disk may have lost in its crash, the peer at least received, unless it
+            // is behind. Then only the absent member can tell, for as long as it may yet return.
+            2 => {
+                let peer = present().find(|seat| seat.disk != disk)?;
+                let vouches = !self.seated(peer.disk).behind.contains(id);
+                (vouches || away().all(|&seat| self.seated(seat).is_gone()))
+                    .then_some(Grade::Merged)
+            }
+            _ => {
+                let alone = away().all(|&seat| self.seated(seat).is_lost());
+                (alone && self.seated(disk).is_unmarked(id)).then_some(Grade::Promoted)
+            }
+        }
+    }
+
+    /// How many members of a partition are lost.
+    pub fn losses(&self, id: PartitionId) -> usize {
+        let seats = self.partition(id).into_iter().flat_map(|partition| partition.seats);
+        seats.filter(|&seat| self.seated(seat).is_lost()).count()
+    }
+
+    /// Whether the lost seats of a partition are to be given away with [`Change::Reseat`].
+    ///
+    /// A survivor with no mark against it is waited for, however long: it may be able to vouch.
+    ///
+    /// [`Change::Reseat`]: crate::Change::Reseat
+    pub fn awaits_reseating(&self, id: PartitionId) -> bool {
+        let Some(partition) = self.partition(id) else { return false };
+        let mut seats = partition.seats.iter().map(|&seat| self.seated(seat));
+        let may_vouch = seats.any(|disk| !disk.is_lost() && disk.is_unmarked(id));
+        self.losses(id) > 1 && (partition.promoted || !may_vouch)
+    }
+
+    /// Whether nothing on a lost disk could still be wanted: each of its partitions has two voting
+    /// members or a promoted survivor.
+    pub fn may_erase(&self, disk: DiskId) -> bool {
+        let Some(disk) = self.disk(disk) else { return disk <= self.last_disk };
+        let safe_without = |id| {
+            self.members(id).is_some_and(|members| {
+                members.disks[..REPLICAS].iter().filter(|seat| seat.votes).count() > REPLICAS / 2
+            })
+        };
+        disk.is_lost()
+            && self
+                .partitions_of(disk)
+                .all(|(id, partition)| partition.promoted || safe_without(id))
+    }
+
+    /// Whether `disk` may join a partition in place of `from`: it is in service, has no keys left
+    /// over from the partition, and shares no node with a member that stays.
+    pub fn may_join(&self, id: PartitionId, from: DiskId, disk: DiskId) -> bool {
+        let (Some(partition), Some(disk)) = (self.partition(id), self.disk(disk)) else {
+            return false;
+        };
+        let mut staying = partition.seats.iter().filter(|&&seat| seat != from);
+        disk.takes(id) && staying.all(|&seat| self.seated(seat).node != disk.node)
+    }
+}
