@@ -1,0 +1,161 @@
+//! A real etcd of three members.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use cairn_map::registry::{Error, Etcd, EtcdConfig, EtcdTls, Registry};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tempfile::TempDir;
+
+use super::{Ports, Process, Signal, eventually};
+
+pub const MEMBERS: usize = 3;
+
+pub struct EtcdCluster {
+    members: [Option<Process>; MEMBERS],
+    folder: TempDir,
+    ports: Ports,
+    tls: bool,
+}
+
+impl EtcdCluster {
+    pub fn start() -> Self {
+        Self::new(false)
+    }
+
+    /// It demands a certificate of its clients too. See [`file`](Self::file).
+    pub fn start_with_tls() -> Self {
+        Self::new(true)
+    }
+
+    fn new(tls: bool) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        issue_certificates(folder.path());
+        let mut etcd = Self { members: Default::default(), folder, ports: Ports::claim(), tls };
+        etcd.start_all();
+        etcd
+    }
+
+    /// `authority.pem`, `client.pem` or `client.key`.
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn endpoints(&self) -> Vec<String> {
+        let scheme = if self.tls { "https" } else { "http" };
+        let url = |member| format!("{scheme}://127.0.0.1:{}", self.ports.first + member as u16);
+        (0..MEMBERS).map(url).collect()
+    }
+
+    pub fn config(&self, prefix: &str) -> EtcdConfig {
+        let read = |name| fs::read(self.file(name)).unwrap();
+        EtcdConfig {
+            endpoints: self.endpoints(),
+            first_endpoint: 0,
+            prefix: prefix.into(),
+            tls: self.tls.then(|| EtcdTls {
+                authority: read("authority.pem"),
+                identity: Some((read("client.pem"), read("client.key"))),
+            }),
+            source: None,
+            keep_history: None,
+        }
+    }
+
+    /// Starts the members that are down, and waits until all serve.
+    pub fn start_all(&mut self) {
+        let peer_url =
+            |member| format!("http://127.0.0.1:{}", self.ports.first + 10 + member as u16);
+        let peers: Vec<_> =
+            (0..MEMBERS).map(|member| format!("m{member}={}", peer_url(member))).collect();
+        for (member, url) in self.endpoints().iter().enumerate() {
+            let mut command = Command::new("etcd");
+            command.current_dir(self.folder.path()).env("GOMAXPROCS", "2");
+            command.args([
+                "--name",
+                &format!("m{member}"),
+                "--data-dir",
+                &format!("data/{member}"),
+            ]);
+            command.args(["--listen-client-urls", url, "--advertise-client-urls", url]);
+            command.args(["--listen-peer-urls", &peer_url(member)]);
+            command.args(["--initial-advertise-peer-urls", &peer_url(member)]);
+            command.args(["--initial-cluster", &peers.join(",")]);
+            if self.tls {
+                command.args(["--cert-file", "member.pem", "--key-file", "member.key"]);
+                command.args(["--client-cert-auth", "--trusted-ca-file", "authority.pem"]);
+            }
+            let log = self.file(&format!("m{member}.log"));
+            self.members[member].get_or_insert_with(|| Process::spawn(&mut command, &log));
+        }
+        for url in self.endpoints() {
+            let config = EtcdConfig { endpoints: vec![url], ..self.config("/probe") };
+            eventually("etcd to serve", || probe(&config));
+        }
+    }
+
+    pub fn kill(&mut self, member: usize) {
+        self.members[member] = None;
+    }
+
+    pub fn kill_all(&mut self) {
+        self.members = Default::default();
+    }
+
+    pub fn signal(&self, member: usize, signal: Signal) {
+        self.members[member].as_ref().expect("a running member").signal(signal);
+    }
+
+    /// Starts again with no data.
+    pub fn wipe(&mut self) {
+        self.kill_all();
+        fs::remove_dir_all(self.file("data")).unwrap();
+        self.start_all();
+    }
+
+    /// Stops, copies every member's data aside, and starts again.
+    pub fn back_up(&mut self) {
+        self.copy_while_stopped("data", "backup");
+    }
+
+    /// Goes back to the last [`back_up`](Self::back_up).
+    pub fn restore(&mut self) {
+        self.copy_while_stopped("backup", "data");
+    }
+
+    fn copy_while_stopped(&mut self, from: &str, to: &str) {
+        self.kill_all();
+        let _ = fs::remove_dir_all(self.file(to));
+        let copied = Command::new("cp").arg("-a").args([self.file(from), self.file(to)]).status();
+        assert!(copied.unwrap().success());
+        self.start_all();
+    }
+}
+
+/// On a thread of its own, so that the caller may be in a runtime or not.
+fn probe(config: &EtcdConfig) -> Result<(), String> {
+    let read = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async { Etcd::new(config).unwrap().read(None).await })
+    };
+    match std::thread::scope(|scope| scope.spawn(read).join().unwrap()) {
+        Err(Error::Empty) => Ok(()),
+        other => Err(format!("{other:?}")),
+    }
+}
+
+fn issue_certificates(folder: &Path) {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    fs::write(folder.join("authority.pem"), authority.pem()).unwrap();
+    for name in ["member", "client"] {
+        let key = KeyPair::generate().unwrap();
+        let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        params.distinguished_name.push(DnType::CommonName, name);
+        let certificate = params.signed_by(&key, &authority).unwrap();
+        fs::write(folder.join(format!("{name}.pem")), certificate.pem()).unwrap();
+        fs::write(folder.join(format!("{name}.key")), key.serialize_pem()).unwrap();
+    }
+}

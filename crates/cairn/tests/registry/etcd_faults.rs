@@ -1,0 +1,125 @@
+//! The etcd registry while etcd itself suffers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cairn_map::NodeId;
+use cairn_map::registry::{Entry, Error, Etcd, EtcdConfig, Position, Registry};
+
+use crate::contract::{append_many, follow, founded, snapshot};
+use crate::harness::{DEADLINE, EtcdCluster, MEMBERS, Signal, eventually, http_get};
+
+fn client(etcd: &EtcdCluster) -> Arc<Etcd> {
+    Arc::new(Etcd::new(&etcd.config("/cairn")).unwrap())
+}
+
+/// Repeats `call` while the registry is unavailable, and gives how often it was, too.
+async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> (Result<T, Error>, u32) {
+    let (started, mut failures) = (Instant::now(), 0);
+    loop {
+        match call().await {
+            Err(Error::Unavailable(why)) => assert!(started.elapsed() < DEADLINE, "{why}"),
+            outcome => return (outcome, failures),
+        }
+        failures += 1;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn append_patiently(registry: &Etcd, after: Position) -> Entry {
+    let delta = Bytes::from(format!("after {}", after.epoch.0));
+    let (outcome, failures) = patiently(async || registry.append(after, delta.clone()).await).await;
+    // We are the only writer, so a conflict is with an attempt of ours whose outcome was unknown.
+    assert!(outcome.is_ok() || failures > 0, "a conflict was reported for a change that was made");
+    Entry { position: after.after(&delta), delta }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writers_and_watchers_outlive_each_member_in_turn() {
+    const APPENDS: usize = 5;
+    let mut etcd = EtcdCluster::start();
+    let (writer, watcher) = (client(&etcd), client(&etcd));
+    let start = founded(&*writer).await;
+    let watching =
+        tokio::spawn(async move { follow(&*watcher, start, (MEMBERS + 1) * APPENDS).await });
+
+    let mut entries: Vec<Entry> = Vec::new();
+    let mut write = async || {
+        for _ in 0..APPENDS {
+            let head = entries.last().map_or(start, |entry| entry.position);
+            entries.push(append_patiently(&writer, head).await);
+        }
+    };
+    for member in 0..MEMBERS {
+        etcd.kill(member);
+        write().await;
+        etcd.start_all();
+    }
+    // Both have come round to the first member again, which now hangs without closing anything.
+    etcd.signal(0, Signal::STOP);
+    write().await;
+    assert_eq!(watching.await.unwrap(), entries);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_minority_answers_nothing() {
+    let mut etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    let start = founded(&*registry).await;
+    etcd.kill(1);
+    etcd.kill(2);
+    let (read, append) = tokio::join!(registry.read(None), registry.append(start, "x".into()));
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+    assert!(matches!(append, Err(Error::Unavailable(_))), "{append:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_is_noticed_even_after_the_log_has_grown_past_the_reader() {
+    let mut etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    let start = founded(&*registry).await;
+    etcd.back_up();
+    let seen = append_patiently(&registry, start).await.position;
+    follow(&*registry, start, 1).await;
+
+    etcd.restore();
+    let watched = async || patiently(async || registry.watch(seen).await).await.0;
+    assert_eq!(watched().await, Err(Error::Diverged(start)));
+    let head = append_many(&*client(&etcd), start, 3).await[2].position;
+    assert_eq!(watched().await, Err(Error::Diverged(head)));
+
+    etcd.wipe();
+    assert_eq!(watched().await, Err(Error::Empty));
+}
+
+/// One of etcd's gauges.
+fn gauge(etcd: &EtcdCluster, name: &str) -> f64 {
+    let url = format!("{}/metrics", etcd.endpoints()[0]);
+    let text = http_get(&url).unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_controller_keeps_etcd_from_filling_up() {
+    let etcd = EtcdCluster::start();
+    let config = EtcdConfig { keep_history: Some(Duration::ZERO), ..etcd.config("/cairn") };
+    let registry = Etcd::new(&config).unwrap();
+    let mut head = founded(&registry).await;
+    for _ in 0..20 {
+        let loser = registry.append(head.after(b"lost"), vec![0; 100_000].into()).await;
+        assert_eq!(loser, Err(Error::Conflict));
+        head = append_many(&registry, head, 3).await[2].position;
+        registry.compact(snapshot(head)).await.unwrap();
+    }
+    // To take the lease, to note etcd's revision, and to compact up to it.
+    for _ in 0..3 {
+        registry.campaign(NodeId(1), DEADLINE).await.unwrap();
+    }
+    // Three bounds, the snapshot's blob, three deltas, one loser's blob and the lease.
+    eventually("etcd's history to go", || {
+        let keys = gauge(&etcd, "etcd_debugging_mvcc_keys_total");
+        if keys <= 9.0 { Ok(()) } else { Err(format!("{keys} keys are left")) }
+    });
+    assert_eq!(registry.read(None).await.unwrap().snapshot, Some(snapshot(head)));
+}
