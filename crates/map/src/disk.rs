@@ -135,6 +135,11 @@ impl Disk {
         self.is_lost() || self.presence == Presence::GivenUp
     }
 
+    /// Whether partitions may stay on it: it is neither gone nor draining.
+    pub fn is_in_service(&self) -> bool {
+        !self.is_gone() && !self.draining
+    }
+
     /// Whether it could stand alone for `partition`, if both its peers were lost.
     pub fn is_unmarked(&self, partition: PartitionId) -> bool {
         !self.unsynced.contains(partition) && !self.behind.contains(partition)
@@ -143,7 +148,7 @@ impl Disk {
     /// Whether it is in service, and has nothing to do with `partition` so far.
     pub fn takes(&self, partition: PartitionId) -> bool {
         let known = self.partitions.contains(partition) || self.leftover.contains(partition);
-        !known && !self.is_gone() && !self.draining
+        !known && self.is_in_service()
     }
 
     pub(crate) fn sets_mut(&mut self) -> [&mut PartitionSet; 5] {

@@ -7,6 +7,7 @@
 //! - [`Members`] answers what a put or a get needs to know: who votes, and what a quorum is.
 //! - [`Map::grade`] says what a sync round has proved.
 //! - [`Map::troubles`] says why the cluster is not whole.
+//! - [`placement`] says which partitions should move.
 
 mod apply;
 mod change;
@@ -17,6 +18,7 @@ mod map;
 mod members;
 mod partition;
 mod partition_set;
+pub mod placement;
 pub mod registry;
 mod round;
 mod rule;

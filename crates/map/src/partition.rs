@@ -45,6 +45,9 @@ pub struct Partition {
 }
 
 impl Partition {
+    /// The most that a cluster may have.
+    pub const MAX_COUNT: usize = 1 << 24;
+
     pub(crate) fn new(seats: [DiskId; REPLICAS], now: Epoch) -> Self {
         Self {
             seats,

@@ -29,6 +29,10 @@ impl PartitionSet {
         self.0.iter().copied()
     }
 
+    pub(crate) fn as_slice(&self) -> &[PartitionId] {
+        &self.0
+    }
+
     pub(crate) fn insert(&mut self, partition: PartitionId) {
         if let Err(at) = self.0.binary_search(&partition) {
             self.0.insert(at, partition);

@@ -3,13 +3,14 @@
 use super::{Applied, require};
 use crate::{DiskId, Map, Move, Partition, PartitionId, REPLICAS, Refusal};
 
-const MAX_PARTITIONS: usize = 1 << 24;
-
 impl Map {
     pub(super) fn place(&mut self, placement: &[[DiskId; REPLICAS]]) -> Applied {
         require(self.partitions.is_empty(), Refusal::AlreadySo)?;
         let count = placement.len();
-        require(count.is_power_of_two() && count <= MAX_PARTITIONS, Refusal::BadPartitionCount)?;
+        require(
+            count.is_power_of_two() && count <= Partition::MAX_COUNT,
+            Refusal::BadPartitionCount,
+        )?;
         let numbered = || (0..).map(PartitionId).zip(placement.iter().copied());
         numbered().try_for_each(|(id, seats)| self.check_seats(id, seats, &[]))?;
         for (id, seats) in numbered() {
@@ -30,7 +31,7 @@ impl Map {
 
     pub(super) fn split(&mut self, count: u32) -> Applied {
         require(count > 0 && count == self.partition_count(), Refusal::Overtaken)?;
-        require(self.partitions.len() < MAX_PARTITIONS, Refusal::BadPartitionCount)?;
+        require(self.partitions.len() < Partition::MAX_COUNT, Refusal::BadPartitionCount)?;
         let now = self.epoch;
         self.partitions.iter_mut().for_each(|partition| partition.reseated(now));
         self.partitions = self.partitions.iter().chain(&self.partitions).cloned().collect();

@@ -1,0 +1,119 @@
+//! A scratch copy of who sits where, that knows which disk has the best claim to any seat.
+
+use std::collections::BTreeSet;
+
+use super::fleet::{DiskIndex, Domain, Fleet, Fullness};
+use crate::{Map, PartitionId, Presence, REPLICAS};
+
+/// A disk's bid for one more seat. The least is the strongest.
+pub(super) type Claim = (Fullness, DiskIndex);
+
+/// The seats as they will be when every move, under way or planned, is done.
+pub(super) struct Layout<'a> {
+    pub(super) fleet: Fleet<'a>,
+    rows: Vec<[DiskIndex; REPLICAS]>,
+    disk_seats: Vec<usize>,
+    domain_seats: Vec<usize>,
+    /// Of each domain's disks that are up and in service.
+    claims: Vec<BTreeSet<Claim>>,
+    /// The strongest claim of each domain. A partition rules out whole domains, and this lets a
+    /// search step over them.
+    leaders: BTreeSet<Claim>,
+}
+
+impl<'a> Layout<'a> {
+    pub(super) fn new(map: &'a Map) -> Self {
+        let fleet = Fleet::new(map, &[]);
+        let next_seats = map.partitions().map(|(_, partition)| partition.next_seats());
+        let mut layout = Self {
+            rows: next_seats.map(|seats| seats.map(|disk| fleet.index(disk))).collect(),
+            disk_seats: vec![0; fleet.disks.len()],
+            domain_seats: vec![0; fleet.domains],
+            claims: vec![BTreeSet::new(); fleet.domains],
+            leaders: BTreeSet::new(),
+            fleet,
+        };
+        for &disk in layout.rows.as_flattened() {
+            layout.disk_seats[disk] += 1;
+            layout.domain_seats[layout.fleet.domain_of[disk]] += 1;
+        }
+        for disk in 0..layout.fleet.disks.len() {
+            layout.recount(disk, 0);
+        }
+        layout
+    }
+
+    pub(super) fn row(&self, partition: PartitionId) -> [DiskIndex; REPLICAS] {
+        self.rows[partition.0 as usize]
+    }
+
+    pub(super) fn seats(&self, disk: DiskIndex) -> usize {
+        self.disk_seats[disk]
+    }
+
+    /// Whether `disk` takes part in balancing. One that is silent keeps what it has.
+    pub(super) fn is_active(&self, disk: DiskIndex) -> bool {
+        self.fleet.in_service[disk] && self.fleet.disks[disk].presence == Presence::Up
+    }
+
+    /// What a claim has to beat to take a seat from `disk`.
+    pub(super) fn hold(&self, disk: DiskIndex) -> Fullness {
+        self.fleet.fullness(disk, self.disk_seats[disk])
+    }
+
+    /// The strongest claim to a seat beside `neighbours`, among the disks that are `willing`.
+    pub(super) fn best_claim(
+        &self,
+        neighbours: impl Iterator<Item = DiskIndex> + Clone,
+        willing: impl Fn(DiskIndex) -> bool,
+    ) -> Option<Claim> {
+        let mut best: Option<Claim> = None;
+        for &leader in &self.leaders {
+            if best.is_some_and(|best| best < leader) {
+                break;
+            }
+            let domain = self.domain(leader.1);
+            if neighbours.clone().all(|neighbour| self.domain(neighbour) != domain) {
+                let claim = self.claims[domain].iter().find(|&&(_, disk)| willing(disk));
+                best = best.into_iter().chain(claim.copied()).min();
+            }
+        }
+        best
+    }
+
+    /// No claim to any seat of `disk` is stronger. A domain that is in every partition already can
+    /// only take seats from its own disks.
+    pub(super) fn best_rival(&self, disk: DiskIndex) -> Option<Claim> {
+        let open = |domain| self.domain_seats[domain] < self.rows.len();
+        let rival = |domain| domain == self.domain(disk) || open(domain);
+        self.leaders.iter().copied().find(|&(_, leader)| rival(self.domain(leader)))
+    }
+
+    pub(super) fn hand_over(&mut self, partition: PartitionId, from: DiskIndex, to: DiskIndex) {
+        let row = &mut self.rows[partition.0 as usize];
+        *row = row.map(|disk| if disk == from { to } else { disk });
+        self.recount(from, -1);
+        self.recount(to, 1);
+    }
+
+    pub(super) fn domain(&self, disk: DiskIndex) -> Domain {
+        self.fleet.domain_of[disk]
+    }
+
+    fn recount(&mut self, disk: DiskIndex, change: isize) {
+        let (domain, before) = (self.domain(disk), self.disk_seats[disk]);
+        self.disk_seats[disk] = before.strict_add_signed(change);
+        self.domain_seats[domain] = self.domain_seats[domain].strict_add_signed(change);
+        if !self.is_active(disk) {
+            return;
+        }
+        let claims = &mut self.claims[domain];
+        let led = claims.first().copied();
+        claims.remove(&(self.fleet.fullness(disk, before + 1), disk));
+        claims.insert((self.fleet.fullness(disk, self.disk_seats[disk] + 1), disk));
+        if led.as_ref() != claims.first() {
+            led.inspect(|led| _ = self.leaders.remove(led));
+            self.leaders.extend(claims.first());
+        }
+    }
+}

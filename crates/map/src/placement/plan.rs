@@ -1,0 +1,284 @@
+//! The moves that a map calls for: to rebuild, to drain, to spread over zones and to balance.
+
+use std::collections::BinaryHeap;
+
+use rand::Rng;
+
+use super::fleet::DiskIndex;
+use super::layout::{Claim, Layout};
+use super::room::{REBUILD_FILL_PERCENT, Shortfall};
+use crate::{Change, Map, Partition, PartitionId, Presence, REPLICAS};
+
+/// Why a step is taken, most urgent first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    /// The disk that was joining is no longer in service.
+    Cancel,
+    /// Two members are lost, or all three.
+    Reseat,
+    /// A member is gone, and another is silent, unsynced or behind.
+    Endangered,
+    /// A member is gone.
+    Rebuild,
+    /// A member is being drained.
+    Drain,
+    /// Two members share a zone, and there are three.
+    Spread,
+    /// A member has more than its share.
+    Balance,
+}
+
+/// One change to one partition.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Step {
+    /// Why.
+    pub reason: Reason,
+    /// What to propose.
+    pub change: Change,
+}
+
+/// What to do next about placement.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// What can start now, most urgent first. Any of them may be left out.
+    pub steps: Vec<Step>,
+    /// How many seats are still to change hands, apart from the moves under way. Those that are not
+    /// among the steps wait for a move to end or for a disk to recover.
+    pub remaining: usize,
+    /// Why some partitions must stay on disks that are gone or draining.
+    pub shortfall: Option<Shortfall>,
+}
+
+/// Plans the moves for `map`, when one copy of its objects takes `stored_bytes`.
+///
+/// Rebuilds all start at once. Other moves start only onto a disk that is joining fewer than
+/// `joins_per_disk` partitions, so plan again as they end.
+pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize) -> Plan {
+    let layout = Layout::new(map);
+    let mut planner = Planner {
+        map,
+        partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
+        joins_left: vec![joins_per_disk; layout.fleet.disks.len()],
+        busy: vec![false; map.partition_count() as usize],
+        gained: vec![Vec::new(); layout.fleet.disks.len()],
+        without_room: 0,
+        without_disk: 0,
+        plan: Plan::default(),
+        layout,
+    };
+    planner.review_moves();
+    planner.evict();
+    planner.balance();
+
+    let shortfall = match (planner.without_disk, planner.without_room) {
+        (0, 0) => None,
+        (0, partitions) => Some(Shortfall::NoRoomToRebuild { partitions }),
+        (partitions, _) => Some(Shortfall::NowhereToRebuild { partitions }),
+    };
+    planner.plan.steps.sort_by_key(|step| step.reason);
+    Plan { shortfall, ..planner.plan }
+}
+
+/// Works out the whole way to a settled layout, and keeps as steps the moves that can start now.
+/// Looking past the first move of each partition is what keeps it from moving a seat twice.
+struct Planner<'a> {
+    map: &'a Map,
+    partition_bytes: u64,
+    layout: Layout<'a>,
+    joins_left: Vec<usize>,
+    /// For each partition, whether it is moving or has a move planned.
+    busy: Vec<bool>,
+    /// For each disk, the partitions that this plan gives it.
+    gained: Vec<Vec<PartitionId>>,
+    without_room: usize,
+    without_disk: usize,
+    plan: Plan,
+}
+
+impl<'a> Planner<'a> {
+    fn review_moves(&mut self) {
+        for id in self.map.moving() {
+            let Some(moving) = self.partition(id).moving else { continue };
+            let [from, to] = [moving.from, moving.to].map(|disk| self.layout.fleet.index(disk));
+            self.busy[id.0 as usize] = true;
+            self.joins_left[to] = self.joins_left[to].saturating_sub(1);
+            if !self.layout.fleet.in_service[to] {
+                self.layout.hand_over(id, to, from);
+                let change = Change::CancelMove { partition: id };
+                self.plan.steps.push(Step { reason: Reason::Cancel, change });
+            }
+        }
+    }
+
+    /// Moves the seats that cannot stay where they are. The most urgent get the room first.
+    fn evict(&mut self) {
+        let ids = (0..self.map.partition_count()).map(PartitionId);
+        let mut troubled: Vec<_> = ids.filter_map(|id| Some((self.misfit(id)?.0, id))).collect();
+        troubled.sort_unstable();
+        for (_, id) in troubled {
+            while let Some((reason, from)) = self.misfit(id) {
+                let moved = match reason {
+                    Reason::Reseat => self.reseat(id),
+                    _ => self.replace(id, from, reason),
+                };
+                if moved.is_none() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// The member that most needs to leave a partition, and why.
+    fn misfit(&self, id: PartitionId) -> Option<(Reason, DiskIndex)> {
+        let (layout, row) = (&self.layout, self.layout.row(id));
+        let crowded = |disk| beside(row, disk).any(|it| layout.domain(it) == layout.domain(disk));
+        if row.iter().all(|&disk| layout.fleet.in_service[disk]) {
+            let crowd = row.into_iter().filter(|&disk| crowded(disk));
+            return Some((Reason::Spread, crowd.max_by_key(|&disk| layout.hold(disk))?));
+        }
+        let entry = |disk: DiskIndex| layout.fleet.disks[disk];
+        let lost = row.iter().filter(|&&disk| entry(disk).is_lost()).count();
+        let urgency =
+            |&disk: &_| (entry(disk).is_lost(), entry(disk).is_gone(), entry(disk).draining);
+        let worst = row.into_iter().max_by_key(urgency)?;
+        let reason = match lost {
+            2.. => Reason::Reseat,
+            _ if !entry(worst).is_gone() => Reason::Drain,
+            _ if beside(row, worst).all(|disk| self.is_sound(id, disk)) => Reason::Rebuild,
+            _ => Reason::Endangered,
+        };
+        Some((reason, worst))
+    }
+
+    fn replace(&mut self, id: PartitionId, from: DiskIndex, reason: Reason) -> Option<()> {
+        let to = self.find_disk(id, beside(self.layout.row(id), from), reason)?;
+        self.hand_over(id, from, to, reason);
+        Some(())
+    }
+
+    fn reseat(&mut self, id: PartitionId) -> Option<()> {
+        if self.busy[id.0 as usize] || !self.map.awaits_reseating(id) {
+            return None;
+        }
+        let row = self.layout.row(id);
+        let mut seats = row.map(|disk| (!self.layout.fleet.disks[disk].is_lost()).then_some(disk));
+        while let Some(vacant) = seats.iter().position(Option::is_none) {
+            seats[vacant] =
+                Some(self.find_disk(id, seats.into_iter().flatten(), Reason::Reseat)?);
+        }
+        let seats = seats.map(|seat| seat.expect("none is vacant"));
+        for (from, to) in row.into_iter().zip(seats).filter(|(from, to)| from != to) {
+            self.take_seat(id, from, to);
+        }
+        let seats = seats.map(|disk| self.layout.fleet.disks[disk].id);
+        let change = Change::Reseat { partition: id, seats };
+        self.plan.steps.push(Step { reason: Reason::Reseat, change });
+        Some(())
+    }
+
+    /// The disk that should sit beside `neighbours`. If there is none, notes why.
+    fn find_disk(
+        &mut self,
+        id: PartitionId,
+        neighbours: impl Iterator<Item = DiskIndex> + Clone,
+        reason: Reason,
+    ) -> Option<DiskIndex> {
+        let (layout, disks) = (&self.layout, &self.layout.fleet.disks);
+        // A rebuild cannot wait for a disk to forget what it once had of the partition.
+        let willing = |disk: DiskIndex| reason > Reason::Rebuild || disks[disk].takes(id);
+        let best = layout.best_claim(neighbours, willing).map(|(_, disk)| disk);
+        let roomy = best.filter(|&disk| self.has_room(disk));
+        if roomy.is_none() && reason != Reason::Spread {
+            *(if best.is_some() { &mut self.without_room } else { &mut self.without_disk }) += 1;
+        }
+        roomy
+    }
+
+    fn has_room(&self, disk: DiskIndex) -> bool {
+        let limit_bytes = self.layout.fleet.disks[disk].capacity_bytes / 100 * REBUILD_FILL_PERCENT;
+        (self.layout.seats(disk) as u64 + 1).saturating_mul(self.partition_bytes) <= limit_bytes
+    }
+
+    /// Takes seats from the fullest disk, until no disk has one that another claims more strongly.
+    fn balance(&mut self) {
+        let disks = (0..self.gained.len()).filter(|&disk| self.layout.is_active(disk));
+        let mut holders: BinaryHeap<_> = disks.map(|disk| (self.layout.hold(disk), disk)).collect();
+        while let Some((hold, from)) = holders.pop() {
+            if hold != self.layout.hold(from) {
+                continue;
+            }
+            if let Some(((_, to), id)) = self.weakest_seat(from) {
+                self.hand_over(id, from, to, Reason::Balance);
+                holders.extend([from, to].map(|disk| (self.layout.hold(disk), disk)));
+            }
+        }
+    }
+
+    /// The seat of `holder` that is claimed most strongly, if that beats its hold. Among equals,
+    /// one that can move now, picked at random so that the taker gets peers from everywhere.
+    fn weakest_seat(&mut self, holder: DiskIndex) -> Option<(Claim, PartitionId)> {
+        let hold = self.layout.hold(holder);
+        let (strongest, _) = self.layout.best_rival(holder).filter(|claim| claim.0 < hold)?;
+        let held = self.layout.fleet.disks[holder].partitions.as_slice();
+        let (before, after) = held.split_at(self.layout.fleet.random.random_range(0..=held.len()));
+
+        let mut best = None;
+        for &id in after.iter().chain(before).chain(&self.gained[holder]) {
+            let row = self.layout.row(id);
+            let claim = || self.layout.best_claim(beside(row, holder), |_| true);
+            let Some(claim) = row.contains(&holder).then(claim).flatten() else { continue };
+            let rank = (claim.0, !self.can_start(id, holder, claim.1, Reason::Balance));
+            if claim.0 < hold && best.is_none_or(|(best, _)| rank < best) {
+                best = Some((rank, (claim, id)));
+                if claim.0 == strongest && (!rank.1 || self.joins_left[claim.1] == 0) {
+                    break;
+                }
+            }
+        }
+        best.map(|(_, seat)| seat)
+    }
+
+    fn hand_over(&mut self, id: PartitionId, from: DiskIndex, to: DiskIndex, reason: Reason) {
+        if self.can_start(id, from, to, reason) {
+            self.joins_left[to] = self.joins_left[to].saturating_sub(1);
+            let [from, to] = [from, to].map(|disk| self.layout.fleet.disks[disk].id);
+            let change = Change::StartMove { partition: id, from, to };
+            self.plan.steps.push(Step { reason, change });
+        }
+        self.take_seat(id, from, to);
+    }
+
+    fn take_seat(&mut self, id: PartitionId, from: DiskIndex, to: DiskIndex) {
+        self.layout.hand_over(id, from, to);
+        self.gained[to].push(id);
+        self.busy[id.0 as usize] = true;
+        self.plan.remaining += 1;
+    }
+
+    /// A move needs both members that stay, and unless it is a rebuild it can wait for them to be
+    /// sound: it makes quorums harder to find while it lasts.
+    fn can_start(&self, id: PartitionId, from: DiskIndex, to: DiskIndex, reason: Reason) -> bool {
+        let disks = &self.layout.fleet.disks;
+        let urgent = reason <= Reason::Rebuild;
+        let fit =
+            |disk: DiskIndex| if urgent { !disks[disk].is_gone() } else { self.is_sound(id, disk) };
+        !self.busy[id.0 as usize]
+            && (urgent || self.joins_left[to] > 0)
+            && beside(self.layout.row(id), from).all(fit)
+            && disks[to].takes(id)
+    }
+
+    fn is_sound(&self, id: PartitionId, disk: DiskIndex) -> bool {
+        let disk = self.layout.fleet.disks[disk];
+        disk.presence == Presence::Up && disk.is_unmarked(id)
+    }
+
+    fn partition(&self, id: PartitionId) -> &'a Partition {
+        self.map.partition(id).expect("the map lists it")
+    }
+}
+
+/// The other two disks of a row.
+fn beside(row: [DiskIndex; REPLICAS], disk: DiskIndex) -> impl Iterator<Item = DiskIndex> + Clone {
+    row.into_iter().filter(move |&other| other != disk)
+}

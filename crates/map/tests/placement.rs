@@ -1,0 +1,399 @@
+//! Plans are carried out on a real map, and the result is held against shares computed apart.
+//!
+//! `cargo test --release -p cairn-map --test placement -- --nocapture` prints the figures.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use cairn_map::placement::{self, PARTITIONS_PER_DISK, Plan, Reason, Shortfall};
+use cairn_map::*;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+const TB: u64 = 1_000_000_000_000;
+const UNTHROTTLED: usize = usize::MAX;
+
+struct Cluster {
+    map: Map,
+    stored_bytes: u64,
+    slowest_plan: Duration,
+}
+
+impl Cluster {
+    /// Node `n` is in zone `n % zones`, with disks of the sizes, in TB, that `sizes(n)` gives.
+    fn new(nodes: usize, zones: usize, sizes: impl Fn(usize) -> Vec<u64>) -> Self {
+        let map = Map::new(ClusterId(1), (2, 3));
+        let mut cluster = Self { map, stored_bytes: 0, slowest_plan: Duration::ZERO };
+        (0..nodes).for_each(|node| drop(cluster.add_node(node % zones, &sizes(node))));
+        let start = Instant::now();
+        let place = placement::first(&cluster.map, PARTITIONS_PER_DISK).expect("three nodes");
+        cluster.slowest_plan = start.elapsed();
+        cluster.change(place);
+        cluster
+    }
+
+    fn even(nodes: usize, zones: usize, disks: usize) -> Self {
+        Self::new(nodes, zones, |_| vec![16; disks])
+    }
+
+    fn change(&mut self, change: Change) {
+        self.map.apply(&[change]).expect("the change applies");
+    }
+
+    fn add_node(&mut self, zone: usize, sizes: &[u64]) -> Vec<DiskId> {
+        let name = format!("made at {}", self.map.epoch());
+        self.change(Change::PutNode { name, zone: zone.to_string(), address: String::new() });
+        let node = self.map.nodes().last().expect("just added").id;
+        sizes.iter().map(|&size| self.add_disk(node, size)).collect()
+    }
+
+    fn add_disk(&mut self, node: NodeId, terabytes: u64) -> DiskId {
+        let path = self.map.epoch().to_string();
+        self.change(Change::AddDisk { node, path: path.clone(), capacity_bytes: terabytes * TB });
+        let disk = self.map.disk_at(node, &path).expect("just added").id;
+        self.change(Change::OpenDisk { disk, path, stamp: 1, closed: None });
+        disk
+    }
+
+    fn disks_of(&self, node: u32) -> Vec<DiskId> {
+        self.map.disks_of(NodeId(node)).map(|disk| disk.id).collect()
+    }
+
+    fn set_presence(&mut self, disks: &[DiskId], presence: Presence) {
+        for &disk in disks {
+            let opened_at = self.map.seated(disk).opened_at;
+            self.change(Change::SetPresence { disk, opened_at, presence });
+        }
+    }
+
+    fn lose(&mut self, disks: &[DiskId]) {
+        self.set_presence(disks, Presence::Lost(Loss::Failed));
+    }
+
+    fn drain(&mut self, disks: &[DiskId]) {
+        disks.iter().for_each(|&disk| self.change(Change::SetDraining { disk, draining: true }));
+    }
+
+    fn seats(&self, disks: &[DiskId]) -> usize {
+        disks.iter().map(|&disk| self.map.seated(disk).partitions.len()).sum()
+    }
+
+    /// Starts every step of a fresh plan.
+    fn start(&mut self, joins_per_disk: usize) -> Plan {
+        let start = Instant::now();
+        let plan = placement::plan(&self.map, self.stored_bytes, joins_per_disk);
+        self.slowest_plan = self.slowest_plan.max(start.elapsed());
+        let changes: Vec<_> = plan.steps.iter().map(|step| step.change.clone()).collect();
+        self.map.apply(&changes).expect("every step applies");
+        plan
+    }
+
+    /// Has each disk that is up sync what it joins or is unsynced in, and forget what it left.
+    fn run_rounds(&mut self) {
+        let (map, began) = (self.map.clone(), self.map.epoch());
+        let is_up = |disk| map.seated(disk).presence == Presence::Up;
+        let mut wanted: Vec<_> =
+            map.disks().flat_map(|d| d.unsynced.iter().map(|p| (d.id, p))).collect();
+        wanted.extend(map.moving().filter_map(|id| Some((map.partition(id)?.moving?.to, id))));
+        self.map = map.successor();
+        for (disk, partition) in wanted.into_iter().filter(|&(disk, _)| is_up(disk)) {
+            let seats = map.partition(partition).expect("it is listed").seats;
+            let sources: Vec<_> = seats.into_iter().filter(|&it| it != disk && is_up(it)).collect();
+            let Some(grade) = map.grade(partition, disk, &sources) else { continue };
+            let sources = sources.into();
+            let synced = vec![Synced { partition, began, sources, grade, seal: Epoch(0) }];
+            let opened_at = map.seated(disk).opened_at;
+            let _ = self.map.amend(&Change::FinishRound { disk, opened_at, stamp: 1, synced });
+        }
+        let map = self.map.clone();
+        for entry in map.disks().filter(|disk| is_up(disk.id) && !disk.leftover.is_empty()) {
+            let (disk, opened_at, began) = (entry.id, entry.opened_at, map.epoch());
+            let partitions = entry.leftover.iter().collect();
+            self.change(Change::Forgot { disk, opened_at, stamp: 1, began, partitions });
+        }
+    }
+
+    /// Carries out plans until there is nothing to start, and counts the steps.
+    fn settle(&mut self, joins_per_disk: usize) -> usize {
+        let mut steps = 0;
+        for _ in 0..5000 {
+            self.run_rounds();
+            match self.start(joins_per_disk).steps.len() {
+                0 => return steps,
+                started => steps += started,
+            }
+        }
+        panic!("the planner never comes to rest");
+    }
+
+    fn domain(&self, disk: &Disk, zoned: bool) -> (&str, Option<NodeId>) {
+        let zone = &self.map.node(disk.node).expect("it is listed").zone;
+        (zone, (!zoned).then_some(disk.node))
+    }
+
+    /// Checks the rules of placement, and says by how many percent the worst disk misses its share.
+    fn audit(&self) -> f64 {
+        let serving = || self.map.disks().filter(|disk| disk.is_in_service());
+        let zoned = serving().map(|it| self.domain(it, true)).collect::<BTreeSet<_>>().len() >= 3;
+        let domains: BTreeMap<_, _> = serving().map(|it| (it.id, self.domain(it, zoned))).collect();
+        for (id, partition) in self.map.partitions() {
+            let [a, b, c] = partition.seats.map(|seat| domains[&seat]);
+            assert!(a != b && b != c && c != a && partition.moving.is_none(), "{id}");
+        }
+
+        let mut capacity = BTreeMap::<_, f64>::new();
+        serving().for_each(|it| {
+            *capacity.entry(domains[&it.id]).or_default() += it.capacity_bytes as f64
+        });
+        // Every disk fills to one level, except that a domain stops at one copy of everything.
+        let count = f64::from(self.map.partition_count());
+        let (mut level, mut too_high) = (0.0, 1.0);
+        for _ in 0..100 {
+            let middle = f64::midpoint(level, too_high);
+            let seats: f64 = capacity.values().map(|bytes| count.min(bytes * middle)).sum();
+            *(if seats < 3.0 * count { &mut level } else { &mut too_high }) = middle;
+        }
+        let miss = |disk: &Disk| {
+            let share =
+                disk.capacity_bytes as f64 * level.min(count / capacity[&domains[&disk.id]]);
+            100.0 * (disk.partitions.len() as f64 / share - 1.0).abs()
+        };
+        serving().map(miss).fold(0.0, f64::max)
+    }
+
+    /// The fewest different peers that any disk has, for each of its partitions. Two is the most.
+    fn least_spread(&self) -> f64 {
+        let spread = |disk: &Disk| {
+            let peers: BTreeSet<_> =
+                self.map.partitions_of(disk).flat_map(|(_, it)| it.seats).collect();
+            (peers.len() - 1) as f64 / disk.partitions.len() as f64
+        };
+        self.map.disks().filter(|disk| disk.is_in_service()).map(spread).fold(2.0, f64::min)
+    }
+}
+
+/// Four generations of machines, one of them with disks of several sizes.
+fn mixed_sizes(node: usize) -> Vec<u64> {
+    let size = |disk: usize| [8, 16, 22, [4, 12, 16][disk % 3]][node / 7 % 4];
+    (0..12).map(size).collect()
+}
+
+fn targets(plan: &Plan) -> BTreeSet<DiskId> {
+    let target = |change: &_| match *change {
+        Change::StartMove { to, .. } => Some(to),
+        _ => None,
+    };
+    plan.steps.iter().filter_map(|step| target(&step.change)).collect()
+}
+
+fn grow_drain_and_rebuild(nodes: usize, zones: usize) {
+    let mut cluster = Cluster::new(nodes, zones, mixed_sizes);
+    let (first_plan, mut worst) = (std::mem::take(&mut cluster.slowest_plan), cluster.audit());
+    assert!(cluster.least_spread() > 1.5);
+    assert_eq!(cluster.start(UNTHROTTLED), Plan::default());
+
+    let added = cluster.add_node(0, &[16; 12]);
+    let adding = cluster.settle(UNTHROTTLED) as f64 / cluster.seats(&added) as f64;
+    worst = worst.max(cluster.audit());
+
+    let drained = cluster.disks_of(9);
+    let held = cluster.seats(&drained);
+    cluster.drain(&drained);
+    let draining = cluster.settle(UNTHROTTLED) as f64 / held as f64;
+    worst = worst.max(cluster.audit());
+
+    let lost = cluster.disks_of(10)[0];
+    let held = cluster.seats(&[lost]);
+    cluster.lose(&[lost]);
+    let plan = cluster.start(0);
+    let fan_out = targets(&plan).len();
+    let rebuilding = (plan.steps.len() + cluster.settle(UNTHROTTLED)) as f64 / held as f64;
+    worst = worst.max(cluster.audit());
+
+    println!(
+        "{nodes} nodes, {zones} zones, {} partitions: worst disk {worst:.2}% off; moves over the \
+         minimum: add {adding:.3}, drain {draining:.3}, rebuild {rebuilding:.3} ({held} partitions \
+         to {fan_out} disks); first placement {first_plan:.0?}, slowest plan {:.0?}",
+        cluster.map.partition_count(),
+        cluster.slowest_plan,
+    );
+    assert!(worst <= 3.0);
+    assert!(adding.max(draining).max(rebuilding) <= 1.1);
+    assert!(fan_out * 10 >= held * 9);
+}
+
+#[test]
+fn a_hundred_and_fifty_nodes_stay_even_and_move_little_however_they_are_zoned() {
+    [1, 3, 4, 10].into_iter().for_each(|zones| grow_drain_and_rebuild(150, zones));
+}
+
+#[test]
+fn a_thousand_nodes_in_three_zones_stay_even_and_move_little() {
+    grow_drain_and_rebuild(1000, 3);
+}
+
+#[test]
+fn a_thousand_nodes_in_fifty_racks_stay_even_and_move_little() {
+    grow_drain_and_rebuild(1000, 50);
+}
+
+#[test]
+fn growing_from_three_nodes_by_splits_and_throttled_moves_stays_even_and_spread() {
+    let mut cluster = Cluster::even(3, 3, 4);
+    for nodes in [1, 2, 6, 12, 40] {
+        let added: Vec<_> = (0..nodes).flat_map(|n| cluster.add_node(n % 5, &[16; 4])).collect();
+        while let Some(split) = placement::split(&cluster.map, PARTITIONS_PER_DISK) {
+            cluster.change(split);
+        }
+        let moves = cluster.settle(4);
+        assert!(moves * 10 <= cluster.seats(&added) * 11, "{moves} for {}", cluster.seats(&added));
+        assert!(cluster.audit() <= 3.0);
+    }
+    assert_eq!(cluster.map.partition_count(), 16384);
+    assert!(cluster.least_spread() > 0.5, "{}", cluster.least_spread());
+}
+
+#[test]
+fn moves_are_throttled_for_each_disk_but_rebuilds_are_not() {
+    let mut cluster = Cluster::even(5, 1, 2);
+    let added = cluster.add_node(0, &[16; 2]);
+    let plan = cluster.start(3);
+    assert_eq!((plan.steps.len(), targets(&plan)), (6, added.into_iter().collect()));
+    let next = cluster.start(3);
+    assert_eq!((next.steps.len(), next.remaining), (0, plan.remaining - 6));
+
+    cluster.settle(UNTHROTTLED);
+    let held = cluster.seats(&[DiskId(1)]);
+    cluster.lose(&[DiskId(1)]);
+    assert_eq!(cluster.start(0).steps.len(), held);
+}
+
+#[test]
+fn a_replacement_disk_gets_the_seats_of_the_one_it_replaces_and_nothing_else_moves() {
+    for retire in [Cluster::lose, Cluster::drain] {
+        let mut cluster = Cluster::even(8, 4, 4);
+        let held = cluster.seats(&[DiskId(1)]);
+        retire(&mut cluster, &[DiskId(1)]);
+        let new = cluster.add_disk(NodeId(1), 16);
+        assert_eq!(cluster.settle(8), held);
+        assert!(cluster.seats(&[new]).abs_diff(held) <= 1);
+    }
+}
+
+#[test]
+fn a_silent_disk_neither_gives_nor_takes_until_it_is_given_up() {
+    let mut cluster = Cluster::even(5, 1, 2);
+    let away = cluster.disks_of(1);
+    cluster.set_presence(&away, Presence::Silent);
+    assert_eq!(cluster.start(UNTHROTTLED), Plan::default());
+
+    cluster.lose(&[DiskId(3)]);
+    let plan = cluster.start(0);
+    assert!(away.iter().all(|disk| !targets(&plan).contains(disk)));
+    let mut reasons: Vec<_> = plan.steps.iter().map(|step| step.reason).collect();
+    reasons.dedup();
+    assert_eq!(reasons, [Reason::Endangered, Reason::Rebuild]);
+}
+
+#[test]
+fn a_move_onto_a_disk_that_is_given_up_is_cancelled() {
+    let mut cluster = Cluster::even(4, 1, 1);
+    let added = cluster.add_node(0, &[16]);
+    let started = cluster.start(5).steps.len();
+    cluster.set_presence(&added, Presence::GivenUp);
+    let plan = cluster.start(5);
+    assert_eq!(plan.steps.iter().filter(|step| step.reason == Reason::Cancel).count(), started);
+    assert_eq!((cluster.seats(&added), cluster.settle(5)), (0, 0));
+}
+
+#[test]
+fn partitions_that_lost_two_disks_are_reseated_once_the_survivor_has_been_judged() {
+    let mut cluster = Cluster::even(3, 1, 1);
+    cluster.lose(&[DiskId(1), DiskId(2)]);
+    cluster.add_disk(NodeId(1), 16);
+    cluster.add_disk(NodeId(2), 16);
+    assert_eq!(cluster.start(1), Plan::default());
+
+    let count = cluster.map.partition_count();
+    (0..count).for_each(|id| cluster.change(Change::AcceptSurvivor { partition: PartitionId(id) }));
+    assert_eq!(cluster.settle(1), count as usize);
+    assert!(cluster.audit() < 0.001);
+}
+
+#[test]
+fn a_third_zone_gets_one_copy_of_everything_and_a_lost_zone_is_rebuilt_in_the_others() {
+    let mut cluster = Cluster::even(6, 2, 2);
+    let third = cluster.add_node(2, &[16; 2]);
+    cluster.settle(8);
+    assert_eq!(cluster.seats(&third), cluster.map.partition_count() as usize);
+    assert!(cluster.audit() <= 3.0);
+
+    cluster.lose(&third);
+    cluster.settle(8);
+    assert!(cluster.audit() <= 3.0);
+}
+
+#[test]
+fn a_rebuild_fills_what_room_there_is_and_says_what_is_missing() {
+    let mut cluster = Cluster::even(4, 1, 1);
+    cluster.stored_bytes = 64 * TB / 3 * 85 / 100;
+    cluster.lose(&[DiskId(1)]);
+    cluster.settle(1);
+    let partitions = cluster.seats(&[DiskId(1)]);
+    assert!((1..192).contains(&partitions));
+    assert_eq!(cluster.start(1).shortfall, Some(Shortfall::NoRoomToRebuild { partitions }));
+
+    let mut cluster = Cluster::even(3, 1, 1);
+    cluster.lose(&[DiskId(1)]);
+    assert_eq!(cluster.start(1).shortfall, Some(Shortfall::NowhereToRebuild { partitions: 128 }));
+}
+
+#[test]
+fn a_removal_that_leaves_too_little_room_or_too_few_nodes_is_refused() {
+    let mut cluster = Cluster::new(4, 1, |node| vec![[100, 10, 10, 10][node]]);
+    // The large node holds one copy however large it is, and the small ones two between them.
+    assert_eq!(placement::room_bytes(&cluster.map), 15 * TB / 10 * 9);
+    let check =
+        |cluster: &Cluster, stored| placement::check_removal(&cluster.map, &[DiskId(2)], stored);
+    assert_eq!(check(&cluster, 9 * TB), Ok(()));
+    let refusal = Shortfall::TooLittleRoom { stored_bytes: 10 * TB, room_bytes: 9 * TB };
+    assert_eq!(check(&cluster, 10 * TB), Err(refusal));
+
+    cluster.drain(&[DiskId(3)]);
+    assert_eq!(check(&cluster, 0), Err(Shortfall::TooFewNodes { nodes: 2 }));
+    cluster.drain(&[DiskId(2)]);
+    assert_eq!(placement::first(&cluster.map, 1), Err(Shortfall::TooFewNodes { nodes: 2 }));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn changes_that_overtake_one_another_still_end_even(
+        nodes in 4..10usize,
+        zones in 1..6usize,
+        events in prop::collection::vec((0..5, any::<Index>(), 8..24u64, 1..40usize), 1..8),
+    ) {
+        let mut cluster = Cluster::new(nodes, zones, |node| vec![8 + node as u64; 1 + node % 3]);
+        for (kind, pick, size, joins_per_disk) in events {
+            let serving: Vec<_> = cluster.map.disks().filter(|it| it.is_in_service()).collect();
+            let &&Disk { id, node, .. } = pick.get(&serving);
+            let spare = placement::check_removal(&cluster.map, &[id], 0).is_ok();
+            match kind {
+                0 if spare => cluster.drain(&[id]),
+                1 if spare && cluster.map.troubles().is_empty() => cluster.lose(&[id]),
+                2 => drop(cluster.add_node(pick.index(6), &[size, size])),
+                3 => _ = cluster.add_disk(node, size),
+                _ => cluster.run_rounds(),
+            }
+            if let Some(split) = placement::split(&cluster.map, PARTITIONS_PER_DISK) {
+                cluster.change(split);
+            }
+            let plan = placement::plan(&cluster.map, 0, joins_per_disk);
+            prop_assert_eq!(cluster.start(joins_per_disk), plan);
+        }
+        cluster.settle(20);
+        prop_assert_eq!(cluster.start(1), Plan::default());
+        prop_assert!(cluster.audit() <= 3.0, "{}%", cluster.audit());
+    }
+}
