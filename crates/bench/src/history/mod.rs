@@ -3,8 +3,9 @@
 //! The search is [Porcupine](https://docs.rs/porcupine-rs)'s, and the specification is
 //! [`cairn_model::register`]. This module only prepares the question: it splits a history by key,
 //! settles the writes whose outcome is unknown, and leaves out what cannot change the verdict. It
-//! uses no threads, clock or randomness, so a simulation can call it.
+//! does so without threads, clock or randomness, so a simulation can call [`check`].
 
+mod file;
 mod reduce;
 mod search;
 #[cfg(test)]
@@ -14,6 +15,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use file::read;
+pub(crate) use file::{Clock, Recorder};
 use search::Verdict;
 
 /// Names one put's bytes. No two puts to a key may share one.

@@ -1,0 +1,230 @@
+//! `cairn bench`: fills a bucket, loads it, checks every answer, and reports.
+
+mod alarm;
+mod cpu;
+mod drive;
+mod measure;
+mod population;
+mod report;
+mod worker;
+mod workload;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+
+use crate::client::{Client, Setup};
+use crate::history::{self, Clock, Recorder};
+use crate::object::Namespace;
+use crate::target::TargetArgs;
+use cpu::{CpuMeter, own_core_seconds};
+use drive::Driver;
+use measure::{Measurements, Window};
+use population::Population;
+use report::{Pace, Report, Setting};
+use worker::Run;
+use workload::Workload;
+
+/// Measure any S3 store, checking every byte of every answer. Exits with 1 if one was wrong
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchArgs {
+    /// How long to measure, in whole seconds
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// How long to run the load before measuring
+    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    warmup: Duration,
+    /// Closed loop: this many clients, each sending a request when its last is answered
+    #[arg(long, default_value = "64")]
+    clients: NonZeroUsize,
+    /// Open loop: this many requests a second at random times, timed from when they were due
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// The most connections that the open loop uses; further requests wait for one
+    #[arg(long, default_value = "2048")]
+    connections: NonZeroUsize,
+    /// Threads for the load [default: one a core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// A request fails when it makes no progress for this long
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Let signatures cover the bodies of puts, which costs both sides a SHA-256
+    #[arg(long)]
+    sign_payloads: bool,
+    /// Decides the keys, their bytes and each thread's choices [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Leave the objects in the bucket
+    #[arg(long)]
+    keep: bool,
+    /// The number of disks in the store, if no cluster.json says so
+    #[arg(long)]
+    disks: Option<NonZeroUsize>,
+    /// Also write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Record every operation here, and check at the end that the history is linearizable
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Begin measuring at this Unix time, in step with other machines
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u64>,
+    /// Send no load, but add up these JSON reports of runs made side by side
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "history")]
+    merge: Vec<PathBuf>,
+    /// Send no load, but check these recorded histories, each by itself
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["history", "merge"])]
+    check: Vec<PathBuf>,
+    #[command(flatten)]
+    workload: Workload,
+    #[command(flatten)]
+    target: TargetArgs,
+}
+
+/// Runs `cairn bench`. It makes threads of its own, so call it outside any async runtime.
+pub fn bench(args: BenchArgs) -> Result<ExitCode> {
+    let mut all_right = true;
+    if args.check.is_empty() {
+        let report = match args.merge.split_first() {
+            Some((first, rest)) => (rest.iter())
+                .try_fold(Report::load(first)?, |sum, path| sum.merge(Report::load(path)?))?,
+            None => run(&args)?,
+        };
+        print!("{report}");
+        if let Some(path) = &args.json {
+            report.save(path)?;
+        }
+        all_right = report.measurements.wrong_answers == 0;
+    }
+    for path in args.check.iter().chain(&args.history) {
+        let operations = history::read(path)?;
+        let verdict = history::check(&operations);
+        all_right &= verdict.is_ok();
+        let verdict = verdict.map_or_else(|why| why.to_string(), |()| "linearizable".into());
+        println!("{}, {} operations: {verdict}", path.display(), operations.len());
+    }
+    Ok(if all_right { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run(args: &BenchArgs) -> Result<Report> {
+    ensure!(args.duration.as_secs() > 0, "--duration must be at least 1s");
+    let driver = prepare(args)?;
+    let run = &driver.run;
+    driver.fill(&progress_bar("filling", args.workload.objects))?;
+
+    let window = schedule(args)?;
+    let (loaded, (server_core_seconds, load_core_seconds)) = std::thread::scope(|scope| {
+        let watcher = scope.spawn(|| watch(run, window));
+        let loaded = match args.rate {
+            Some(rate) => driver.open_loop(window, rate.into(), args.connections.get()),
+            None => driver.closed_loop(window),
+        };
+        (loaded, watcher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    });
+    loaded?;
+
+    if !args.keep {
+        driver.empty(&progress_bar("emptying", 0))?;
+        if let left @ 1.. = run.strays.lock().len() {
+            eprintln!("Up to {left} objects are left under {}.", run.setup.namespace.prefix());
+        }
+    }
+    run.recorder.as_ref().map(Recorder::flush).transpose()?;
+    let setting = Setting {
+        workload: args.workload.describe(),
+        objects: args.workload.objects,
+        pace: match args.rate {
+            Some(rate) => Pace::OpenLoop { requests_per_second: rate.into() },
+            None => Pace::ClosedLoop { clients: driver.clients },
+        },
+        signed_payloads: args.sign_payloads,
+        disks: args.disks.map(NonZeroUsize::get).or(run.setup.target.disks),
+        seeds: vec![driver.seed.to_string()],
+    };
+    let measurements = std::mem::take(&mut *run.measurements.lock());
+    Ok(Report { setting, server_core_seconds, load_core_seconds, measurements })
+}
+
+fn prepare(args: &BenchArgs) -> Result<Driver> {
+    allow_many_connections();
+    let seed = args.seed.unwrap_or_else(rand::random);
+    let setup = Arc::new(Setup {
+        target: args.target.resolve()?,
+        namespace: Namespace::new("cairn-bench", seed),
+        timeout: args.timeout,
+        sign_payloads: args.sign_payloads,
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    for node in 0..setup.target.nodes.len() {
+        runtime.block_on(Client::new(&setup, node).ensure_bucket())?;
+    }
+    let run = Arc::new(Run {
+        setup,
+        sampler: args.workload.sampler(),
+        population: Population::new(args.workload.objects),
+        measurements: Mutex::new(Measurements::new(args.duration.as_secs())),
+        strays: Mutex::default(),
+        clock: Clock::start(),
+        recorder: args.history.as_deref().map(Recorder::create).transpose()?,
+    });
+    let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    Ok(Driver { run, seed, threads, clients: args.clients.get() })
+}
+
+/// The usual soft limit of 1,024 open files is too low for an open loop.
+fn allow_many_connections() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _else_connects_fail_and_say_why =
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Waits until the warm-up is due, and returns the time to measure.
+fn schedule(args: &BenchArgs) -> Result<Window> {
+    if let Some(unix_seconds) = args.start_at {
+        let lead = Duration::from_secs(unix_seconds).saturating_sub(args.warmup);
+        let wait = (SystemTime::UNIX_EPOCH + lead).duration_since(SystemTime::now());
+        std::thread::sleep(
+            wait.context("filling ended too late for --start-at: give a later time")?,
+        );
+    }
+    let start = Instant::now() + args.warmup;
+    Ok(Window { start, end: start + Duration::from_secs(args.duration.as_secs()) })
+}
+
+/// Shows progress until the window ends. Returns the core-seconds of the servers and of the load.
+fn watch(run: &Run, window: Window) -> (Option<f64>, f64) {
+    let sleep_until =
+        |time: Instant| std::thread::sleep(time.saturating_duration_since(Instant::now()));
+    let seconds = (window.end - window.start).as_secs();
+    let progress = progress_bar("warming up", seconds);
+    sleep_until(window.start);
+    progress.set_prefix("measuring");
+    let (mut servers, own_before) =
+        (CpuMeter::start(&run.setup.target.pid_files), own_core_seconds());
+    for second in 1..=seconds {
+        sleep_until(window.start + Duration::from_secs(second));
+        servers.sample();
+        // The second that has just ended is still being handed over.
+        let settled = run.measurements.lock().seconds[second.saturating_sub(2) as usize].operations;
+        progress.set_message(format!("{settled} operations/s"));
+        progress.set_position(second);
+    }
+    (servers.core_seconds(), own_core_seconds() - own_before)
+}
+
+/// A bar on standard error, if that is a terminal. It is gone when dropped.
+fn progress_bar(phase: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{prefix:>10} [{bar:40}] {pos}/{len} {msg}");
+    let style = style.expect("the template is valid").progress_chars("=> ");
+    let bar = ProgressBar::new(length).with_style(style).with_prefix(phase);
+    bar.tick();
+    bar
+}
