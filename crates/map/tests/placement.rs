@@ -254,6 +254,14 @@ fn growing_from_three_nodes_by_splits_and_throttled_moves_stays_even_and_spread(
 }
 
 #[test]
+fn a_small_addition_beside_a_large_one_is_not_filled_only_to_be_emptied_again() {
+    let mut cluster = Cluster::even(12, 4, 4);
+    let added = [cluster.add_node(0, &[16; 6]), cluster.add_node(1, &[16; 2])].concat();
+    let moves = cluster.settle(4);
+    assert!(moves * 100 <= cluster.seats(&added) * 101, "{moves} for {}", cluster.seats(&added));
+}
+
+#[test]
 fn moves_are_throttled_for_each_disk_but_rebuilds_are_not() {
     let mut cluster = Cluster::even(5, 1, 2);
     let added = cluster.add_node(0, &[16; 2]);
