@@ -16,6 +16,13 @@ pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
+/// Cargo, in the root of the repository, with the installed tools on its path.
+pub fn cargo() -> Command {
+    let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    cargo.env("PATH", debian::search_path()).current_dir(repository());
+    cargo
+}
+
 /// Shows a command, runs it, and fails unless it succeeds.
 pub fn run(command: &mut Command) -> Result<()> {
     let words = std::iter::once(command.get_program()).chain(command.get_args());

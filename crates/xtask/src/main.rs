@@ -1,10 +1,12 @@
 //! `cargo xtask`: the project's chores.
 
+mod compare;
+
 use std::process::Command;
 
 use anyhow::Result;
 use cairn_xtask::python::Client;
-use cairn_xtask::{debian, repository, run};
+use cairn_xtask::{cargo, debian, run};
 use clap::Parser;
 
 /// The project's chores.
@@ -19,12 +21,25 @@ enum Task {
     },
     /// Only installs: etcd, nftables, iproute2 and Python from Debian; the AWS CLI and boto3 from PyPI.
     Tools,
+    /// Measures a fresh Cairn cluster, and any other stores, on both public workloads.
+    Compare(compare::Compare),
+    /// Runs random faults against real processes under load, and checks every promise.
+    Soak {
+        /// How long to go on injecting faults.
+        #[arg(long, default_value = "1h")]
+        duration: String,
+        /// Decides the faults. By default a new one is drawn, and printed.
+        #[arg(long)]
+        seed: Option<u64>,
+    },
 }
 
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { arguments } => install_tools().and_then(|()| test(&arguments)),
         Task::Tools => install_tools(),
+        Task::Compare(compare) => compare.run(),
+        Task::Soak { duration, seed } => debian::install().and_then(|()| soak(&duration, seed)),
     }
 }
 
@@ -36,10 +51,12 @@ fn install_tools() -> Result<()> {
 }
 
 fn test(arguments: &[String]) -> Result<()> {
-    let cargo = std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into());
-    run(Command::new(cargo)
-        .args(["test", "--workspace", "--no-fail-fast"])
-        .args(arguments)
-        .env("PATH", debian::search_path())
-        .current_dir(repository()))
+    run(cargo().args(["test", "--workspace", "--no-fail-fast"]).args(arguments))
+}
+
+fn soak(duration: &str, seed: Option<u64>) -> Result<()> {
+    run(cargo()
+        .args(["test", "--package", "cairn", "--test", "faults", "--", "soak", "--nocapture"])
+        .env("CAIRN_SOAK_DURATION", duration)
+        .env("CAIRN_SOAK_SEED", seed.unwrap_or_else(rand::random).to_string()))
 }

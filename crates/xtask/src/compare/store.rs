@@ -1,0 +1,120 @@
+//! Starting and stopping the stores that are compared.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use cairn_xtask::run;
+use rustix::process::{Pid, Signal, kill_process};
+
+const START_LIMIT: Duration = Duration::from_secs(120);
+
+pub enum Store {
+    /// A Cairn binary, and options for its `dev`.
+    Cairn { name: String, binary: PathBuf, options: String },
+    /// A shell command that takes `up DIR` and `down DIR`.
+    Script(String),
+    /// The cluster.json of a store that is up already.
+    Running(PathBuf),
+}
+
+/// Stops the store when dropped.
+pub struct Started<'a> {
+    pub cluster_file: PathBuf,
+    store: &'a Store,
+    folder: PathBuf,
+    dev: Option<Child>,
+}
+
+/// A command that may use only these cores, and so may all that it starts.
+pub fn pinned(cores: &str, program: impl AsRef<std::ffi::OsStr>) -> Command {
+    let mut command = Command::new("taskset");
+    command.args(["--cpu-list", cores]).arg(program);
+    command
+}
+
+impl Store {
+    pub fn other(argument: &str) -> Self {
+        if argument.ends_with(".json") {
+            Self::Running(argument.into())
+        } else {
+            Self::Script(argument.into())
+        }
+    }
+
+    pub fn name(&self) -> String {
+        match self {
+            Self::Cairn { name, .. } => name.clone(),
+            Self::Script(command) => {
+                let words = command.split_whitespace();
+                words.filter_map(|word| word.rsplit('/').next()).collect::<Vec<_>>().join(" ")
+            }
+            Self::Running(file) => file.display().to_string(),
+        }
+    }
+
+    /// Starts it with no data in `folder`, which must not exist.
+    pub fn start(&self, folder: &Path, cores: &str) -> Result<Started<'_>> {
+        ensure!(!folder.exists(), "{} is in the way; remove it", folder.display());
+        let cluster_file = folder.join("cluster.json");
+        let mut started = Started { cluster_file, store: self, folder: folder.into(), dev: None };
+        match self {
+            Self::Running(file) => started.cluster_file.clone_from(file),
+            Self::Script(script) => {
+                run(pinned(cores, "sh").args(script_call(script, "up", folder)))?
+            }
+            Self::Cairn { binary, options, .. } => {
+                let log = folder.with_extension("log");
+                let output = File::create(&log)?;
+                let mut dev = pinned(cores, binary);
+                dev.args(["dev", "--dir"]).arg(folder).args(options.split_whitespace());
+                let dev = dev.stdout(output.try_clone()?).stderr(output).spawn();
+                let dev = started.dev.insert(dev.context("cannot run taskset")?);
+                let deadline = Instant::now() + START_LIMIT;
+                while !started.cluster_file.exists() {
+                    let hopeful = dev.try_wait()?.is_none() && Instant::now() < deadline;
+                    ensure!(hopeful, "`cairn dev` did not come up; see {}", log.display());
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+            }
+        }
+        Ok(started)
+    }
+}
+
+fn script_call(script: &str, verb: &str, folder: &Path) -> [String; 3] {
+    ["-c".into(), format!("{script} {verb} \"$0\" >&2"), folder.display().to_string()]
+}
+
+impl Started<'_> {
+    fn stop(&mut self) -> Result<()> {
+        if let Some(dev) = &mut self.dev {
+            if dev.try_wait()?.is_none() {
+                kill_process(Pid::from_child(dev), Signal::TERM)?;
+            }
+            dev.wait()?;
+        }
+        if let Store::Script(script) = self.store {
+            run(Command::new("sh").args(script_call(script, "down", &self.folder)))?;
+        }
+        if self.folder.exists() {
+            std::fs::remove_dir_all(&self.folder)?;
+        }
+        // The next store should not pay for this one's dirty pages.
+        run(&mut Command::new("sync"))
+    }
+}
+
+impl Drop for Started<'_> {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop() {
+            eprintln!(
+                "could not stop {} in {}: {error:#}",
+                self.store.name(),
+                self.folder.display()
+            );
+        }
+    }
+}
