@@ -86,6 +86,8 @@ pub struct ListQuery {
     pub after: Option<String>,
     /// The most entries and common prefixes, together.
     pub limit: usize,
+    /// As for [`Read::possibly_stale`].
+    pub possibly_stale: bool,
 }
 
 /// One page of a listing.

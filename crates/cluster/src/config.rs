@@ -1,35 +1,14 @@
 //! A node's settings.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use cairn_map::NodeId;
-
 const MIB: u64 = 1 << 20;
-
-/// A rule of the protocol, which the simulator can leave out to show that it notices the loss.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Rule {
-    /// A get answers only with a version that a quorum holds, and copies it there if need be.
-    WriteBack,
-    /// A replica refuses requests from an earlier epoch of the partition.
-    Fencing,
-    /// A replica reports and acknowledges only what it has flushed.
-    DurableVersions,
-    /// During a move, a quorum is two of the previous members and two of the next.
-    JointQuorums,
-    /// A disk that may have lost writes does not vote until a round has synced it.
-    UnsyncedDoNotVote,
-    /// A write is not acknowledged until a member that missed it is on record as behind.
-    BehindRecords,
-    /// A replica refuses a client's commit whose version is older than the partition's seal.
-    Seal,
-}
+const SLOWEST_COPY_BYTES_PER_MS: u64 = 5000;
 
 /// A node's settings. Times and sizes bear on speed and memory, never on what is answered.
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// Which node this is.
-    pub id: NodeId,
     /// Memory for cached object bytes.
     pub cache_bytes: u64,
     /// Memory for the bodies that this node is passing to or from its clients. Requests beyond it
@@ -56,33 +35,36 @@ pub struct Config {
     pub sweep_every: Duration,
     /// The age at which a multipart upload counts as abandoned.
     pub upload_lifetime: Duration,
-    /// A rule to leave out. Only the simulator sets it.
-    pub omit: Option<Rule>,
 }
 
-impl Config {
-    /// The settings for production.
-    pub fn new(id: NodeId) -> Self {
+impl Default for Config {
+    fn default() -> Self {
         Self {
-            id,
             cache_bytes: 256 * MIB,
             transfer_bytes: 1024 * MIB,
             disk_queue_bytes: 128 * MIB,
             window_bytes: MIB,
             min_part_bytes: 5 * MIB,
-            quorum_timeout: Duration::from_secs(10),
+            quorum_timeout: Duration::from_secs(5),
             behind_after: Duration::from_millis(200),
             min_hedge: Duration::from_millis(10),
             shun_for: Duration::from_millis(500),
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),
-            omit: None,
         }
     }
+}
 
-    /// Whether `rule` is in force.
-    pub fn obeys(&self, rule: Rule) -> bool {
-        self.omit != Some(rule)
+impl Config {
+    /// As much of `range` as lies in the window where it starts.
+    pub fn first_window(&self, range: &Range<u64>) -> Range<u64> {
+        let next = (range.start / self.window_bytes + 1).saturating_mul(self.window_bytes);
+        range.start..range.end.min(next)
+    }
+
+    /// How long a quorum may take over a step in which a replica may have to copy `bytes`.
+    pub fn copy_timeout(&self, bytes: u64) -> Duration {
+        self.quorum_timeout + Duration::from_millis(bytes / SLOWEST_COPY_BYTES_PER_MS)
     }
 }

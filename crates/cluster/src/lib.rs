@@ -5,5 +5,5 @@ mod config;
 mod env;
 
 pub use api::*;
-pub use config::{Config, Rule};
+pub use config::Config;
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};

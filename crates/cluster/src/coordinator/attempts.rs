@@ -1,0 +1,109 @@
+//! When a request starts over, and when it gives up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::backoff::Backoff;
+use crate::counters::Event;
+use crate::message::Refusal;
+use crate::route::Route;
+use crate::{Error, Instant, Node, key};
+
+/// Whether a request may go on in a bucket that is about to be removed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    Read,
+    Write,
+}
+
+/// The attempts of one step of a request. Each runs in a single epoch.
+pub(super) struct Attempts<'a> {
+    node: &'a Arc<Node>,
+    pub deadline: Instant,
+    backoff: Backoff,
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(node: &'a Arc<Node>, limit: Duration) -> Self {
+        let longest = node.config.behind_after;
+        Self { node, deadline: node.now() + limit, backoff: Backoff::new(longest / 32, longest) }
+    }
+
+    /// Where the next attempt goes.
+    pub async fn route(&mut self, key: &[u8], access: Access) -> Result<Route, Error> {
+        let bucket = key::bucket_of(key).ok_or(Error::NoSuchBucket)?;
+        let mut confirmed = None;
+        loop {
+            let (open, route) = {
+                let map = self.node.peek_map();
+                let open = map
+                    .bucket(bucket)
+                    .is_some_and(|b| b.closing == confirmed || b.closing.is_none());
+                (open, Route::of(&map, key))
+            };
+            match route {
+                _ if !open => confirmed = Box::pin(self.node.settle_bucket(bucket, access)).await?,
+                Some(route) => return Ok(route),
+                None => self.recover(Refusal::Unreachable).await?,
+            }
+        }
+    }
+
+    /// Returns when another attempt is worth making after `refusal`.
+    pub async fn recover(&mut self, refusal: Refusal) -> Result<(), Error> {
+        let left = self.deadline - self.node.now();
+        match refusal {
+            _ if left.is_zero() => Err(refusal.into()),
+            Refusal::Stale(epoch) => {
+                self.node.counters.note(Event::Restart);
+                Box::pin(self.node.catch_up(epoch)).await;
+                Ok(())
+            }
+            Refusal::Unreachable | Refusal::Missing => {
+                self.node.env.runtime.sleep(self.backoff.next_delay().min(left)).await;
+                Ok(())
+            }
+            _ => Err(refusal.into()),
+        }
+    }
+}
+
+/// Why an attempt failed, from why its members did.
+#[derive(Debug, Default, Clone, Copy)]
+pub(super) struct Verdict(Option<Refusal>);
+
+impl Verdict {
+    /// Keeps the refusal that says most about what to do next.
+    pub fn note(&mut self, refusal: Refusal) {
+        let rank = |refusal: &Refusal| match *refusal {
+            Refusal::Missing => (0, None),
+            // Only when every member has answered is it sure that no copy is intact.
+            Refusal::Damaged => (1, None),
+            Refusal::Unreachable => (2, None),
+            Refusal::Busy => (3, None),
+            Refusal::Full => (4, None),
+            Refusal::TooLarge => (5, None),
+            Refusal::Sealed => (6, None),
+            Refusal::Stale(epoch) => (7, Some(epoch)),
+        };
+        self.0 = self.0.into_iter().chain([refusal]).max_by_key(rank);
+    }
+
+    pub fn refusal(self) -> Refusal {
+        self.0.unwrap_or(Refusal::Unreachable)
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Busy => Self::Overloaded,
+            Refusal::Full => Self::Full,
+            Refusal::TooLarge => Self::TooLarge,
+            Refusal::Damaged => Self::Damaged,
+            Refusal::Stale(_) | Refusal::Unreachable | Refusal::Sealed | Refusal::Missing => {
+                Self::Unavailable
+            }
+        }
+    }
+}

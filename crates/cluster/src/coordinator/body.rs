@@ -1,0 +1,257 @@
+//! The bytes of one version of an object, from whichever replica can supply them.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_disk::Priority;
+use cairn_store::{Block, Key, Stat, Version};
+use futures::future::{BoxFuture, MaybeDone};
+
+use super::attempts::{Attempts, Verdict};
+use crate::budget::Share;
+use crate::counters::Event;
+use crate::health::Cost;
+use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Response, Window};
+use crate::route::{Route, Seat};
+use crate::{ByteRange, Error, Node};
+
+/// How many windows are asked for before they are needed.
+const READ_AHEAD: usize = 2;
+
+/// A stream of an object's bytes. It holds a few windows at most, however slowly it is read.
+pub struct Body {
+    node: Arc<Node>,
+    key: Key,
+    version: Version,
+    priority: Priority,
+    /// Verified, in order, and not yet handed out.
+    ready: VecDeque<Block>,
+    /// What follows `ready`.
+    unread: Range<u64>,
+    source: Option<Box<Source>>,
+    share: Option<Share>,
+}
+
+/// A replica that has the object open.
+struct Source {
+    node: Arc<Node>,
+    route: Route,
+    seat: Seat,
+    lease: LeaseId,
+    flights: VecDeque<MaybeDone<BoxFuture<'static, Response>>>,
+    /// What follows `flights`.
+    unasked: Range<u64>,
+}
+
+impl Body {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        key: Key,
+        stat: Stat,
+        range: ByteRange,
+        priority: Priority,
+    ) -> Self {
+        Self {
+            node: node.clone(),
+            key,
+            version: stat.version,
+            priority,
+            ready: VecDeque::new(),
+            unread: range.clip(stat.object.map_or(0, |object| object.size_bytes)),
+            source: None,
+            share: None,
+        }
+    }
+
+    pub(super) fn key(&self) -> &Key {
+        &self.key
+    }
+
+    pub(super) fn unread(&self) -> Range<u64> {
+        self.unread.clone()
+    }
+
+    /// Goes on from what the replica in `seat` has opened. Gives the metadata.
+    pub(crate) fn start(&mut self, route: Route, seat: Seat, contents: Contents) -> Bytes {
+        let lease = contents.lease;
+        let metadata = self.accept(contents);
+        self.source = lease.map(|lease| {
+            let (node, unasked) = (self.node.clone(), self.unread());
+            Box::new(Source { node, route, seat, lease, flights: VecDeque::new(), unasked })
+        });
+        metadata
+    }
+
+    pub(super) fn accept(&mut self, contents: Contents) -> Bytes {
+        self.append(contents.window);
+        contents.metadata
+    }
+
+    /// Sets memory aside for the windows still to come.
+    pub(super) fn reserve(&mut self) -> Result<(), Error> {
+        let most = (READ_AHEAD as u64 + 1) * self.node.config.window_bytes;
+        if !self.unread.is_empty() {
+            self.share = Some(self.node.reserve(most.min(self.unread.end - self.unread.start))?);
+        }
+        Ok(())
+    }
+
+    /// The next bytes, or `None` at the end. After an error the rest cannot be had.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        self.fill().await?;
+        Ok(self.ready.pop_front().map(|block| block.bytes().clone()))
+    }
+
+    /// The same a window at a time, with the checksums that the bytes were stored under.
+    pub(crate) async fn next_blocks(&mut self) -> Result<Option<Vec<Block>>, Refusal> {
+        self.fill().await?;
+        Ok((!self.ready.is_empty()).then(|| std::mem::take(&mut self.ready).into()))
+    }
+
+    async fn fill(&mut self) -> Result<(), Refusal> {
+        if let Some(source) = &mut self.source {
+            poll_fn(|context| {
+                source.read_ahead(context);
+                Poll::Ready(())
+            })
+            .await;
+        }
+        while self.ready.is_empty() && !self.unread.is_empty() {
+            Box::pin(self.fetch()).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch(&mut self) -> Result<(), Refusal> {
+        let timeout = self.node.config.quorum_timeout;
+        let mut answer = self.await_source(timeout / 5).await;
+        if answer.is_none() {
+            // Another replica may no longer have this version, so the stalled one is kept.
+            if self.resume().await.is_ok() {
+                return Ok(());
+            }
+            answer = self.await_source(timeout).await;
+        }
+        if let Some(Ok(Reply::Window(window))) = answer {
+            self.append(window);
+            if self.unread.is_empty() {
+                self.source = None;
+            }
+            return Ok(());
+        }
+        self.source = None;
+        self.resume().await
+    }
+
+    async fn await_source(&mut self, limit: Duration) -> Option<Response> {
+        let Some(source) = &mut self.source else { return Some(Err(Refusal::Missing)) };
+        self.node.env.runtime.within(limit, poll_fn(|context| source.poll_next(context))).await
+    }
+
+    async fn resume(&mut self) -> Result<(), Refusal> {
+        self.reopen().await?;
+        self.node.counters.note(Event::Resume);
+        Ok(())
+    }
+
+    /// Finds a member, other than the present source, that has the rest intact at this very
+    /// version. Gives the metadata.
+    pub(crate) async fn reopen(&mut self) -> Result<Bytes, Refusal> {
+        let node = self.node.clone();
+        let mut attempts = Attempts::new(&node, node.config.quorum_timeout);
+        loop {
+            match self.try_members().await {
+                Err(stale @ Refusal::Stale(_)) if attempts.recover(stale).await.is_ok() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_members(&mut self) -> Result<Bytes, Refusal> {
+        let route = self.node.route(&self.key)?;
+        let stalled = self.source.as_ref().map(|source| source.route.disks[source.seat].disk);
+        let range = match self.unread.is_empty() {
+            true => ByteRange::Nothing,
+            false => ByteRange::Between(self.unread.start, self.unread.end - 1),
+        };
+        let background = self.priority == Priority::Background;
+        let mut verdict = Verdict::default();
+        for seat in self.node.by_health(&route, 0, Cost::Disk) {
+            if Some(route.disks[seat].disk) == stalled {
+                continue;
+            }
+            let open = Op::Open { key: self.key.clone(), range, background };
+            match self.node.ask_once(&route, seat, open).await {
+                Ok(Reply::Opened(Some(stat), contents)) if stat.version == self.version => {
+                    match contents {
+                        Some(contents) => return Ok(self.start(route, seat, contents)),
+                        None => verdict.note(Refusal::Damaged),
+                    }
+                }
+                Ok(Reply::Opened(_, Some(Contents { lease: Some(lease), .. }))) => {
+                    self.node.release(&route, seat, lease);
+                    verdict.note(Refusal::Missing);
+                }
+                other => verdict.note(other.err().unwrap_or(Refusal::Missing)),
+            }
+        }
+        Err(verdict.refusal())
+    }
+
+    /// Takes what `window` has of the unread bytes. Only a block that is cut is checksummed anew.
+    fn append(&mut self, window: Window) {
+        let mut start = window.offset;
+        for block in window.blocks {
+            let end = start + block.bytes().len() as u64;
+            let wanted = self.unread.start..self.unread.end.min(end);
+            if start <= wanted.start && !wanted.is_empty() {
+                self.unread.start = wanted.end;
+                let cut = (wanted.start - start) as usize..(wanted.end - start) as usize;
+                let whole = wanted == (start..end);
+                self.ready.push_back(if whole {
+                    block
+                } else {
+                    Block::new(block.bytes().slice(cut))
+                });
+            }
+            start = end;
+        }
+    }
+}
+
+impl Source {
+    fn read_ahead(&mut self, context: &mut Context<'_>) {
+        while self.flights.len() < READ_AHEAD && !self.unasked.is_empty() {
+            let range = self.node.config.first_window(&self.unasked);
+            self.unasked.start = range.end;
+            let read = self.node.ask(&self.route, self.seat, Op::Read { lease: self.lease, range });
+            self.flights.push_back(MaybeDone::Future(read));
+        }
+        for flight in &mut self.flights {
+            let _ = Pin::new(flight).poll(context);
+        }
+    }
+
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Response> {
+        self.read_ahead(context);
+        let Some(first) = self.flights.front_mut() else {
+            return Poll::Ready(Err(Refusal::Missing));
+        };
+        let Some(response) = Pin::new(first).take_output() else { return Poll::Pending };
+        self.flights.pop_front();
+        self.read_ahead(context);
+        Poll::Ready(response)
+    }
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        self.node.release(&self.route, self.seat, self.lease);
+    }
+}

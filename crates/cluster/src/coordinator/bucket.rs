@@ -1,0 +1,114 @@
+//! Buckets and access keys, which live in the map.
+//!
+//! A node's map may lag. What it has is used at once; what it lacks is asked of the registry before
+//! it is denied. A bucket that it wrongly still has is caught by the replicas, because removing one
+//! fences every partition.
+
+use std::sync::Arc;
+
+use cairn_map::{Bucket, BucketId, Change, Epoch, Map, Refusal};
+
+use super::attempts::Access;
+use crate::control::Unmade;
+use crate::{Error, ListQuery, Node};
+
+impl Node {
+    /// The secret of an access key, or `None` if there is no such key.
+    pub async fn secret_key(self: &Arc<Self>, access_key: &str) -> Result<Option<String>, Error> {
+        self.look_up(|map| Some(map.access_key(access_key)?.secret.clone())).await
+    }
+
+    /// A bucket, to pass to a request on its objects.
+    pub async fn bucket(self: &Arc<Self>, name: &str) -> Result<Arc<Bucket>, Error> {
+        self.look_up(|map| map.bucket_named(name).cloned()).await?.ok_or(Error::NoSuchBucket)
+    }
+
+    /// Every bucket, in order of name, as the registry has them. While it is down nothing changes,
+    /// so this node's map serves instead.
+    pub async fn buckets(self: &Arc<Self>) -> Result<Vec<Arc<Bucket>>, Error> {
+        Ok(self.latest_map().await.unwrap_or_else(|_| self.map()).buckets().cloned().collect())
+    }
+
+    /// Creates a bucket. Keys that share `grouping_depth` path segments will share a partition.
+    pub async fn create_bucket(
+        self: &Arc<Self>,
+        name: &str,
+        grouping_depth: u8,
+    ) -> Result<(), Error> {
+        let created_ms = self.env.runtime.wall_ms();
+        self.change(Change::CreateBucket { name: name.into(), created_ms, grouping_depth }).await?;
+        Ok(())
+    }
+
+    /// Removes a bucket that has no objects. Its open uploads go with it.
+    ///
+    /// The bucket is closed to writes, seen to be empty, and removed only if it has stayed closed.
+    /// An acknowledged put has reached a quorum before the closing did, so the listing sees it.
+    pub async fn delete_bucket(self: &Arc<Self>, name: &str) -> Result<(), Error> {
+        let bucket =
+            self.latest_map().await?.bucket_named(name).cloned().ok_or(Error::NoSuchBucket)?;
+        // A bucket that is in use must not be closed just to find that out.
+        self.require_empty(&bucket).await?;
+        let map = self.change(Change::CloseBucket { bucket: bucket.id }).await?;
+        let closing = map.bucket(bucket.id).ok_or(Error::NoSuchBucket)?.closing;
+        let closing = closing.ok_or(Error::Unavailable)?;
+        if let Err(error) = self.require_empty(&bucket).await {
+            self.change(Change::ReopenBucket { bucket: bucket.id, closing }).await.ok();
+            return Err(error);
+        }
+        self.change(Change::RemoveBucket { bucket: bucket.id, closing }).await.map(drop)
+    }
+
+    async fn require_empty(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
+        let listing = self.list(bucket, &ListQuery { limit: 1, ..ListQuery::default() }).await?;
+        if listing.entries.is_empty() { Ok(()) } else { Err(Error::BucketNotEmpty) }
+    }
+
+    /// Finds out what has become of a bucket that this node's map shows as closed or gone. A read
+    /// may go on under the closing that is returned, which is known not to have ended in removal.
+    pub(super) async fn settle_bucket(
+        self: &Arc<Self>,
+        id: BucketId,
+        access: Access,
+    ) -> Result<Option<Epoch>, Error> {
+        let map = self.latest_map().await?;
+        let Some(bucket) = map.bucket(id) else {
+            // The caller found the id by name, and by now that may be a newer bucket's name.
+            let succeeded = map.buckets().any(|bucket| bucket.id > id);
+            return Err(if succeeded { Error::Unavailable } else { Error::NoSuchBucket });
+        };
+        let (Some(closing), Access::Write) = (bucket.closing, access) else {
+            return Ok(bucket.closing);
+        };
+        let ended = self.map_where(|map| map.bucket(id).is_none_or(|b| b.closing != Some(closing)));
+        if self.env.runtime.within(self.config.quorum_timeout / 2, ended).await.is_none() {
+            // Whoever closed it has probably died. If not, its removal is refused.
+            self.change(Change::ReopenBucket { bucket: id, closing }).await?;
+        }
+        Ok(None)
+    }
+
+    async fn look_up<T>(
+        self: &Arc<Self>,
+        find: impl Fn(&Map) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let known = find(&self.peek_map());
+        match known {
+            Some(found) => Ok(Some(found)),
+            None => Ok(find(&*Box::pin(self.latest_map()).await?)),
+        }
+    }
+
+    async fn latest_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
+        self.refresh().await.map_err(|_| Error::Unavailable)?;
+        Ok(self.map())
+    }
+
+    async fn change(self: &Arc<Self>, change: Change) -> Result<Arc<Map>, Error> {
+        self.propose(change).await.map_err(|unmade| match unmade {
+            Unmade::Refused(Refusal::BucketExists) => Error::BucketExists,
+            Unmade::Refused(Refusal::NoSuchBucket) => Error::NoSuchBucket,
+            _ => Error::Unavailable,
+        })
+    }
+}

@@ -1,0 +1,246 @@
+//! The calls that one request has in flight to the members of a partition.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use cairn_map::{Presence, REPLICAS};
+use futures::future::{BoxFuture, MaybeDone};
+use smallvec::SmallVec;
+
+use crate::health::{Cost, Gauge};
+use crate::message::{LeaseId, Op, Refusal, Reply, Request, Response};
+use crate::route::{MAX_SEATS, Route, Seat};
+use crate::{Instant, Node};
+
+/// Why a call was made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Vote,
+    Open,
+    Append,
+    Commit,
+    Receipt,
+    Pull,
+}
+
+impl Purpose {
+    /// Only reads are timed and hedged: writes go to every member anyway.
+    fn cost(self) -> Option<Cost> {
+        match self {
+            Self::Vote => Some(Cost::Memory),
+            Self::Open => Some(Cost::Disk),
+            _ => None,
+        }
+    }
+}
+
+/// What happened next.
+pub(super) enum News {
+    Answer(Seat, Purpose, Response),
+    /// A read has taken so long that another member should be asked. It may still be answered.
+    Late,
+    /// The time that was given has come.
+    Alarm,
+}
+
+struct Flight {
+    seat: Seat,
+    purpose: Purpose,
+    answer: MaybeDone<BoxFuture<'static, Response>>,
+    sent: Instant,
+    /// When it becomes late; `None` once it is, or if it never will be.
+    due: Option<Instant>,
+}
+
+/// Runs in its request's own task and on one timer, and tells [`crate::health`] what it sees.
+pub(super) struct Calls {
+    pub node: Arc<Node>,
+    pub route: Route,
+    flights: SmallVec<[Flight; MAX_SEATS]>,
+    timer: Option<(Instant, BoxFuture<'static, ()>)>,
+}
+
+impl Calls {
+    pub fn new(node: &Arc<Node>, route: Route) -> Self {
+        Self { node: node.clone(), route, flights: SmallVec::new(), timer: None }
+    }
+
+    /// The call leaves at the next poll.
+    pub fn send(&mut self, seat: Seat, purpose: Purpose, op: Op) {
+        let sent = self.node.now();
+        let due = purpose.cost().map(|cost| sent + self.patience(seat, cost));
+        let answer = MaybeDone::Future(self.node.ask(&self.route, seat, op));
+        self.flights.push(Flight { seat, purpose, answer, sent, due });
+    }
+
+    /// As long as the best of the others would take. Going by the disk's own record would make
+    /// a slow disk the one that is waited for longest.
+    fn patience(&self, seat: Seat, cost: Cost) -> Duration {
+        let others = self.route.seats().filter(|&other| other != seat);
+        let best = others.map(|other| self.gauge(other, cost).usual_limit()).min();
+        let config = &self.node.config;
+        best.unwrap_or_default().min(config.quorum_timeout / 4).max(config.min_hedge)
+    }
+
+    pub fn gauge(&self, seat: Seat, cost: Cost) -> &Gauge {
+        self.node.health.of(self.route.disks[seat].disk, cost)
+    }
+
+    /// Whether `seat` is unlikely to answer.
+    pub fn is_shunned(&self, seat: Seat) -> bool {
+        self.route.disks[seat].presence != Presence::Up
+            || self.gauge(seat, Cost::Memory).is_shunned()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.flights.is_empty()
+    }
+
+    /// Whether `seat` owes an answer of this purpose.
+    pub fn owes(&self, seat: Seat, purpose: Purpose) -> bool {
+        self.flights.iter().any(|flight| flight.seat == seat && flight.purpose == purpose)
+    }
+
+    /// The reads that are neither answered nor late.
+    pub fn expected(&self) -> impl Iterator<Item = (Seat, Purpose)> {
+        let timely = self.flights.iter().filter(|flight| flight.due.is_some());
+        timely.map(|flight| (flight.seat, flight.purpose))
+    }
+
+    /// Stops waiting for `seat`.
+    pub fn abandon(&mut self, seat: Seat) {
+        self.flights.retain(|flight| flight.seat != seat);
+    }
+
+    /// The request has succeeded; late reads count against their disks.
+    pub fn succeeded(&self) {
+        for flight in self.flights.iter().filter(|flight| flight.due.is_none()) {
+            if let Some(cost) = flight.purpose.cost() {
+                let now = self.node.now();
+                self.gauge(flight.seat, cost).outrun(now - flight.sent, now);
+            }
+        }
+    }
+
+    /// An answer that is there already.
+    pub async fn ready(&mut self) -> Option<News> {
+        poll_fn(|context| Poll::Ready(self.poll_answer(context))).await
+    }
+
+    pub async fn next(&mut self, alarm: Instant) -> News {
+        poll_fn(|context| match self.poll_answer(context) {
+            Some(answer) => Poll::Ready(answer),
+            None => self.poll_time(alarm, context),
+        })
+        .await
+    }
+
+    fn poll_answer(&mut self, context: &mut Context<'_>) -> Option<News> {
+        // All are polled, so that each has left even if the request ends on the first answer.
+        let mut done = None;
+        for (index, flight) in self.flights.iter_mut().enumerate() {
+            if Pin::new(&mut flight.answer).poll(context).is_ready() {
+                done = done.or(Some(index));
+            }
+        }
+        let Flight { seat, purpose, mut answer, sent, .. } = self.flights.remove(done?);
+        let response = Pin::new(&mut answer).take_output()?;
+        let presence = self.gauge(seat, Cost::Memory);
+        match (&response, purpose.cost()) {
+            (Err(Refusal::Unreachable), _) => presence.failed(self.node.now()),
+            (Ok(_), Some(cost)) => {
+                presence.recovered();
+                self.gauge(seat, cost).answered(self.node.now() - sent);
+            }
+            _ => presence.recovered(),
+        }
+        Some(News::Answer(seat, purpose, response))
+    }
+
+    fn poll_time(&mut self, alarm: Instant, context: &mut Context<'_>) -> Poll<News> {
+        loop {
+            let wanted = self.flights.iter().filter_map(|flight| flight.due).fold(alarm, Ord::min);
+            // A timer that is set too early is left to ring: that is cheaper than setting another.
+            let (rings, timer) = match &mut self.timer {
+                Some(timer) if timer.0 <= wanted => timer,
+                unset => {
+                    unset.insert((wanted, self.node.env.runtime.sleep(wanted - self.node.now())))
+                }
+            };
+            std::task::ready!(timer.as_mut().poll(context));
+            let now = self.node.now().max(*rings);
+            self.timer = None;
+            if now >= alarm {
+                return Poll::Ready(News::Alarm);
+            }
+            if now >= wanted {
+                for flight in &mut self.flights {
+                    flight.due.take_if(|due| *due <= now);
+                }
+                return Poll::Ready(News::Late);
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Calls one member, with no time limit.
+    pub(super) fn ask(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        op: Op,
+    ) -> BoxFuture<'static, Response> {
+        self.call(route.disks[seat].node, Request::Replica(route.target(seat), op))
+    }
+
+    /// Calls one member, and gives up after the usual time.
+    pub(crate) async fn ask_once(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        op: Op,
+    ) -> Result<Reply, Refusal> {
+        let answer = self.env.runtime.within(self.config.quorum_timeout, self.ask(route, seat, op));
+        answer.await.unwrap_or(Err(Refusal::Unreachable))
+    }
+
+    /// Tells a member that a lease is no longer needed. If it never hears, the lease expires.
+    pub(crate) fn release(self: &Arc<Self>, route: &Route, seat: Seat, lease: LeaseId) {
+        let (node, route) = (self.clone(), route.clone());
+        self.spawn(async move { drop(node.ask_once(&route, seat, Op::Release { lease }).await) });
+    }
+
+    /// The seats in the order in which to ask them: by `rotation`, the doubtful ones last.
+    pub(crate) fn by_health(
+        &self,
+        route: &Route,
+        rotation: u64,
+        cost: Cost,
+    ) -> SmallVec<[Seat; MAX_SEATS]> {
+        let trusted = |seat: Seat| {
+            let member = &route.disks[seat];
+            let well = |cost| {
+                let gauge = self.health.of(member.disk, cost);
+                !gauge.is_shunned() || gauge.take_turn(self.now(), self.config.shun_for)
+            };
+            member.presence == Presence::Up
+                && member.votes
+                && well(Cost::Memory)
+                && (cost == Cost::Memory || well(cost))
+        };
+        // A joining disk may have nothing yet, so it keeps its place at the end.
+        let first = (rotation % REPLICAS as u64) as usize;
+        let place = |seat: Seat| match seat < REPLICAS {
+            true => (seat + REPLICAS - first) % REPLICAS,
+            false => seat,
+        };
+        let mut ranked: SmallVec<[_; MAX_SEATS]> =
+            route.seats().map(|seat| (!trusted(seat), place(seat), seat)).collect();
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(_, _, seat)| seat).collect()
+    }
+}

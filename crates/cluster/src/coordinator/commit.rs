@@ -1,0 +1,224 @@
+//! Choosing a write's version, and making it durable.
+
+use std::sync::Arc;
+
+use cairn_store::{Key, Version};
+use futures::future::{Either, select};
+
+use super::attempts::{Access, Attempts, Verdict};
+use super::calls::{Calls, News, Purpose};
+use super::inquiry::Goal;
+use crate::backoff::Backoff;
+use crate::counters::Event;
+use crate::message::{Content, Op, Refusal, Reply, Response};
+use crate::replica::holds;
+use crate::route::{MAX_SEATS, Seat};
+use crate::{Error, Instant, Node};
+
+impl Node {
+    /// Writes `content` under a version higher than that of any write that has finished.
+    pub(super) async fn write(
+        self: &Arc<Self>,
+        key: &Key,
+        content: Content,
+        size_bytes: u64,
+    ) -> Result<Version, Error> {
+        let bound = self.inquire(key, Goal::Bound).await?;
+        // From here on the version never changes. Somebody may already have read it and seen it
+        // overwritten, and under a second version the value would come back.
+        let version = Version {
+            epoch: bound.route.epoch.0,
+            counter: bound.holding.map_or(0, |stat| stat.version.counter) + 1,
+            writer: self.env.runtime.random(),
+            step: 0,
+        };
+        let mut attempts = Attempts::new(self, self.config.copy_timeout(size_bytes));
+        loop {
+            let calls = Calls::new(self, attempts.route(key, Access::Write).await?);
+            let mut commit = Commit {
+                key,
+                version,
+                calls,
+                deadline: attempts.deadline,
+                progress: [Progress::Sent; MAX_SEATS],
+                verdict: Verdict::default(),
+            };
+            match commit.run(&content).await {
+                Ok(()) => return Ok(version),
+                Err(refusal) => attempts.recover(refusal).await?,
+            }
+        }
+    }
+}
+
+/// How far a commit has come at one member.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Sent,
+    /// Its store has it, and will flush it unless the disk crashes or fails.
+    Received,
+    Flushed,
+    Refused(Refusal),
+}
+
+/// One attempt, in one epoch. Acknowledgements from another may since have been forgotten.
+struct Commit<'a> {
+    key: &'a Key,
+    version: Version,
+    calls: Calls,
+    deadline: Instant,
+    progress: [Progress; MAX_SEATS],
+    verdict: Verdict,
+}
+
+impl Commit<'_> {
+    async fn run(&mut self, content: &Content) -> Result<(), Refusal> {
+        for seat in self.calls.route.clone().seats() {
+            let commit = Op::Commit {
+                key: self.key.clone(),
+                version: self.version,
+                content: content.clone(),
+            };
+            self.calls.send(seat, Purpose::Commit, commit);
+        }
+        self.await_quorum().await?;
+        self.await_receipts().await;
+        if self.absentees().next().is_some() {
+            Box::pin(self.await_excuses()).await?;
+        }
+        Ok(())
+    }
+
+    async fn await_quorum(&mut self) -> Result<(), Refusal> {
+        let mut rescued = [false; MAX_SEATS];
+        while !self.calls.route.can_hold(|seat| self.progress[seat] == Progress::Flushed) {
+            // A member that missed the body is worth a copy only if the quorum may need it.
+            let hopeful = |seat| match self.progress[seat] {
+                Progress::Refused(_) => false,
+                progress => progress == Progress::Flushed || !self.calls.is_shunned(seat),
+            };
+            if !self.calls.route.can_hold(hopeful) {
+                self.rescue(&mut rescued);
+            }
+            let possible = |seat: Seat| match self.progress[seat] {
+                Progress::Refused(refusal) => refusal == Refusal::Missing && !rescued[seat],
+                _ => true,
+            };
+            if self.calls.is_idle() || !self.calls.route.can_hold(possible) {
+                return Err(self.verdict.refusal());
+            }
+            match self.calls.next(self.deadline).await {
+                News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
+                News::Late | News::Alarm => return Err(Refusal::Unreachable),
+            }
+        }
+        Ok(())
+    }
+
+    fn rescue(&mut self, rescued: &mut [bool; MAX_SEATS]) {
+        let Some(holder) = self.progress.iter().position(|p| *p == Progress::Flushed) else {
+            return;
+        };
+        let from = self.calls.route.disks[holder].disk;
+        for (seat, rescued) in rescued.iter_mut().enumerate() {
+            if self.progress[seat] == Progress::Refused(Refusal::Missing) && !*rescued {
+                (*rescued, self.progress[seat]) = (true, Progress::Sent);
+                self.calls.node.counters.note(Event::Rescue);
+                let pull = Op::Pull { key: self.key.clone(), version: self.version, from };
+                self.calls.send(seat, Purpose::Pull, pull);
+            }
+        }
+    }
+
+    /// The members that could be the last survivor without this write, and without knowing it.
+    fn absentees(&self) -> impl Iterator<Item = Seat> {
+        self.calls.route.seats().filter(|&seat| {
+            !matches!(self.progress[seat], Progress::Received | Progress::Flushed)
+                && !self.calls.route.disks[seat].excused
+        })
+    }
+
+    /// Gives the rest a short time to receive the commit. Their flush is not waited for: they are
+    /// asked whether they have it, but not at once, since on fast disks the flush comes first.
+    async fn await_receipts(&mut self) {
+        let node = self.calls.node.clone();
+        let mut limit = node.config.behind_after;
+        let mut pauses = Backoff::new(limit / 256, limit);
+        if self.absentees().any(|seat| self.calls.is_shunned(seat)) {
+            limit /= 4;
+        }
+        let (end, mut alarm) = (node.now() + limit, node.now() + pauses.next_delay());
+        while self.absentees().next().is_some()
+            && self.absentees().all(|seat| self.progress[seat] == Progress::Sent)
+        {
+            match self.calls.next(alarm.min(end)).await {
+                News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
+                _ if alarm >= end => return,
+                _ => {
+                    self.ask_for_receipts();
+                    alarm = node.now() + pauses.next_delay();
+                }
+            }
+        }
+    }
+
+    fn ask_for_receipts(&mut self) {
+        while let Some(seat) = { self.absentees().find(|&s| !self.calls.owes(s, Purpose::Receipt)) }
+        {
+            let ask = Op::Received { key: self.key.clone(), version: self.version };
+            self.calls.send(seat, Purpose::Receipt, ask);
+        }
+    }
+
+    /// Has the absentees recorded as behind, unless they answer first. The record covers this
+    /// write only if the partition is still in the epoch of its quorum: a round that began since
+    /// may have looked before the write arrived, and will clear the record.
+    async fn await_excuses(&mut self) -> Result<(), Refusal> {
+        let node = self.calls.node.clone();
+        node.counters.note(Event::Behind);
+        let alarm = self.deadline.min(node.now() + node.config.quorum_timeout / 5);
+        loop {
+            let route = node.route(self.key)?;
+            if route.epoch != self.calls.route.epoch {
+                return Err(Refusal::Stale(route.epoch));
+            }
+            self.calls.route = route;
+            if self.absentees().next().is_none() {
+                return Ok(());
+            }
+            for seat in self.absentees() {
+                match self.progress[seat] {
+                    Progress::Refused(stale @ Refusal::Stale(_)) => return Err(stale),
+                    _ => node.record_behind(self.calls.route.disks[seat].disk),
+                }
+            }
+            let seen = self.calls.route.map_epoch();
+            let news = {
+                let change = std::pin::pin!(node.map_where(|map| map.epoch() > seen));
+                match select(std::pin::pin!(self.calls.next(alarm)), change).await {
+                    Either::Left((news, _)) => news,
+                    Either::Right(_) => continue,
+                }
+            };
+            match news {
+                News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
+                // With the registry down, only the absentee's return can help: send again.
+                _ => return Err(Refusal::Unreachable),
+            }
+        }
+    }
+
+    fn record(&mut self, seat: Seat, purpose: Purpose, response: Response) {
+        self.progress[seat] = match (self.progress[seat], response) {
+            (_, Ok(Reply::Done)) => Progress::Flushed,
+            (_, Ok(Reply::Stat(stat))) if holds(stat, self.version) => Progress::Flushed,
+            (Progress::Sent, Ok(Reply::Received(true))) => Progress::Received,
+            (progress, _) if purpose == Purpose::Receipt => progress,
+            (_, other) => {
+                let refusal = other.err().unwrap_or(Refusal::Missing);
+                self.verdict.note(refusal);
+                Progress::Refused(refusal)
+            }
+        };
+    }
+}

@@ -1,0 +1,175 @@
+//! Streaming a large body to the members of its partition.
+//!
+//! The client is held back by the slower of the fastest two. The third may hold it back too, but
+//! only for a bounded share of the time; after that it is left behind, and a round brings it the
+//! object later. Leaving it the moment it lagged would be worse: one of three always lags.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_store::{Block, Key};
+
+use super::attempts::{Access, Attempts, Verdict};
+use super::calls::{Calls, News, Purpose};
+use crate::counters::Event;
+use crate::message::{LeaseId, Op, Refusal, length};
+use crate::route::{MAX_SEATS, Seat};
+use crate::{Error, Instant, Node};
+
+/// How many windows a member may lack before the client has to wait.
+pub(super) const WINDOWS_AHEAD: u64 = 3;
+
+/// A laggard may cause one part in this many of a put's time.
+const LAGGARD_SHARE: u32 = 3;
+
+pub(super) struct Feed {
+    calls: Calls,
+    lease: LeaseId,
+    size_bytes: u64,
+    /// Those that some member still lacks, each with its offset.
+    windows: VecDeque<(u64, Vec<Block>)>,
+    /// How many windows, and how many bytes, there have been.
+    pushed: u64,
+    pushed_bytes: u64,
+    /// How many windows each seat has taken; `None` once it is out.
+    taken: [Option<u64>; MAX_SEATS],
+    verdict: Verdict,
+    began: Instant,
+    last_push: Instant,
+    /// How long the put has waited for members that the quorum did not need.
+    indulged: Duration,
+}
+
+impl Feed {
+    pub async fn new(node: &Arc<Node>, key: &Key, size_bytes: u64) -> Result<Self, Error> {
+        // A body cannot be sent twice, so it waits here for enough members to be up.
+        let mut attempts = Attempts::new(node, node.config.quorum_timeout);
+        let mut route = attempts.route(key, Access::Write).await?;
+        while !route.can_hold(|_| true) {
+            attempts.recover(Refusal::Unreachable).await?;
+            route = attempts.route(key, Access::Write).await?;
+        }
+        let mut taken = [None; MAX_SEATS];
+        route.seats().for_each(|seat| taken[seat] = Some(0));
+        Ok(Self {
+            calls: Calls::new(node, route),
+            lease: LeaseId(node.env.runtime.random()),
+            size_bytes,
+            windows: VecDeque::new(),
+            pushed: 0,
+            pushed_bytes: 0,
+            taken,
+            verdict: Verdict::default(),
+            began: node.now(),
+            last_push: node.now(),
+            indulged: Duration::ZERO,
+        })
+    }
+
+    pub fn needs_renewal(&self) -> bool {
+        self.calls.node.now() - self.last_push > self.calls.node.config.lease / 4
+    }
+
+    pub async fn push(&mut self, blocks: Vec<Block>) -> Result<(), Error> {
+        let offset = self.pushed_bytes;
+        self.pushed_bytes += length(&blocks);
+        self.pushed += 1;
+        self.windows.push_back((offset, blocks));
+        self.last_push = self.calls.node.now();
+        self.pump(WINDOWS_AHEAD).await
+    }
+
+    /// Done when every member that is still in has the whole body.
+    pub async fn finish(&mut self) -> Result<LeaseId, Error> {
+        self.pump(0).await.map(|()| self.lease)
+    }
+
+    /// Sends until no member lacks more than `slack` windows.
+    async fn pump(&mut self, slack: u64) -> Result<(), Error> {
+        let node = self.calls.node.clone();
+        loop {
+            self.send();
+            if let Some(answer) = self.calls.ready().await {
+                self.record(answer);
+                continue;
+            }
+            let (route, taken, pushed) = (&self.calls.route, self.taken, self.pushed);
+            let abreast = |seat: Seat| taken[seat].is_some_and(|taken| pushed - taken <= slack);
+            if !route.can_hold(|seat| taken[seat].is_some()) {
+                return Err(self.verdict.refusal().into());
+            }
+            let Some(laggard) = route.seats().find(|&seat| taken[seat].is_some() && !abreast(seat))
+            else {
+                return Ok(());
+            };
+            let (needed, since) = (!route.can_hold(abreast), node.now());
+            let limit =
+                if needed { node.config.quorum_timeout } else { self.grace(laggard, since) };
+            match self.calls.next(since + limit).await {
+                News::Alarm if needed => return Err(Error::Unavailable),
+                News::Alarm => {
+                    node.counters.note(Event::Laggard);
+                    self.dismiss(laggard);
+                }
+                answer => self.record(answer),
+            }
+            if !needed {
+                self.indulged += node.now() - since;
+            }
+        }
+    }
+
+    fn grace(&self, laggard: Seat, now: Instant) -> Duration {
+        if self.calls.route.disks[laggard].excused || self.calls.is_shunned(laggard) {
+            return Duration::ZERO;
+        }
+        let at_once = self.calls.node.config.behind_after;
+        (at_once + (now - self.began) / LAGGARD_SHARE)
+            .saturating_sub(self.indulged)
+            .min(at_once * 2)
+    }
+
+    /// Gives each idle member its next window, and lets go of those that all have.
+    fn send(&mut self) {
+        let slowest = self.taken.iter().flatten().min().map_or(self.pushed, |taken| *taken);
+        self.windows.drain(..self.windows.len() - (self.pushed - slowest) as usize);
+        for seat in 0..MAX_SEATS {
+            if let Some(taken) = self.taken[seat]
+                && let Some((offset, blocks)) = self.windows.get((taken - slowest) as usize)
+                && !self.calls.owes(seat, Purpose::Append)
+            {
+                let (lease, size_bytes) = (self.lease, self.size_bytes);
+                let append =
+                    Op::Append { lease, size_bytes, offset: *offset, blocks: blocks.clone() };
+                self.calls.send(seat, Purpose::Append, append);
+            }
+        }
+    }
+
+    fn record(&mut self, news: News) {
+        match news {
+            News::Answer(seat, _, Ok(_)) => {
+                self.taken[seat] = self.taken[seat].map(|taken| taken + 1)
+            }
+            News::Answer(seat, _, Err(refusal)) => {
+                self.verdict.note(refusal);
+                self.dismiss(seat);
+            }
+            News::Late | News::Alarm => {}
+        }
+    }
+
+    fn dismiss(&mut self, seat: Seat) {
+        if self.taken[seat].take().is_some() {
+            self.calls.abandon(seat);
+            self.calls.node.release(&self.calls.route, seat, self.lease);
+        }
+    }
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        (0..MAX_SEATS).for_each(|seat| self.dismiss(seat));
+    }
+}

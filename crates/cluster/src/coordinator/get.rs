@@ -1,0 +1,118 @@
+//! Reading a key.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_disk::Priority;
+use cairn_map::Bucket;
+use cairn_store::Key;
+
+use super::Body;
+use super::attempts::{Access, Attempts};
+use super::inquiry::{Finding, Goal, Inquiry};
+use super::tally::version;
+use crate::{ByteRange, Error, Node, ObjectInfo, Read, key};
+
+/// An object that is being read.
+pub struct Object {
+    /// Its version, size, ETag and time.
+    pub info: ObjectInfo,
+    /// As it was put.
+    pub metadata: Bytes,
+    /// The part of it that `body` gives.
+    pub range: Range<u64>,
+    /// The bytes, all of this one version.
+    pub body: Body,
+}
+
+impl Node {
+    /// Opens an object. The version is chosen now, and the body never mixes in another.
+    pub async fn get(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        read: Read,
+    ) -> Result<Object, Error> {
+        self.open(key::object(bucket, name)?, read).await
+    }
+
+    pub(super) async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
+        // The cache serves only what it can serve whole: the rest would need a replica's lease.
+        let cached = self.cache.get(&key, 0).and_then(|entry| {
+            let range = read.range.clip(entry.stat.object?.size_bytes);
+            Some((entry.stat.version, entry.contents(&range, true)?))
+        });
+        let goal = Goal::Contents { range: read.range, cached: cached.as_ref().map(|(v, _)| *v) };
+        let finding = self.inquire(&key, goal).await?;
+        if let Some((outdated, _)) =
+            cached.as_ref().filter(|(v, _)| Some(*v) != version(&finding.holding))
+        {
+            self.cache.remove(&key, *outdated);
+        }
+        let info = finding.certain(read.possibly_stale)?;
+        let (Some(info), Finding { route, holding: Some(stat), source }) = (info, finding) else {
+            return Err(Error::NoSuchKey);
+        };
+        let mut body = Body::new(self, key, stat, read.range, Priority::Foreground);
+        let range = body.unread();
+        let metadata = match source {
+            Some((seat, contents)) => {
+                if contents.hot && contents.lease.is_none() && range.start == 0 {
+                    self.cache.insert(
+                        body.key(),
+                        &range,
+                        stat,
+                        Some(&contents.metadata),
+                        &contents.window,
+                    );
+                }
+                body.start(route, seat, contents)
+            }
+            None => cached.map(|(_, contents)| body.accept(contents)).unwrap_or_default(),
+        };
+        body.reserve()?;
+        Ok(Object { info, metadata, range, body })
+    }
+
+    /// What a key holds, without reading any disk.
+    pub(super) async fn stat(
+        self: &Arc<Self>,
+        key: &Key,
+        possibly_stale: bool,
+    ) -> Result<Option<ObjectInfo>, Error> {
+        self.inquire(key, Goal::Stat).await?.certain(possibly_stale)
+    }
+
+    pub(super) async fn metadata(self: &Arc<Self>, key: Key) -> Result<Option<Bytes>, Error> {
+        match self.open(key, ByteRange::Nothing.into()).await {
+            Err(Error::NoSuchKey) => Ok(None),
+            object => Ok(Some(object?.metadata)),
+        }
+    }
+
+    /// Starts over whenever the epoch changes, so that all the answers are from one.
+    pub(super) async fn inquire(self: &Arc<Self>, key: &Key, goal: Goal) -> Result<Finding, Error> {
+        let access = if matches!(goal, Goal::Bound) { Access::Write } else { Access::Read };
+        let mut attempts = Attempts::new(self, self.config.quorum_timeout);
+        loop {
+            let route = attempts.route(key, access).await?;
+            let outcome = Inquiry::new(self, route, key, goal, attempts.deadline).run().await;
+            match outcome {
+                Ok(finding) => return Ok(finding),
+                Err(refusal) => attempts.recover(refusal).await?,
+            }
+        }
+    }
+}
+
+impl Finding {
+    /// After two losses, only what has been written since is known to be the latest.
+    fn certain(&self, possibly_stale: bool) -> Result<Option<ObjectInfo>, Error> {
+        let written = version(&self.holding).map_or(0, |version| version.epoch);
+        match self.route.doubt {
+            Some(doubt) if written < doubt.0 && !possibly_stale => Err(Error::PossiblyStale),
+            _ => Ok(self.holding.as_ref().and_then(ObjectInfo::of)),
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! One attempt to learn what a key holds: whom to ask, for what, and when to ask another.
+//!
+//! With nothing amiss it is one round trip: one member is asked for the bytes and a second for its
+//! version. After every answer, failure or delay, [`Inquiry::advance`] looks at what is still
+//! missing and asks for that, so hedging, failover and write-back are one mechanism.
+
+use std::sync::Arc;
+
+use cairn_map::Rule;
+use cairn_store::{Key, Stat, Version};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::attempts::Verdict;
+use super::calls::{Calls, News, Purpose};
+use super::tally::{Holding, Tally, version};
+use crate::counters::Event;
+use crate::health::Cost;
+use crate::message::{Contents, Op, Refusal, Reply, Response};
+use crate::replica::is_damaged;
+use crate::route::{MAX_SEATS, Route, Seat};
+use crate::{ByteRange, Instant, Node};
+
+/// What is to be learned.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Goal {
+    /// Only how high a new version must be. Nothing is shown, so nothing is written back.
+    Bound,
+    /// What the index says.
+    Stat,
+    /// That, the metadata and the start of a range. The cache may have them at some version.
+    Contents { range: ByteRange, cached: Option<Version> },
+}
+
+/// What a read may answer with.
+pub(super) struct Finding {
+    pub route: Route,
+    pub holding: Holding,
+    /// Who supplied the contents, if they were wanted and are not the cached ones.
+    pub source: Option<(Seat, Contents)>,
+}
+
+/// What has been asked of one seat.
+#[derive(Debug, Default, Clone, Copy)]
+struct Asked {
+    vote: bool,
+    open: bool,
+    pull: bool,
+    failed: bool,
+}
+
+pub(super) struct Inquiry<'a> {
+    key: &'a Key,
+    goal: Goal,
+    calls: Calls,
+    deadline: Instant,
+    /// The seats, best first.
+    order: SmallVec<[Seat; MAX_SEATS]>,
+    asked: [Asked; MAX_SEATS],
+    tally: Tally,
+    verdict: Verdict,
+    /// The newest contents that have come.
+    opened: Option<(Stat, Seat, Contents)>,
+}
+
+impl<'a> Inquiry<'a> {
+    pub fn new(
+        node: &Arc<Node>,
+        route: Route,
+        key: &'a Key,
+        goal: Goal,
+        deadline: Instant,
+    ) -> Self {
+        // A key's bytes come from the same member whoever asks, so that the nodes' caches add up.
+        // Once they are cached here, the votes on a hot key are spread.
+        let order = match goal {
+            Goal::Contents { cached: None, .. } => node.by_health(&route, xxh3_64(key), Cost::Disk),
+            _ => node.by_health(&route, node.env.runtime.random(), Cost::Memory),
+        };
+        Self {
+            key,
+            goal,
+            calls: Calls::new(node, route),
+            deadline,
+            order,
+            asked: Default::default(),
+            tally: Tally::default(),
+            verdict: Verdict::default(),
+            opened: None,
+        }
+    }
+
+    pub async fn run(&mut self) -> Result<Finding, Refusal> {
+        if let (Goal::Contents { range, cached: None }, Some(&first)) =
+            (self.goal, self.order.first())
+        {
+            self.open(first, range);
+        }
+        loop {
+            if let Some(holding) = self.advance() {
+                self.calls.succeeded();
+                let opened =
+                    self.opened.take_if(|(stat, ..)| Some(stat.version) == version(&holding));
+                let source = opened.map(|(_, seat, contents)| (seat, contents));
+                return Ok(Finding { route: self.calls.route.clone(), holding, source });
+            }
+            if self.calls.is_idle() {
+                return Err(self.verdict.refusal());
+            }
+            match self.calls.next(self.deadline).await {
+                News::Answer(seat, _, response) => self.record(seat, response),
+                News::Late => self.calls.node.counters.note(Event::Hedge),
+                News::Alarm => return Err(Refusal::Unreachable),
+            }
+        }
+    }
+
+    /// Gives the answer, or asks for what it lacks.
+    fn advance(&mut self) -> Option<Holding> {
+        let Some(least) = self.tally.least(&self.calls.route) else {
+            self.seek_votes();
+            return None;
+        };
+        let choice = match self.goal {
+            Goal::Bound => return Some(least),
+            Goal::Stat => least,
+            Goal::Contents { range, cached } => {
+                let Some(choice) = self.in_hand(&least, cached) else {
+                    self.seek_contents(&least, range);
+                    return None;
+                };
+                choice
+            }
+        };
+        match choice {
+            Some(stat)
+                if !self.tally.is_held(&self.calls.route, &choice)
+                    && self.calls.node.peek_map().obeys(Rule::WriteBack) =>
+            {
+                self.seek_holders(stat);
+                None
+            }
+            _ => Some(choice),
+        }
+    }
+
+    /// The oldest report from `least` on for which no more bytes are needed.
+    fn in_hand(&self, least: &Holding, cached: Option<Version>) -> Option<Holding> {
+        let opened = self.opened.as_ref().map(|(stat, ..)| *stat);
+        let complete = |holding: &Holding| {
+            holding.is_none_or(|stat| stat.object.is_none())
+                || [cached, version(&opened)].contains(&version(holding))
+        };
+        let reports = self.tally.reports().chain(opened.map(Some));
+        reports
+            .filter(|report| version(report) >= version(least) && complete(report))
+            .min_by_key(version)
+    }
+
+    fn seek_votes(&mut self) {
+        loop {
+            let counted = |seat| {
+                self.tally.has_answered(seat) || self.calls.expected().any(|(s, _)| s == seat)
+            };
+            if self.calls.route.can_vouch(counted) {
+                return;
+            }
+            let disks = &self.calls.route.disks;
+            let fresh = self.unasked().filter(|&seat| disks[seat].votes);
+            // A vote from this very node costs no message.
+            let Some(seat) = fresh.min_by_key(|&seat| disks[seat].node != self.calls.node.id)
+            else {
+                return;
+            };
+            self.vote(seat);
+        }
+    }
+
+    fn seek_contents(&mut self, least: &Holding, range: ByteRange) {
+        if self.calls.expected().any(|(_, purpose)| purpose == Purpose::Open) {
+            return;
+        }
+        let order = self.calls.node.by_health(&self.calls.route, xxh3_64(self.key), Cost::Disk);
+        let untried = order.into_iter().filter(|&s| !self.asked[s].open && !self.asked[s].failed);
+        // One that had too old a version a moment ago may have the new one by now.
+        let promise = |&seat: &Seat| match self.tally.holding(seat) {
+            Some(stat) if Some(stat.version) >= version(least) => u8::from(is_damaged(&stat)),
+            _ => 2 + u8::from(self.tally.has_answered(seat)),
+        };
+        if let Some(seat) = untried.min_by_key(promise) {
+            self.open(seat, range);
+        }
+    }
+
+    /// Looks for a further member that has `stat` before paying for a copy.
+    fn seek_holders(&mut self, stat: Stat) {
+        let unasked = self.unasked().find(|&seat| !self.calls.is_shunned(seat));
+        if let Some(seat) = unasked {
+            self.vote(seat);
+        }
+        if self.calls.expected().next().is_some() {
+            return;
+        }
+        let has = |seat: Seat| version(&self.tally.holding(seat)) >= Some(stat.version);
+        let holders = self.order.iter().copied().filter(|&seat| has(seat));
+        let damaged = |&seat: &Seat| self.tally.holding(seat).is_some_and(|stat| is_damaged(&stat));
+        let Some(holder) = holders.min_by_key(damaged) else { return };
+        let from = self.calls.route.disks[holder].disk;
+        for &seat in &self.order {
+            if !has(seat) && !self.asked[seat].failed && !self.asked[seat].pull {
+                self.asked[seat].pull = true;
+                let pull = Op::Pull { key: self.key.clone(), version: stat.version, from };
+                self.calls.send(seat, Purpose::Pull, pull);
+                let (node, size_bytes) =
+                    (&self.calls.node, stat.object.map_or(0, |o| o.size_bytes));
+                node.counters.note(Event::WriteBack);
+                self.deadline = node.now() + node.config.copy_timeout(size_bytes);
+            }
+        }
+    }
+
+    fn unasked(&self) -> impl Iterator<Item = Seat> {
+        self.order.iter().copied().filter(|&seat| !self.asked[seat].vote && !self.asked[seat].open)
+    }
+
+    fn vote(&mut self, seat: Seat) {
+        self.asked[seat].vote = true;
+        self.calls.send(seat, Purpose::Vote, Op::Stat { key: self.key.clone() });
+    }
+
+    fn open(&mut self, seat: Seat, range: ByteRange) {
+        self.asked[seat].open = true;
+        let open = Op::Open { key: self.key.clone(), range, background: false };
+        self.calls.send(seat, Purpose::Open, open);
+    }
+
+    fn record(&mut self, seat: Seat, response: Response) {
+        match response {
+            Ok(Reply::Stat(holding)) => self.tally.record(seat, holding),
+            Ok(Reply::Opened(holding, contents)) => {
+                self.tally.record(seat, holding);
+                match (holding, contents) {
+                    (Some(stat), Some(contents)) => self.keep_newer((stat, seat, contents)),
+                    (Some(Stat { object: Some(_), .. }), None) => {
+                        self.verdict.note(Refusal::Damaged)
+                    }
+                    _ => {}
+                }
+            }
+            // A disk too busy to read can still vote.
+            Err(Refusal::Busy) if !self.asked[seat].vote => {
+                self.verdict.note(Refusal::Busy);
+                self.vote(seat);
+            }
+            other => {
+                self.asked[seat].failed = true;
+                self.verdict.note(other.err().unwrap_or(Refusal::Unreachable));
+            }
+        }
+    }
+
+    fn keep_newer(&mut self, opened: (Stat, Seat, Contents)) {
+        let spare = match &self.opened {
+            Some((kept, ..)) if kept.version >= opened.0.version => Some(opened),
+            _ => self.opened.replace(opened),
+        };
+        self.discard(spare);
+    }
+
+    fn discard(&self, opened: Option<(Stat, Seat, Contents)>) {
+        if let Some((_, seat, Contents { lease: Some(lease), .. })) = opened {
+            self.calls.node.release(&self.calls.route, seat, lease);
+        }
+    }
+}
+
+impl Drop for Inquiry<'_> {
+    fn drop(&mut self) {
+        let opened = self.opened.take();
+        self.discard(opened);
+    }
+}

@@ -1,0 +1,198 @@
+//! Listing keys in order.
+//!
+//! Each key that is shown or left out has been resolved as a get would resolve it, at some moment
+//! during the call. The listing as a whole is not a snapshot.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_map::Bucket;
+use cairn_store::Key;
+use futures::StreamExt;
+
+use super::attempts::{Access, Attempts};
+use super::survey::Survey;
+use crate::key::{self, HEAD_BYTES, Kind, Parsed};
+use crate::message::{Folding, Scan};
+use crate::{Error, ListQuery, Listing, Node, ObjectInfo};
+
+/// How many keys on which the replicas disagree are read at once.
+const DISPUTES_AT_ONCE: usize = 16;
+
+/// The most keys that one round asks for.
+const MAX_BATCH: usize = 1 << 16;
+
+/// Which keys to list.
+pub(super) struct Scope {
+    pub range: Range<Key>,
+    pub folding: Option<Folding>,
+    /// A key of the same bucket and, if `grouped`, of the partition in which all the keys lie.
+    pub anchor: Key,
+    pub grouped: bool,
+    pub possibly_stale: bool,
+}
+
+pub(super) enum Item {
+    Entry(Key, ObjectInfo),
+    Prefix(Key),
+}
+
+impl Scope {
+    /// The keys of `kind` that `query` asks for. `resume` gives the least key that follows a name.
+    pub fn of(
+        bucket: &Bucket,
+        kind: Kind,
+        query: &ListQuery,
+        resume: impl FnOnce(&str) -> Result<Key, Error>,
+    ) -> Result<Self, Error> {
+        let prefix = key::prefix(bucket, kind, &query.prefix)?;
+        let delimiter = query.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
+        let common_prefix_bytes = |name: &str| {
+            let at = name.strip_prefix(&query.prefix)?.find(delimiter?)?;
+            Some(query.prefix.len() + at + delimiter?.len())
+        };
+        let start = match query.after.as_deref() {
+            None => prefix.clone(),
+            Some(after) => match common_prefix_bytes(after) {
+                Some(bytes) => key::beyond(&key::prefix(bucket, kind, &after[..bytes])?),
+                None => resume(after)?.max(prefix.clone()),
+            },
+        };
+        Ok(Self {
+            range: start..key::beyond(&prefix),
+            folding: delimiter.map(|delimiter| Folding {
+                skip_bytes: prefix.len(),
+                delimiter: Bytes::copy_from_slice(delimiter.as_bytes()),
+            }),
+            anchor: key::object(bucket, &query.prefix)?,
+            grouped: key::folder(query.prefix.as_bytes(), bucket.grouping_depth).is_some(),
+            possibly_stale: query.possibly_stale,
+        })
+    }
+
+    fn common_prefix<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
+        self.folding.as_ref()?.prefix(key)
+    }
+}
+
+impl Node {
+    /// One page of a bucket's objects.
+    pub async fn list(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        query: &ListQuery,
+    ) -> Result<Listing<ObjectInfo>, Error> {
+        let resume = |after: &str| Ok(key::successor(&key::object(bucket, after)?));
+        let scope = Scope::of(bucket, Kind::Object, query, resume)?;
+        self.listing(scope, query.limit, |_, info| Some(info)).await
+    }
+
+    pub(super) async fn listing<T>(
+        self: &Arc<Self>,
+        scope: Scope,
+        limit: usize,
+        show: impl Fn(&Parsed, ObjectInfo) -> Option<T>,
+    ) -> Result<Listing<T>, Error> {
+        let mut listing = Listing { entries: Vec::new(), prefixes: Vec::new(), next: None };
+        // One more than is shown tells whether there are more.
+        let items = self.enumerate(scope, limit.saturating_add(1)).await?;
+        let text = |name: &[u8]| String::from_utf8_lossy(name).into_owned();
+        for item in items.iter().take(limit) {
+            match item {
+                Item::Prefix(key) => listing.prefixes.push(text(&key[HEAD_BYTES..])),
+                Item::Entry(key, info) => listing.entries.extend(
+                    Parsed::of(key).and_then(|key| Some((text(key.name), show(&key, *info)?))),
+                ),
+            }
+        }
+        if items.len() > limit {
+            let last_entry = listing.entries.last().map(|(name, _)| name);
+            listing.next = last_entry.max(listing.prefixes.last()).cloned();
+        }
+        Ok(listing)
+    }
+
+    /// The first `limit` objects and common prefixes in `scope`.
+    pub(super) async fn enumerate(
+        self: &Arc<Self>,
+        mut scope: Scope,
+        limit: usize,
+    ) -> Result<Vec<Item>, Error> {
+        let (mut items, mut batch) = (Vec::new(), limit.min(MAX_BATCH));
+        while items.len() < limit && !scope.range.is_empty() {
+            let survey = self.survey(&scope, batch).await?;
+            if survey.is_in_doubt() && !scope.possibly_stale {
+                return Err(Error::PossiblyStale);
+            }
+            scope.range.start = self.resolve(&scope, &survey, &mut items, limit).await?;
+            // A round that falls short has met tombstones, and there may be many.
+            batch = (batch * 2).min(MAX_BATCH);
+        }
+        Ok(items)
+    }
+
+    async fn survey(self: &Arc<Self>, scope: &Scope, limit: usize) -> Result<Survey, Error> {
+        let mut attempts = Attempts::new(self, self.config.quorum_timeout);
+        loop {
+            attempts.route(&scope.anchor, Access::Read).await?;
+            let scan = Scan { range: scope.range.clone(), limit, folding: scope.folding.clone() };
+            let group = scope.grouped.then_some(&scope.anchor[..]);
+            match Survey::take(self, group, scan, attempts.deadline).await {
+                Ok(survey) => return Ok(survey),
+                Err(refusal) => attempts.recover(refusal).await?,
+            }
+        }
+    }
+
+    /// Adds what `survey` shows to `items`, and says where the next round starts.
+    ///
+    /// A disk skips the rest of a common prefix after its first object there. So of each prefix
+    /// only the keys up to the first object on any disk, its *witness*, are fully surveyed.
+    async fn resolve(
+        self: &Arc<Self>,
+        scope: &Scope,
+        survey: &Survey,
+        items: &mut Vec<Item>,
+        limit: usize,
+    ) -> Result<Key, Error> {
+        let mut candidates = Vec::new();
+        let mut surveyed_from = scope.range.start.clone();
+        for (key, sightings) in survey.sightings() {
+            if key >= surveyed_from {
+                let seen_alive = sightings.iter().any(|(_, stat)| stat.object.is_some());
+                let witnessed = scope.common_prefix(&key).filter(|_| seen_alive).map(key::beyond);
+                let is_witness = witnessed.is_some();
+                surveyed_from = witnessed.unwrap_or(surveyed_from);
+                candidates.push((survey.settle(&key, &sightings), key, is_witness));
+            }
+        }
+        let mut resolved = futures::stream::iter(candidates)
+            .map(|(settled, key, is_witness)| async move {
+                let info = match settled {
+                    Some(holding) => holding.as_ref().and_then(ObjectInfo::of),
+                    None => Box::pin(self.stat(&key, true)).await?,
+                };
+                Ok::<_, Error>((key, info, is_witness))
+            })
+            .buffered(DISPUTES_AT_ONCE);
+        let mut shown_to = scope.range.start.clone();
+        while items.len() < limit
+            && let Some(resolution) = resolved.next().await
+        {
+            let (key, info, is_witness) = resolution?;
+            match (info, scope.common_prefix(&key)) {
+                _ if key < shown_to => {}
+                (Some(_), Some(prefix)) => {
+                    shown_to = key::beyond(prefix);
+                    items.push(Item::Prefix(key.slice_ref(prefix)));
+                }
+                (Some(info), None) => items.push(Item::Entry(key, info)),
+                // The witness was stale, so what its disk skipped must be looked at after all.
+                (None, _) if is_witness => return Ok(key::successor(&key)),
+                (None, _) => {}
+            }
+        }
+        Ok(survey.horizon().unwrap_or_else(|| scope.range.end.clone()).max(shown_to))
+    }
+}

@@ -1,0 +1,24 @@
+//! The client's side of the protocol: three replicas made to act as one register.
+//!
+//! A coordinator keeps nothing between requests that an answer depends on, so any node can be one
+//! for any key, and may die at any step.
+
+mod attempts;
+mod behind;
+mod body;
+mod bucket;
+mod calls;
+mod commit;
+mod feed;
+mod get;
+mod inquiry;
+mod list;
+mod multipart;
+mod put;
+mod survey;
+mod tally;
+
+pub(crate) use behind::Absentees;
+pub use body::Body;
+pub use get::Object;
+pub use put::Put;

@@ -1,0 +1,205 @@
+//! Multipart uploads.
+//!
+//! An upload's record and each of its parts are registers like any other key, in the partition of
+//! the object that they will become. So completing moves no bytes: each replica links the parts
+//! that it has.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_map::Bucket;
+use cairn_store::Key;
+use futures::StreamExt;
+
+use super::Put;
+use super::list::{Item, Scope};
+use crate::key::{self, Kind, Parsed};
+use crate::message::Source;
+use crate::{Error, ListQuery, Listing, Node, ObjectInfo, UploadId};
+
+/// How many parts of a finished upload are deleted at once.
+const DELETES_AT_ONCE: usize = 16;
+
+impl Node {
+    /// Begins an upload, and keeps `metadata` with it.
+    pub async fn create_upload(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        metadata: Bytes,
+    ) -> Result<UploadId, Error> {
+        let runtime = &self.env.runtime;
+        let id = UploadId(u128::from(runtime.wall_ms()) << 64 | u128::from(runtime.random()));
+        let (upload, empty) = (key::upload(bucket, name, id)?, Source::Inline(Vec::new()));
+        self.write_object(&upload, Default::default(), metadata, empty, 0).await?;
+        Ok(id)
+    }
+
+    /// What an upload was created with.
+    pub async fn upload_metadata(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+    ) -> Result<Bytes, Error> {
+        self.metadata(key::upload(bucket, name, id)?).await?.ok_or(Error::NoSuchUpload)
+    }
+
+    /// Begins a put of one part, which replaces any of the same number.
+    pub async fn put_part(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+        number: u16,
+        size_bytes: u64,
+    ) -> Result<Put, Error> {
+        let upload = self.open_upload(bucket, name, id).await?;
+        Ok(Put::new(self, Ok(key::part(&upload, number)), size_bytes))
+    }
+
+    /// An abort that ran while a part was on its way could not delete it.
+    pub(super) async fn confirm_part(self: &Arc<Self>, part: &Key) -> Result<(), Error> {
+        if self.stat(&key::upload_of(part), false).await?.is_none() {
+            self.erase(part).await?;
+            return Err(Error::NoSuchUpload);
+        }
+        Ok(())
+    }
+
+    /// What a part was committed with.
+    pub async fn part_metadata(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+        number: u16,
+    ) -> Result<Bytes, Error> {
+        let part = key::part(&key::upload(bucket, name, id)?, number);
+        self.metadata(part).await?.ok_or(Error::InvalidPart(number))
+    }
+
+    /// The first `limit` parts whose numbers are above `after`.
+    pub async fn list_parts(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+        after: u16,
+        limit: usize,
+    ) -> Result<Vec<(u16, ObjectInfo)>, Error> {
+        self.parts(&self.open_upload(bucket, name, id).await?, after, limit).await
+    }
+
+    /// Makes the object from these parts, each given by number and ETag, and ends the upload.
+    pub async fn complete_upload(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+        parts: &[(u16, [u8; 16])],
+        etag: [u8; 16],
+        metadata: Bytes,
+    ) -> Result<ObjectInfo, Error> {
+        if parts.is_empty() || !parts.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(Error::InvalidPartOrder);
+        }
+        let count = u16::try_from(parts.len()).map_err(|_| Error::TooLarge)?;
+        let upload = self.open_upload(bucket, name, id).await?;
+        let uploaded = self.parts(&upload, 0, usize::from(u16::MAX)).await?;
+        let (mut versions, mut size_bytes) = (Vec::with_capacity(parts.len()), 0);
+        for (index, &(number, etag)) in parts.iter().enumerate() {
+            let found = uploaded.binary_search_by_key(&number, |(number, _)| *number).ok();
+            let part = found.map(|at| uploaded[at].1).filter(|part| part.attributes.etag == etag);
+            let part = part.ok_or(Error::InvalidPart(number))?;
+            if part.size_bytes < self.config.min_part_bytes && index + 1 < parts.len() {
+                return Err(Error::PartTooSmall(number));
+            }
+            versions.push((number, part.version));
+            size_bytes += part.size_bytes;
+        }
+        let (object, body) = (key::object(bucket, name)?, Source::Parts(upload.clone(), versions));
+        let info = self.write_object(&object, (etag, count), metadata, body, size_bytes).await?;
+        // The object is there whatever happens now. An upload that stays open expires.
+        self.remove_upload(upload).await.ok();
+        Ok(info)
+    }
+
+    /// Ends an upload, and frees its parts.
+    pub async fn abort_upload(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+    ) -> Result<(), Error> {
+        self.remove_upload(self.open_upload(bucket, name, id).await?).await
+    }
+
+    /// One page of the open uploads, by key and then by age. With `after_id`, it starts with the
+    /// later uploads of the key `query.after`.
+    pub async fn list_uploads(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        query: &ListQuery,
+        after_id: Option<UploadId>,
+    ) -> Result<Listing<UploadId>, Error> {
+        let last = after_id.unwrap_or(UploadId(u128::MAX));
+        let resume = |after: &str| Ok(key::successor(&key::upload(bucket, after, last)?));
+        let scope = Scope::of(bucket, Kind::Upload, query, resume)?;
+        self.listing(scope, query.limit, |key, _| key.upload()).await
+    }
+
+    /// The key of the upload's record, if it is open.
+    async fn open_upload(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+    ) -> Result<Key, Error> {
+        let upload = key::upload(bucket, name, id)?;
+        self.stat(&upload, false).await?.map(|_| upload).ok_or(Error::NoSuchUpload)
+    }
+
+    async fn parts(
+        self: &Arc<Self>,
+        upload: &Key,
+        after: u16,
+        limit: usize,
+    ) -> Result<Vec<(u16, ObjectInfo)>, Error> {
+        let range = key::parts_after(upload, after);
+        // If the upload's record is newer than a partition's doubt, so are all its parts.
+        let scope = Scope {
+            range,
+            folding: None,
+            anchor: upload.clone(),
+            grouped: true,
+            possibly_stale: true,
+        };
+        let part = |item| match item {
+            Item::Entry(key, info) => Some((Parsed::of(&key)?.part_number()?, info)),
+            Item::Prefix(_) => None,
+        };
+        Ok(self.enumerate(scope, limit).await?.into_iter().filter_map(part).collect())
+    }
+
+    /// The record goes first, so that a sweep can tell any part that is left for an orphan.
+    pub(crate) async fn remove_upload(self: &Arc<Self>, upload: Key) -> Result<(), Error> {
+        self.erase(&upload).await?;
+        let node = self.clone();
+        self.spawn(async move { node.remove_parts(&upload).await });
+        Ok(())
+    }
+
+    pub(crate) async fn remove_parts_if_orphaned(self: &Arc<Self>, upload: Key) {
+        if self.stat(&upload, false).await == Ok(None) {
+            self.remove_parts(&upload).await;
+        }
+    }
+
+    async fn remove_parts(self: &Arc<Self>, upload: &Key) {
+        let parts = self.parts(upload, 0, usize::from(u16::MAX)).await.unwrap_or_default();
+        let remove =
+            |(number, _)| async move { self.erase(&key::part(upload, number)).await.unwrap_or(()) };
+        futures::stream::iter(parts).for_each_concurrent(DELETES_AT_ONCE, remove).await;
+    }
+}

@@ -1,0 +1,167 @@
+//! Taking a client's bytes, and deleting.
+
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use cairn_map::Bucket;
+use cairn_store::{Attributes, BLOCK_BYTES, Block, Key};
+
+use super::feed::{Feed, WINDOWS_AHEAD};
+use crate::budget::Share;
+use crate::counters::Event;
+use crate::key::{self, Kind, Parsed};
+use crate::message::{Content, Source};
+use crate::{Error, Node, ObjectInfo};
+
+/// An object on its way in. Nothing of it is visible before [`commit`](Self::commit), and dropping
+/// it gives its space back.
+pub struct Put {
+    node: Arc<Node>,
+    /// Or why the put cannot succeed.
+    key: Result<Key, Error>,
+    size_bytes: u64,
+    /// How much of the body is in blocks.
+    cut_bytes: u64,
+    /// The start of a block whose bytes come in several pieces.
+    partial: BytesMut,
+    /// Blocks not yet given to `feed`.
+    window: Vec<Block>,
+    /// An object of one window needs none: it travels with its commit.
+    feed: Option<Box<Feed>>,
+    _share: Option<Share>,
+}
+
+impl Node {
+    /// Begins a put of exactly `size_bytes`. If it is refused, the first use of it says why.
+    pub fn put(self: &Arc<Self>, bucket: &Bucket, name: &str, size_bytes: u64) -> Put {
+        Put::new(self, key::object(bucket, name), size_bytes)
+    }
+
+    /// Writes a tombstone, whether or not the key has a value: replicas that agree that it has
+    /// none may be about to be lost, and the third may still hold one.
+    pub async fn delete(self: &Arc<Self>, bucket: &Bucket, name: &str) -> Result<(), Error> {
+        self.erase(&key::object(bucket, name)?).await
+    }
+
+    pub(super) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
+        self.write(key, Content::Tombstone, 0).await.map(drop)
+    }
+
+    /// Makes `body` the key's value.
+    pub(super) async fn write_object(
+        self: &Arc<Self>,
+        key: &Key,
+        (etag, parts): ([u8; 16], u16),
+        metadata: Bytes,
+        body: Source,
+        size_bytes: u64,
+    ) -> Result<ObjectInfo, Error> {
+        if metadata.len() > BLOCK_BYTES {
+            return Err(Error::TooLarge);
+        }
+        let attributes = Attributes { etag, parts, modified_ms: self.env.runtime.wall_ms() };
+        let content = Content::Object { attributes, metadata, body };
+        Ok(ObjectInfo {
+            version: self.write(key, content, size_bytes).await?,
+            size_bytes,
+            attributes,
+        })
+    }
+
+    pub(super) fn reserve(&self, bytes: u64) -> Result<Share, Error> {
+        self.transfers.take(bytes).ok_or_else(|| {
+            self.counters.note(Event::Overload);
+            Error::Overloaded
+        })
+    }
+}
+
+impl Put {
+    pub(super) fn new(node: &Arc<Node>, key: Result<Key, Error>, size_bytes: u64) -> Self {
+        let share = node.reserve(size_bytes.min((WINDOWS_AHEAD + 2) * node.config.window_bytes));
+        Self {
+            node: node.clone(),
+            key: share.as_ref().map_err(|error| *error).and(key),
+            size_bytes,
+            cut_bytes: 0,
+            partial: BytesMut::new(),
+            window: Vec::new(),
+            feed: None,
+            _share: share.ok(),
+        }
+    }
+
+    /// Takes the next bytes of the body, and waits while the replicas are too far behind.
+    pub async fn write(&mut self, bytes: Bytes) -> Result<(), Error> {
+        // If this fails, or is dropped half way, the body has a gap and must never be committed.
+        let key = std::mem::replace(&mut self.key, Err(Error::WrongLength))?;
+        let taken = self.take(&key, bytes).await;
+        self.key = taken.map(|()| key);
+        taken
+    }
+
+    async fn take(&mut self, key: &Key, mut bytes: Bytes) -> Result<(), Error> {
+        if (self.partial.len() + bytes.len()) as u64 > self.size_bytes - self.cut_bytes {
+            return Err(Error::WrongLength);
+        }
+        let window_bytes = self.node.config.window_bytes;
+        while let Some(block) = self.cut(&mut bytes) {
+            self.cut_bytes += block.bytes().len() as u64;
+            self.window.push(block);
+            let full =
+                self.cut_bytes.is_multiple_of(window_bytes) || self.cut_bytes == self.size_bytes;
+            if full && self.size_bytes > window_bytes {
+                self.send(key).await?;
+            }
+        }
+        // A client may be too slow to fill a window within a lease.
+        if self.feed.as_ref().is_some_and(|feed| feed.needs_renewal()) {
+            self.send(key).await?;
+        }
+        Ok(())
+    }
+
+    /// The next whole block, copied only if it does not lie within `bytes`.
+    fn cut(&mut self, bytes: &mut Bytes) -> Option<Block> {
+        let window = self.node.config.first_window(&(self.cut_bytes..self.size_bytes));
+        let block_bytes = (window.end - window.start).min(BLOCK_BYTES as u64) as usize;
+        let lacking = block_bytes - self.partial.len();
+        if bytes.is_empty() {
+            return None;
+        }
+        if self.partial.is_empty() && bytes.len() >= lacking {
+            return Some(Block::new(bytes.split_to(lacking)));
+        }
+        self.partial.reserve(lacking);
+        self.partial.extend_from_slice(&bytes.split_to(lacking.min(bytes.len())));
+        (self.partial.len() == block_bytes)
+            .then(|| Block::new(std::mem::take(&mut self.partial).freeze()))
+    }
+
+    async fn send(&mut self, key: &Key) -> Result<(), Error> {
+        let feed = match &mut self.feed {
+            Some(feed) => feed,
+            unset => {
+                unset.insert(Box::new(Box::pin(Feed::new(&self.node, key, self.size_bytes)).await?))
+            }
+        };
+        Box::pin(feed.push(std::mem::take(&mut self.window))).await
+    }
+
+    /// Makes the object visible. Done once two replicas have flushed it.
+    pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
+        let key = self.key?;
+        if self.cut_bytes != self.size_bytes {
+            return Err(Error::WrongLength);
+        }
+        let body = match &mut self.feed {
+            Some(feed) => Source::Streamed(Box::pin(feed.finish()).await?),
+            None => Source::Inline(self.window),
+        };
+        let info = self.node.write_object(&key, (etag, 0), metadata, body, self.size_bytes).await?;
+        if Parsed::of(&key).is_some_and(|parsed| parsed.kind == Kind::Part) {
+            Box::pin(self.node.confirm_part(&key)).await?;
+        }
+        Ok(info)
+    }
+}

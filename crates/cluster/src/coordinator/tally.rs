@@ -1,0 +1,66 @@
+//! What the members' answers about one key prove.
+//!
+//! A read may answer with any version that passes two tests:
+//!
+//! 1. it is at least [`Tally::least`], so no write that finished before the read began is newer;
+//! 2. it [`is_held`](Tally::is_held), so no read that begins afterwards can find an older one.
+//!
+//! It need not be the newest that anybody reported. That is why a stream of overwrites cannot keep
+//! a read from finishing.
+
+use cairn_store::{Stat, Version};
+
+use crate::route::{MAX_SEATS, Route, Seat};
+
+/// What a disk has under a key. Absence is older than every version.
+pub(super) type Holding = Option<Stat>;
+
+pub(super) fn version(holding: &Holding) -> Option<Version> {
+    holding.map(|stat| stat.version)
+}
+
+/// The first and the latest answer of each seat, all from one epoch.
+#[derive(Debug, Default)]
+pub(super) struct Tally([Option<[Holding; 2]>; MAX_SEATS]);
+
+impl Tally {
+    pub fn record(&mut self, seat: Seat, holding: Holding) {
+        let [oldest, newest] = self.0[seat].get_or_insert([holding; 2]);
+        if version(&holding) < version(oldest) {
+            *oldest = holding;
+        } else if version(&holding) >= version(newest) {
+            *newest = holding;
+        }
+    }
+
+    pub fn has_answered(&self, seat: Seat) -> bool {
+        self.0[seat].is_some()
+    }
+
+    /// The newest that `seat` is known to have.
+    pub fn holding(&self, seat: Seat) -> Holding {
+        self.0[seat].and_then(|[_, newest]| newest)
+    }
+
+    /// Everything that was reported.
+    pub fn reports(&self) -> impl Iterator<Item = Holding> {
+        self.0.iter().flatten().flatten().copied()
+    }
+
+    /// The oldest report that some quorum of voters does not exceed; `None` without a quorum.
+    pub fn least(&self, route: &Route) -> Option<Holding> {
+        let bounds = |bound: &Holding| {
+            route.can_vouch(|seat| {
+                self.0[seat].is_some_and(|[oldest, _]| version(&oldest) <= version(bound))
+            })
+        };
+        self.0.iter().flatten().map(|[oldest, _]| *oldest).filter(bounds).min_by_key(version)
+    }
+
+    /// Whether a quorum durably has `holding` or something newer.
+    pub fn is_held(&self, route: &Route, holding: &Holding) -> bool {
+        route.can_hold(|seat| {
+            self.has_answered(seat) && version(&self.holding(seat)) >= version(holding)
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! Counts of what the data path did out of the ordinary.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+macro_rules! events {
+    ($($variant:ident $name:literal $help:literal,)*) => {
+        /// Something worth counting. None happens on every request, so the counts can be shared.
+        #[derive(Debug, Clone, Copy)]
+        pub(crate) enum Event {
+            $(#[doc = $help] $variant,)*
+        }
+
+        const EVENTS: &[(&str, &str)] = &[$(($name, $help),)*];
+
+        impl Counters {
+            /// Counts `event`, and traces it for the simulator, which insists on rare paths.
+            pub fn note(&self, event: Event) {
+                self.0[event as usize].fetch_add(1, Relaxed);
+                match event {
+                    $(Event::$variant => tracing::debug!(path = $name),)*
+                }
+            }
+        }
+    };
+}
+
+events! {
+    Hedge "hedges" "Reads that asked a further replica because one was slow",
+    WriteBack "write_backs" "Reads that first copied their answer to a quorum",
+    Resume "resumed_streams" "Bodies that went on from another replica",
+    Restart "epoch_restarts" "Requests that started over in a newer epoch",
+    Laggard "dropped_laggards" "Streamed puts that left a slow replica behind",
+    Behind "behind_waits" "Writes that waited for a replica to be recorded as behind",
+    Sealed "sealed_commits" "Commits refused because their version was older than the seal",
+    Rescue "rescued_commits" "Commits that a replica took from a peer, having missed the body",
+    PartFetch "fetched_parts" "Parts fetched from a peer in order to link them",
+    Repair "repairs" "Damaged objects replaced from a peer",
+    Overload "overloads" "Requests refused for lack of memory or a full disk queue",
+    Expiry "expired_uploads" "Abandoned multipart uploads removed",
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Counters([AtomicU64; EVENTS.len()]);
+
+impl Counters {
+    pub fn read(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
+        EVENTS.iter().zip(&self.0).map(|(&(name, help), count)| (name, help, count.load(Relaxed)))
+    }
+}

@@ -1,0 +1,141 @@
+//! Which disks answer, and how fast, as learned from ordinary requests.
+//!
+//! There are no heartbeats, so the cost does not grow with the cluster. Everything here is a hint
+//! about whom to ask first and how long to wait, which is why racy updates do no harm.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use cairn_map::DiskId;
+
+use crate::Instant;
+
+/// Being outrun this many times in a row counts as failing.
+const STRIKES: u32 = 3;
+const PAGES: usize = 256;
+const DISKS_PER_PAGE: usize = 64;
+
+/// What a request costs its replica. A disk may be slow to read and quick to vote.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cost {
+    Memory,
+    Disk,
+}
+
+/// A table that is read without locks. Disks whose ids collide share their hints.
+pub(crate) struct Health([OnceLock<Box<[[Gauge; 2]; DISKS_PER_PAGE]>>; PAGES]);
+
+impl Health {
+    pub fn new() -> Self {
+        Self([const { OnceLock::new() }; PAGES])
+    }
+
+    pub fn of(&self, disk: DiskId, cost: Cost) -> &Gauge {
+        let index = disk.0 as usize;
+        let page = self.0[index / DISKS_PER_PAGE % PAGES]
+            .get_or_init(|| Box::new(std::array::from_fn(|_| Default::default())));
+        &page[index % DISKS_PER_PAGE][cost as usize]
+    }
+}
+
+/// How one disk has been answering one sort of request.
+#[derive(Debug, Default)]
+pub(crate) struct Gauge {
+    /// When it last failed or was given another chance, plus one. Zero while it is well.
+    shunned_at_us: AtomicU64,
+    strikes: AtomicU32,
+    mean_us: AtomicU32,
+    deviation_us: AtomicU32,
+}
+
+impl Gauge {
+    pub fn answered(&self, latency: Duration) {
+        self.sample(latency);
+        self.recovered();
+    }
+
+    /// Smooths latency as TCP does round trips (RFC 6298), over more samples.
+    fn sample(&self, latency: Duration) {
+        let sample = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
+        let (mean, deviation) = (self.mean_us.load(Relaxed), self.deviation_us.load(Relaxed));
+        self.mean_us.store(mean - mean / 16 + sample / 16, Relaxed);
+        self.deviation_us.store(deviation - deviation / 16 + mean.abs_diff(sample) / 16, Relaxed);
+    }
+
+    pub fn recovered(&self) {
+        self.strikes.store(0, Relaxed);
+        self.shunned_at_us.store(0, Relaxed);
+    }
+
+    pub fn failed(&self, now: Instant) {
+        self.shunned_at_us.store(stamp(now), Relaxed);
+    }
+
+    /// A request was finished without it, by a disk that was asked later. The wait so far is a
+    /// sample too, or only the quick answers would ever be counted.
+    pub fn outrun(&self, waited: Duration, now: Instant) {
+        self.sample(waited);
+        if self.strikes.fetch_add(1, Relaxed) >= STRIKES - 1 {
+            self.failed(now);
+        }
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.shunned_at_us.load(Relaxed) != 0
+    }
+
+    /// Whether to rely on it now. A shunned disk is given one request in each `period`, so that
+    /// a dead one delays that request only, and one that is back is noticed.
+    pub fn take_turn(&self, now: Instant, period: Duration) -> bool {
+        let since = self.shunned_at_us.load(Relaxed);
+        since == 0
+            || (stamp(now).saturating_sub(since) >= period.as_micros() as u64
+                && self.shunned_at_us.compare_exchange(since, stamp(now), Relaxed, Relaxed).is_ok())
+    }
+
+    /// The time within which it nearly always answers.
+    pub fn usual_limit(&self) -> Duration {
+        let (mean, deviation) = (self.mean_us.load(Relaxed), self.deviation_us.load(Relaxed));
+        Duration::from_micros(u64::from(mean) + 4 * u64::from(deviation))
+    }
+}
+
+fn stamp(now: Instant) -> u64 {
+    now.0.as_micros() as u64 + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_secs(1);
+
+    fn at(seconds: u64) -> Instant {
+        Instant(Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn a_failed_disk_gets_one_request_a_period_until_it_answers() {
+        let gauge = Gauge::default();
+        gauge.failed(at(0));
+        assert!(!gauge.take_turn(at(0), PERIOD));
+        assert!(gauge.take_turn(at(1), PERIOD));
+        assert!(!gauge.take_turn(at(1), PERIOD));
+        gauge.answered(Duration::from_millis(1));
+        assert!(gauge.take_turn(at(1), PERIOD));
+    }
+
+    #[test]
+    fn only_being_outrun_repeatedly_shuns_a_disk() {
+        let gauge = Gauge::default();
+        for _ in 0..10 {
+            gauge.outrun(PERIOD, at(0));
+            gauge.answered(Duration::from_millis(1));
+        }
+        (1..STRIKES).for_each(|_| gauge.outrun(PERIOD, at(0)));
+        assert!(!gauge.is_shunned());
+        gauge.outrun(PERIOD, at(0));
+        assert!(gauge.is_shunned());
+    }
+}

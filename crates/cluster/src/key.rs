@@ -1,0 +1,170 @@
+//! How buckets, objects and uploads are laid out in a store's keys.
+//!
+//! ```text
+//! object   bucket (8) | depth (1) | 0 | name
+//! upload   bucket (8) | depth (1) | 1 | name | 0 | upload id (16)
+//! part     bucket (8) | depth (1) | 2 | name | 0 | upload id (16) | number (2)
+//! local    zeros  (8) | anything
+//! ```
+//!
+//! Numbers are big-endian, so that each kind sorts as it is listed. A key does not name its
+//! partition, which lets partitions split with no key rewritten. It does carry its bucket's
+//! grouping depth, so that its partition follows from its bytes even once the bucket is gone.
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use cairn_map::{Bucket, BucketId, Map, PartitionId};
+use cairn_store::Key;
+
+use crate::{Error, MAX_KEY_BYTES, UploadId};
+
+/// The length of what precedes the name.
+pub(crate) const HEAD_BYTES: usize = 10;
+const UPLOAD_TAIL_BYTES: usize = 17;
+const PART_TAIL_BYTES: usize = UPLOAD_TAIL_BYTES + 2;
+
+/// What a key holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// What a client put.
+    Object = 0,
+    /// The record that a multipart upload is open.
+    Upload = 1,
+    /// One part of such an upload.
+    Part = 2,
+}
+
+/// A replicated key, taken apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Parsed<'a> {
+    /// Whose it is.
+    pub bucket: BucketId,
+    /// The bucket's grouping depth.
+    pub depth: u8,
+    /// What it holds.
+    pub kind: Kind,
+    /// The key as the client knows it.
+    pub name: &'a [u8],
+    tail: &'a [u8],
+}
+
+impl<'a> Parsed<'a> {
+    /// `None` for a disk's [`local`] keys.
+    pub fn of(key: &'a [u8]) -> Option<Self> {
+        let (bucket, rest) = key.split_first_chunk()?;
+        let (&[depth, kind], rest) = rest.split_first_chunk()?;
+        let (kind, tail_bytes) = match kind {
+            0 => (Kind::Object, 0),
+            1 => (Kind::Upload, UPLOAD_TAIL_BYTES),
+            2 => (Kind::Part, PART_TAIL_BYTES),
+            _ => return None,
+        };
+        let (name, tail) = rest.split_at(rest.len().checked_sub(tail_bytes)?);
+        let bucket = BucketId(u64::from_be_bytes(*bucket));
+        (bucket.0 != 0).then_some(Self { bucket, depth, kind, name, tail })
+    }
+
+    /// The bytes that choose its partition: the same for an object, its uploads and their parts.
+    pub fn group(&self) -> &'a [u8] {
+        folder(self.name, self.depth).unwrap_or(self.name)
+    }
+
+    /// The upload that it is, or is a part of.
+    pub fn upload(&self) -> Option<UploadId> {
+        Some(UploadId(u128::from_be_bytes(*self.tail.get(1..)?.first_chunk()?)))
+    }
+
+    /// Which part it is.
+    pub fn part_number(&self) -> Option<u16> {
+        Some(u16::from_be_bytes(*self.tail.get(UPLOAD_TAIL_BYTES..)?.first_chunk()?))
+    }
+}
+
+/// The first `depth` path segments of `name`, if it has that many and something is grouped.
+pub(crate) fn folder(name: &[u8], depth: u8) -> Option<&[u8]> {
+    let mut slashes = name.iter().enumerate().filter(|(_, byte)| **byte == b'/');
+    let (last, _) = slashes.nth(usize::from(depth.checked_sub(1)?))?;
+    Some(&name[..=last])
+}
+
+/// The partition of a replicated key.
+pub fn partition(map: &Map, key: &[u8]) -> Option<PartitionId> {
+    Parsed::of(key).and_then(|parsed| map.partition_of(parsed.bucket, parsed.group()))
+}
+
+/// A key for a disk's own state, which is never replicated.
+pub fn local(name: &[u8]) -> Key {
+    [&[0; 8], name].concat().into()
+}
+
+/// Where an object is kept.
+pub fn object(bucket: &Bucket, name: &str) -> Result<Key, Error> {
+    named(bucket, Kind::Object, name, &[])
+}
+
+/// Where an upload is recorded.
+pub(crate) fn upload(bucket: &Bucket, name: &str, id: UploadId) -> Result<Key, Error> {
+    let mut tail = [0; UPLOAD_TAIL_BYTES];
+    tail[1..].copy_from_slice(&id.0.to_be_bytes());
+    named(bucket, Kind::Upload, name, &tail)
+}
+
+/// Where a part of the upload recorded at `upload` is kept.
+pub(crate) fn part(upload: &[u8], number: u16) -> Key {
+    let mut key = [upload, &number.to_be_bytes()].concat();
+    key[HEAD_BYTES - 1] = Kind::Part as u8;
+    key.into()
+}
+
+/// Where the upload is recorded that `part` belongs to.
+pub(crate) fn upload_of(part: &[u8]) -> Key {
+    let mut key = part[..part.len() - 2].to_vec();
+    key[HEAD_BYTES - 1] = Kind::Upload as u8;
+    key.into()
+}
+
+/// Where the parts of an upload are kept whose numbers are above `after`.
+pub(crate) fn parts_after(upload: &[u8], after: u16) -> Range<Key> {
+    successor(&part(upload, after))..successor(&part(upload, u16::MAX))
+}
+
+/// What every key of `kind` starts with whose name starts with `name`.
+pub(crate) fn prefix(bucket: &Bucket, kind: Kind, name: &str) -> Result<Key, Error> {
+    named(bucket, kind, name, &[])
+}
+
+/// The bucket of a key, or of the start of one.
+pub(crate) fn bucket_of(key: &[u8]) -> Option<BucketId> {
+    Some(BucketId(u64::from_be_bytes(*key.first_chunk()?)))
+}
+
+/// The least key of a bucket.
+pub(crate) fn bucket_start(bucket: BucketId) -> Key {
+    Bytes::copy_from_slice(&bucket.0.to_be_bytes())
+}
+
+/// The least key above `key`.
+pub(crate) fn successor(key: &[u8]) -> Key {
+    [key, &[0]].concat().into()
+}
+
+/// The least key above all that start with `prefix`, which must have a head.
+pub(crate) fn beyond(prefix: &[u8]) -> Key {
+    let last = prefix.iter().rposition(|byte| *byte < u8::MAX).expect("a kind is below 255");
+    let mut key = prefix[..=last].to_vec();
+    key[last] += 1;
+    key.into()
+}
+
+fn named(bucket: &Bucket, kind: Kind, name: &str, tail: &[u8]) -> Result<Key, Error> {
+    if name.len() > MAX_KEY_BYTES {
+        return Err(Error::KeyTooLong);
+    }
+    let mut key = Vec::with_capacity(HEAD_BYTES + name.len() + tail.len());
+    key.put_u64(bucket.id.0);
+    key.put_slice(&[bucket.grouping_depth, kind as u8]);
+    key.put_slice(name.as_bytes());
+    key.put_slice(tail);
+    Ok(key.into())
+}

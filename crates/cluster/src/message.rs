@@ -1,0 +1,320 @@
+//! What nodes say to each other, and how it is encoded.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cairn_map::{DiskId, Epoch, NodeId};
+use cairn_store::{Attributes, Block, Key, Stat, Version};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{ByteRange, Frame, Lane};
+
+/// The first byte of every header.
+const FORMAT: u8 = 1;
+
+/// The most payload that a message may carry in the small lane.
+pub(crate) const SMALL_LANE_BYTES: u64 = 128 * 1024;
+
+/// A request, and who makes it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub from: NodeId,
+    pub request: Request,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// For the replica on one disk.
+    Replica(Target, Op),
+}
+
+/// Which disk is asked, and under which map.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub disk: DiskId,
+    /// The epoch of the key's partition. Only a replica in this very epoch may answer.
+    pub epoch: Epoch,
+    /// The epoch of the caller's whole map.
+    pub map_epoch: Epoch,
+}
+
+/// What a replica is asked.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Op {
+    /// The key's durable version, from memory. Gives [`Reply::Stat`].
+    Stat { key: Key },
+    /// The version, the metadata and the start of `range`. Gives [`Reply::Opened`].
+    Open { key: Key, range: ByteRange, background: bool },
+    /// More of an opened object, from within one window. Gives [`Reply::Window`].
+    Read { lease: LeaseId, range: Range<u64> },
+    /// The next bytes of a streamed put, the first of which begin it. Gives [`Reply::Done`].
+    Append {
+        lease: LeaseId,
+        size_bytes: u64,
+        offset: u64,
+        #[serde(skip)]
+        blocks: Vec<Block>,
+    },
+    /// Ends an opened object or a streamed put. Gives [`Reply::Done`].
+    Release { lease: LeaseId },
+    /// A client's write. Gives [`Reply::Done`] once that version or a higher one is durable.
+    Commit { key: Key, version: Version, content: Content },
+    /// Whether a commit has reached the store, flushed or not. Gives [`Reply::Received`].
+    Received { key: Key, version: Version },
+    /// Copy the key from another replica, unless `version` is already here. Gives [`Reply::Stat`].
+    Pull { key: Key, version: Version, from: DiskId },
+    /// A page of the index. Gives [`Reply::Page`].
+    Scan(Scan),
+}
+
+/// What a commit writes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Tombstone,
+    Object { attributes: Attributes, metadata: Bytes, body: Source },
+}
+
+/// Where a replica finds the body of a commit.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Source {
+    /// In the message.
+    Inline(#[serde(skip)] Vec<Block>),
+    /// In what was appended under this lease.
+    Streamed(LeaseId),
+    /// In these parts of the upload recorded at this key.
+    Parts(Key, Vec<(u16, Version)>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Scan {
+    pub range: Range<Key>,
+    pub limit: usize,
+    pub folding: Option<Folding>,
+}
+
+/// How a listing rolls keys up into common prefixes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Folding {
+    /// How much of every key is the listing's prefix, in which no delimiter counts.
+    pub skip_bytes: usize,
+    pub delimiter: Bytes,
+}
+
+/// Names an upload or a reader that a replica keeps between calls. Drawn at random.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct LeaseId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+pub(crate) type Response = Result<Reply, Refusal>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    Stat(Option<Stat>),
+    /// Without contents if the key has no object, or the bytes asked for are damaged.
+    Opened(Option<Stat>, Option<Contents>),
+    Window(Window),
+    Received(bool),
+    Page(Page),
+}
+
+/// The start of what a replica has opened.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    pub metadata: Bytes,
+    pub window: Window,
+    /// For the rest of the range, if the window does not cover it.
+    pub lease: Option<LeaseId>,
+    /// It is asked for so often that the coordinator should cache it too.
+    pub hot: bool,
+}
+
+/// Consecutive whole blocks of an object.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Window {
+    /// Where in the body the first starts.
+    pub offset: u64,
+    #[serde(skip)]
+    pub blocks: Vec<Block>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// In order, tombstones included. Of a common prefix, nothing after its first object.
+    pub entries: Vec<(Key, Stat)>,
+    /// Where the scan stopped, if short of its end.
+    pub next: Option<Key>,
+    /// The epoch of the replica's map when it had finished.
+    pub map_epoch: Epoch,
+}
+
+/// Why a request was not served.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// The caller's map is too old: it needs this epoch at least.
+    Stale(Epoch),
+    /// No answer came, or the disk is not there, has failed or holds no such partition.
+    Unreachable,
+    /// Too much is queued for the disk.
+    Busy,
+    Full,
+    TooLarge,
+    Damaged,
+    /// The version is from before the partition's seal.
+    Sealed,
+    /// The lease, the parts or the source's copy are gone.
+    Missing,
+}
+
+impl From<cairn_store::Error> for Refusal {
+    fn from(error: cairn_store::Error) -> Self {
+        use cairn_store::Error;
+        match error {
+            Error::Full => Self::Full,
+            Error::TooLarge => Self::TooLarge,
+            Error::Damaged(_) => Self::Damaged,
+            Error::WrongLength | Error::MissingPart(_) => Self::Missing,
+            Error::Unknown | Error::Failed(_) | Error::Closed => Self::Unreachable,
+        }
+    }
+}
+
+impl Folding {
+    /// The common prefix that `key` is rolled up into, if any.
+    pub fn prefix<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
+        let name_end = crate::key::HEAD_BYTES + crate::key::Parsed::of(key)?.name.len();
+        let mut places = key.get(self.skip_bytes..name_end)?.windows(self.delimiter.len().max(1));
+        let at = places.position(|place| place == self.delimiter)?;
+        Some(&key[..self.skip_bytes + at + self.delimiter.len()])
+    }
+}
+
+impl Window {
+    /// Where in the body the last block ends.
+    pub fn end(&self) -> u64 {
+        self.offset + length(&self.blocks)
+    }
+
+    pub fn covers(&self, range: &Range<u64>) -> bool {
+        range.is_empty() || (self.offset <= range.start && range.end <= self.end())
+    }
+
+    /// Just the blocks that `range` touches, if they cover it.
+    pub fn narrowed(&self, range: &Range<u64>) -> Option<Self> {
+        let mut narrow = Self::default();
+        for (place, block) in self.places() {
+            if place.start < range.end && range.start < place.end {
+                if narrow.blocks.is_empty() {
+                    narrow.offset = place.start;
+                }
+                narrow.blocks.push(block.clone());
+            }
+        }
+        narrow.covers(range).then_some(narrow)
+    }
+
+    /// Keeps the blocks that fit in `bytes`, and gives the rest.
+    pub fn split_off(&mut self, bytes: u64) -> Self {
+        let kept = self.places().take_while(|(place, _)| place.end <= self.offset + bytes).count();
+        let blocks = self.blocks.split_off(kept);
+        Self { offset: self.end(), blocks }
+    }
+
+    /// Each block, and where in the body it lies.
+    fn places(&self) -> impl Iterator<Item = (Range<u64>, &Block)> {
+        self.blocks.iter().scan(self.offset, |offset, block| {
+            let start = std::mem::replace(offset, *offset + block.bytes().len() as u64);
+            Some((start..*offset, block))
+        })
+    }
+}
+
+/// How many bytes `blocks` hold.
+pub(crate) fn length(blocks: &[Block]) -> u64 {
+    blocks.iter().map(|block| block.bytes().len() as u64).sum()
+}
+
+impl Request {
+    pub fn lane(&self) -> Lane {
+        let Self::Replica(_, op) = self;
+        match op {
+            Op::Read { .. } | Op::Append { .. } | Op::Scan(_) => Lane::Bulk,
+            Op::Open { background: true, .. } => Lane::Bulk,
+            Op::Commit {
+                content: Content::Object { body: Source::Inline(blocks), .. }, ..
+            } if length(blocks) > SMALL_LANE_BYTES => Lane::Bulk,
+            _ => Lane::Small,
+        }
+    }
+}
+
+/// A message whose blocks travel beside its header, uncopied, with their checksums in the header.
+pub(crate) trait Wire: Serialize + DeserializeOwned {
+    fn blocks(&mut self) -> Option<&mut Vec<Block>>;
+
+    fn encode(mut self) -> Frame {
+        let blocks = self.blocks().map(std::mem::take).unwrap_or_default();
+        let checksums: Checksums = blocks.iter().map(|b| b.checksum().to_le_bytes()).collect();
+        let header = postcard::to_extend(&(FORMAT, &self, checksums), Vec::with_capacity(256))
+            .expect("messages are plain data");
+        Frame { header: header.into(), payload: blocks.iter().map(|b| b.bytes().clone()).collect() }
+    }
+
+    /// `None` if the frame is of another format, malformed, or fails a checksum.
+    fn decode(frame: Frame) -> Option<Self> {
+        let body = frame.header.strip_prefix(&[FORMAT])?;
+        let (mut message, checksums): (Self, Checksums) = postcard::from_bytes(body).ok()?;
+        if checksums.len() != frame.payload.len() {
+            return None;
+        }
+        for (bytes, checksum) in frame.payload.into_iter().zip(checksums) {
+            message.blocks()?.push(Block::verified(bytes, u64::from_le_bytes(checksum))?);
+        }
+        Some(message)
+    }
+}
+
+impl Frame {
+    /// A request in words, for traces. It starts with what is asked, such as `Commit` or `Stat`.
+    pub fn describe_request(&self) -> Option<String> {
+        Some(match Envelope::decode(self.clone())?.request {
+            Request::Replica(target, op) => {
+                format!("{op:?} to {} in {}", target.disk, target.epoch)
+            }
+        })
+    }
+
+    /// A response in words, for traces.
+    pub fn describe_response(&self) -> Option<String> {
+        Response::decode(self.clone()).map(|response| format!("{response:?}"))
+    }
+}
+
+type Checksums = SmallVec<[[u8; 8]; 4]>;
+
+impl Wire for Envelope {
+    fn blocks(&mut self) -> Option<&mut Vec<Block>> {
+        match &mut self.request {
+            Request::Replica(_, Op::Append { blocks, .. })
+            | Request::Replica(
+                _,
+                Op::Commit {
+                    content: Content::Object { body: Source::Inline(blocks), .. }, ..
+                },
+            ) => Some(blocks),
+            _ => None,
+        }
+    }
+}
+
+impl Wire for Response {
+    fn blocks(&mut self) -> Option<&mut Vec<Block>> {
+        match self {
+            Ok(Reply::Window(window) | Reply::Opened(_, Some(Contents { window, .. }))) => {
+                Some(&mut window.blocks)
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! What the parts of one node share: its map, its disks, and the way to the other nodes.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use arc_swap::{ArcSwap, Guard};
+use cairn_map::{DiskId, Epoch, Map, NodeId};
+use cairn_store::Handle;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::Notify;
+
+use crate::budget::Budget;
+use crate::cache::Cache;
+use crate::coordinator::Absentees;
+use crate::counters::Counters;
+use crate::health::Health;
+use crate::message::{Envelope, Refusal, Request, Response, Wire};
+use crate::route::Route;
+use crate::{Config, Env, Frame, Instant, Replica};
+
+/// One node: a replica for each of its disks, and a coordinator for any key.
+pub struct Node {
+    pub(crate) id: NodeId,
+    pub(crate) env: Env,
+    pub(crate) config: Config,
+    pub(crate) cache: Cache,
+    pub(crate) health: Health,
+    pub(crate) counters: Counters,
+    pub(crate) transfers: Budget,
+    pub(crate) absentees: Absentees,
+    map: ArcSwap<Map>,
+    map_changed: Notify,
+    replicas: ArcSwap<BTreeMap<DiskId, Arc<Replica>>>,
+}
+
+impl Node {
+    /// A node with no disks yet. `map` must have been read from the registry by this process.
+    pub fn new(env: Env, config: Config, id: NodeId, map: Arc<Map>) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            cache: Cache::new(config.cache_bytes, config.window_bytes),
+            health: Health::new(),
+            counters: Counters::default(),
+            transfers: Budget::new(config.transfer_bytes),
+            absentees: Absentees::default(),
+            map: ArcSwap::new(map),
+            map_changed: Notify::new(),
+            replicas: ArcSwap::default(),
+            env,
+            config,
+        })
+    }
+
+    /// Which node this is.
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    /// The newest map that this node has.
+    pub fn map(&self) -> Arc<Map> {
+        self.map.load_full()
+    }
+
+    /// The same, for a moment's use, without touching a count that all threads share.
+    pub(crate) fn peek_map(&self) -> Guard<Arc<Map>> {
+        self.map.load()
+    }
+
+    /// Moves on to `map`, unless this node has a newer one.
+    pub fn install(&self, map: Arc<Map>) {
+        self.map.rcu(|old| if map.epoch() > old.epoch() { map.clone() } else { old.clone() });
+        self.map_changed.notify_waiters();
+    }
+
+    /// The first map, from the present one on, of which `wanted` is true.
+    pub async fn map_where(&self, mut wanted: impl FnMut(&Map) -> bool) -> Arc<Map> {
+        loop {
+            let changed = self.map_changed.notified();
+            let map = self.map();
+            if wanted(&map) {
+                return map;
+            }
+            changed.await;
+        }
+    }
+
+    /// Whether this node's map reaches `epoch`, which another node has shown to exist, in time.
+    pub(crate) async fn catch_up(self: &Arc<Self>, epoch: Epoch) -> bool {
+        let arrival = pin!(self.map_where(|map| map.epoch() >= epoch));
+        // The change is nearly always on its way already; ask only when it is overdue.
+        let inquiry = pin!(async {
+            self.env.runtime.sleep(self.config.behind_after / 4).await;
+            self.refresh().await.ok();
+            std::future::pending::<()>().await;
+        });
+        let either = futures::future::select(arrival, inquiry);
+        self.env.runtime.within(self.config.quorum_timeout / 2, either).await.is_some()
+    }
+
+    pub(crate) fn route(&self, key: &[u8]) -> Result<Route, Refusal> {
+        Route::of(&self.peek_map(), key).ok_or(Refusal::Unreachable)
+    }
+
+    /// Starts serving `disk`. This node's map must already show that it has opened.
+    pub fn attach(self: &Arc<Self>, disk: DiskId, store: Handle) -> Arc<Replica> {
+        let replica = Arc::new(Replica::new(disk, store));
+        self.change_replicas(|replicas| drop(replicas.insert(disk, replica.clone())));
+        self.spawn(self.clone().tend(replica.clone()));
+        replica
+    }
+
+    /// Stops serving `disk`. Requests that have begun may still reach its store.
+    pub fn detach(&self, disk: DiskId) {
+        self.change_replicas(|replicas| drop(replicas.remove(&disk)));
+    }
+
+    fn change_replicas(&self, change: impl Fn(&mut BTreeMap<DiskId, Arc<Replica>>)) {
+        self.replicas.rcu(|replicas| {
+            let mut replicas = BTreeMap::clone(replicas);
+            change(&mut replicas);
+            replicas
+        });
+    }
+
+    /// One of the disks that this node serves.
+    pub fn replica(&self, disk: DiskId) -> Option<Arc<Replica>> {
+        self.replicas.load().get(&disk).cloned()
+    }
+
+    /// All the disks that this node serves, in order of id.
+    pub fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.replicas.load().values().cloned().collect()
+    }
+
+    /// False once `replica` is detached, even if its disk has been attached again.
+    pub(crate) fn serves(&self, replica: &Arc<Replica>) -> bool {
+        self.replica(replica.disk).is_some_and(|served| Arc::ptr_eq(&served, replica))
+    }
+
+    /// The name, meaning and value of each of the data path's counters.
+    pub fn counters(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
+        self.counters.read()
+    }
+
+    /// How much of [`Config::cache_bytes`] is in use.
+    pub fn cached_bytes(&self) -> u64 {
+        self.cache.used_bytes()
+    }
+
+    /// Answers another node's call; `None` if it cannot be decoded. Run it to its end.
+    pub fn serve(
+        self: &Arc<Self>,
+        request: Frame,
+    ) -> impl Future<Output = Option<Frame>> + Send + use<> {
+        let (node, envelope) = (self.clone(), Envelope::decode(request));
+        async move { Some(node.dispatch(envelope?).await.encode()) }
+    }
+
+    async fn dispatch(self: &Arc<Self>, Envelope { from, request }: Envelope) -> Response {
+        match request {
+            Request::Replica(target, op) => self.serve_replica(from, target, op).await,
+        }
+    }
+
+    /// Calls node `to`, with no time limit. A call to this node is neither encoded nor spawned, so
+    /// unlike any other it stops where it is when dropped.
+    pub(crate) fn call(
+        self: &Arc<Self>,
+        to: NodeId,
+        request: Request,
+    ) -> BoxFuture<'static, Response> {
+        let envelope = Envelope { from: self.id, request };
+        if to == self.id {
+            let node = self.clone();
+            return Box::pin(async move { node.dispatch(envelope).await });
+        }
+        let answer = self.env.transport.call(to, envelope.request.lane(), envelope.encode());
+        let decode = |frame: Result<Frame, _>| frame.ok().and_then(Response::decode);
+        Box::pin(answer.map(move |frame| decode(frame).unwrap_or(Err(Refusal::Unreachable))))
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.env.runtime.now()
+    }
+
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.env.runtime.spawn(Box::pin(task));
+    }
+}

@@ -1,0 +1,176 @@
+//! One disk's side of the protocol: its store, behind the fence of the map.
+
+mod copy;
+mod leases;
+mod read;
+mod repair;
+mod scan;
+mod sweep;
+mod write;
+
+use std::sync::Arc;
+
+use cairn_map::{DiskId, Epoch, NodeId, Rule};
+use cairn_store::{Handle, Key, Stat, Version};
+use parking_lot::RwLock;
+
+use self::leases::Leases;
+use crate::budget::Budget;
+use crate::counters::Event;
+use crate::message::{Op, Refusal, Reply, Response, Target};
+use crate::route::Route;
+use crate::{Node, key};
+
+/// How many reads may wait for one disk. More than this is seconds of work for a hard disk.
+const MAX_READS: u64 = 2048;
+
+/// A disk that this node serves.
+pub struct Replica {
+    /// Which disk.
+    pub disk: DiskId,
+    /// Its contents.
+    pub store: Handle,
+    /// Held shared from checking a request against the map until the store has it.
+    fence: RwLock<()>,
+    reads: Budget,
+    readers: Leases<Arc<read::Opened>>,
+    uploads: Leases<write::Incoming>,
+    copies: copy::InFlight,
+    damage: repair::Damage,
+}
+
+impl Replica {
+    pub(crate) fn new(disk: DiskId, store: Handle) -> Self {
+        Self {
+            disk,
+            store,
+            fence: RwLock::new(()),
+            reads: Budget::new(MAX_READS),
+            readers: Leases::new(),
+            uploads: Leases::new(),
+            copies: copy::InFlight::default(),
+            damage: repair::Damage::default(),
+        }
+    }
+
+    /// Done when every write admitted under a map older than the node's present one is durable.
+    pub async fn drain(&self) -> Result<(), cairn_store::Error> {
+        drop(self.fence.write());
+        self.store.flush().await
+    }
+}
+
+/// One request, at the replica that it is for.
+#[derive(Clone, Copy)]
+struct Visit<'a> {
+    node: &'a Arc<Node>,
+    replica: &'a Arc<Replica>,
+    from: NodeId,
+    target: Target,
+}
+
+impl Node {
+    pub(crate) async fn serve_replica(
+        self: &Arc<Self>,
+        from: NodeId,
+        target: Target,
+        op: Op,
+    ) -> Response {
+        let replica = self.replica(target.disk).ok_or(Refusal::Unreachable)?;
+        let visit = Visit { node: self, replica: &replica, from, target };
+        // Rare requests are boxed, to keep the state of the common ones small.
+        let response = match op {
+            Op::Stat { key } => visit.stat(&key).await.map(Reply::Stat),
+            Op::Open { key, range, background } => visit.open(key, range, background).await,
+            Op::Read { lease, range } => visit.read(lease, range).await,
+            Op::Append { lease, size_bytes, offset, blocks } => {
+                visit.append(lease, size_bytes, offset, blocks).await
+            }
+            Op::Release { lease } => {
+                replica.readers.release(lease);
+                replica.uploads.release(lease);
+                Ok(Reply::Done)
+            }
+            Op::Commit { key, version, content } => visit.commit(key, version, content).await,
+            Op::Received { key, version } => visit.received(&key, version).await,
+            Op::Pull { key, version, from } => Box::pin(visit.pull(key, version, from)).await,
+            Op::Scan(scan) => Box::pin(visit.scan(scan)).await,
+        };
+        match response {
+            Err(Refusal::Busy) => self.counters.note(Event::Overload),
+            Err(Refusal::Sealed) => self.counters.note(Event::Sealed),
+            _ => {}
+        }
+        response
+    }
+}
+
+impl Visit<'_> {
+    /// Runs `submit` if the caller is in the same epoch of `key`'s partition as this replica.
+    ///
+    /// The check and `submit` are one step as far as [`Replica::drain`] can tell. So whatever was
+    /// admitted in an epoch is in the store before a round of a later epoch looks there.
+    async fn admit<T>(&self, key: &[u8], submit: impl FnOnce(&Route) -> T) -> Result<T, Refusal> {
+        loop {
+            let wanted = {
+                let _fence = self.replica.fence.read();
+                match self.check(key)? {
+                    Standing::Level(route) => return Ok(submit(&route)),
+                    Standing::Lagging(wanted) => wanted,
+                }
+            };
+            self.catch_up(wanted).await?;
+        }
+    }
+
+    fn check(&self, key: &[u8]) -> Result<Standing, Refusal> {
+        let map = self.node.peek_map();
+        if map.epoch() < self.target.epoch {
+            return Ok(Standing::Lagging(self.target.epoch));
+        }
+        let route = Route::of(&map, key).ok_or(Refusal::Unreachable)?;
+        if route.epoch > self.target.epoch && map.obeys(Rule::Fencing) {
+            return Err(Refusal::Stale(route.epoch));
+        }
+        // A disk that is not a member knows nothing of the key, which is not to say it is absent.
+        route.seat_of(self.replica.disk).ok_or(Refusal::Unreachable)?;
+        // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not.
+        if key::bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket)) {
+            return Err(Refusal::Stale(map.epoch()));
+        }
+        Ok(Standing::Level(route))
+    }
+
+    async fn catch_up(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let caught_up = Box::pin(self.node.catch_up(epoch)).await;
+        caught_up.then_some(()).ok_or(Refusal::Unreachable)
+    }
+
+    /// The key's durable version.
+    async fn stat(&self, key: &Key) -> Result<Option<Stat>, Refusal> {
+        let ask = |route: &Route| (route.floor, self.replica.store.stat(key.clone()));
+        let (floor, stat) = self.admit(key, ask).await?;
+        Ok(stat.await?.filter(|stat| counts(stat, floor)))
+    }
+}
+
+/// How this replica's map compares with a caller's.
+enum Standing {
+    Level(Route),
+    /// It needs this epoch before it can tell.
+    Lagging(Epoch),
+}
+
+/// A tombstone below the floor is as good as gone, and other replicas may have dropped it.
+pub(crate) fn counts(stat: &Stat, floor: Epoch) -> bool {
+    stat.object.is_some() || stat.version.epoch >= floor.0
+}
+
+/// Whether `stat` is that of `version` or a higher one, with nothing lost.
+pub(crate) fn holds(stat: Option<Stat>, version: Version) -> bool {
+    stat.is_some_and(|stat| stat.version >= version && !is_damaged(&stat))
+}
+
+pub(crate) fn is_damaged(stat: &Stat) -> bool {
+    stat.object.is_some_and(|object| object.damaged)
+}

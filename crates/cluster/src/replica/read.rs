@@ -1,0 +1,110 @@
+//! Serving an object's bytes, a window at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_disk::Priority;
+use cairn_store::{Key, Reader, Span};
+
+use super::{Visit, counts, is_damaged};
+use crate::ByteRange;
+use crate::message::{Contents, LeaseId, Refusal, Reply, Response, SMALL_LANE_BYTES, Window};
+use crate::route::Route;
+
+/// An object that is being read. It stays readable, whatever is written to its key meanwhile.
+pub(super) struct Opened {
+    key: Key,
+    reader: Reader,
+    priority: Priority,
+    /// What was read on opening, but did not fit in the answer.
+    surplus: Window,
+}
+
+impl Visit<'_> {
+    pub(super) async fn open(&self, key: Key, range: ByteRange, background: bool) -> Response {
+        let open = |route: &Route| (route.floor, self.replica.store.open(key.clone()));
+        let (floor, reader) = self.admit(&key, open).await?;
+        let Some(reader) = reader.await?.filter(|reader| counts(reader.stat(), floor)) else {
+            return Ok(Reply::Opened(None, None));
+        };
+        let stat = *reader.stat();
+        let Some(object) = stat.object else { return Ok(Reply::Opened(Some(stat), None)) };
+        if is_damaged(&stat) {
+            self.node.report_damage(self.replica.disk, key.clone());
+        }
+        let range = range.clip(object.size_bytes);
+        let priority = if background { Priority::Background } else { Priority::Foreground };
+        let mut opened = Opened { key, reader, priority, surplus: Default::default() };
+        let first = self.node.config.first_window(&range);
+        let mut contents = match self.window(&opened, first, true).await {
+            Err(Refusal::Damaged) => return Ok(Reply::Opened(Some(stat), None)),
+            contents => contents?,
+        };
+        // The caller could not know the size, so the answer goes where small calls must not wait.
+        if !background && self.from != self.node.id {
+            opened.surplus = contents.window.split_off(SMALL_LANE_BYTES);
+        }
+        if !contents.window.covers(&range) {
+            let lease = LeaseId(self.node.env.runtime.random());
+            self.replica.readers.grant(lease, Arc::new(opened), self.node.now())?;
+            contents.lease = Some(lease);
+        }
+        Ok(Reply::Opened(Some(stat), Some(contents)))
+    }
+
+    pub(super) async fn read(&self, lease: LeaseId, range: Range<u64>) -> Response {
+        let opened = self.replica.readers.renew(lease, self.node.now())?;
+        let surplus = opened.surplus.narrowed(&range);
+        Ok(Reply::Window(match surplus {
+            Some(window) => window,
+            None => {
+                self.window(&opened, self.node.config.first_window(&range), false).await?.window
+            }
+        }))
+    }
+
+    /// The blocks that cover `range`, from the cache if it has them at this version.
+    async fn window(
+        &self,
+        opened: &Opened,
+        range: Range<u64>,
+        with_metadata: bool,
+    ) -> Result<Contents, Refusal> {
+        let (cache, stat) = (&self.node.cache, *opened.reader.stat());
+        if let Some(entry) = cache.get(&opened.key, range.start)
+            && entry.stat.version == stat.version
+            && let Some(mut contents) = entry.contents(&range, with_metadata)
+        {
+            contents.hot = entry.hit();
+            return Ok(contents);
+        }
+        let _reading = self.replica.reads.take(1).ok_or(Refusal::Busy)?;
+        let (metadata, window) = opened.read_disk(&range, with_metadata).await?;
+        if opened.priority == Priority::Foreground {
+            cache.insert(&opened.key, &range, stat, metadata.as_ref(), &window);
+        }
+        Ok(Contents { metadata: metadata.unwrap_or_default(), window, lease: None, hot: false })
+    }
+}
+
+impl Opened {
+    async fn read_disk(
+        &self,
+        range: &Range<u64>,
+        metadata: bool,
+    ) -> Result<(Option<Bytes>, Window), Refusal> {
+        let span =
+            |start, metadata| Span { range: start..range.end, metadata, priority: self.priority };
+        let first = self.reader.read(span(range.start, metadata)).await?;
+        let mut window = Window { offset: first.offset, blocks: first.blocks };
+        while !window.covers(range) {
+            let piece = self.reader.read(span(window.end(), false)).await?;
+            if piece.blocks.is_empty() {
+                return Err(Refusal::Missing);
+            }
+            window.blocks.extend(piece.blocks);
+        }
+        Ok((first.metadata, window))
+    }
+}

@@ -1,0 +1,49 @@
+//! One disk's share of a listing.
+
+use super::Visit;
+use crate::key;
+use crate::message::{Page, Reply, Response, Scan};
+
+/// The most entries in one answer.
+const MAX_ENTRIES: usize = 2048;
+
+/// How many entries to take from the index at a time when most may be skipped.
+const FOLDED_BATCH: usize = 64;
+
+impl Visit<'_> {
+    /// A scan spans partitions, so it is fenced by the whole map: it starts in the caller's epoch
+    /// or later and says in which it ended, and the caller checks that nothing changed between.
+    pub(super) async fn scan(&self, scan: Scan) -> Response {
+        self.catch_up(self.target.map_epoch).await?;
+        let (store, limit) = (&self.replica.store, scan.limit.clamp(1, MAX_ENTRIES));
+        let closing = |bucket| self.node.peek_map().bucket(bucket)?.closing;
+        if key::bucket_of(&scan.range.start).and_then(closing).is_some() {
+            // Whether the bucket may go depends on this answer: it must show every write let in.
+            self.replica.drain().await?;
+        }
+        let mut page = Page { next: Some(scan.range.start), ..Page::default() };
+        while page.entries.len() < limit
+            && let Some(start) = page.next.take()
+        {
+            let room = limit - page.entries.len();
+            let batch = if scan.folding.is_some() { room.min(FOLDED_BATCH) } else { room };
+            let found = store.scan(start.clone(), Some(scan.range.end.clone()), batch).await?;
+            let mut wanted = start;
+            for (key, stat) in found.entries {
+                if key < wanted {
+                    continue;
+                }
+                // One object is enough to suggest that a common prefix exists.
+                let folding = scan.folding.as_ref().filter(|_| stat.object.is_some());
+                if let Some(prefix) = folding.and_then(|folding| folding.prefix(&key)) {
+                    wanted = key::beyond(prefix);
+                }
+                page.entries.push((key, stat));
+            }
+            page.next =
+                found.next.map(|next| next.max(wanted)).filter(|next| *next < scan.range.end);
+        }
+        page.map_epoch = self.node.peek_map().epoch();
+        Ok(Reply::Page(page))
+    }
+}

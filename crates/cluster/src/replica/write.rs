@@ -1,0 +1,144 @@
+//! Taking a client's write.
+
+use std::sync::Arc;
+
+use cairn_disk::Priority;
+use cairn_map::Rule;
+use cairn_store::{Block, Handle, Header, Key, Pending, Upload, Version, Written};
+use futures::StreamExt;
+
+use super::{Visit, holds};
+use crate::counters::Event;
+use crate::key;
+use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
+use crate::route::Route;
+
+/// How many missing parts of one link are fetched at once.
+const PARTS_AT_ONCE: usize = 4;
+
+/// A streamed put. The lock is held through each append, so a duplicate waits for its original.
+pub(super) type Incoming = Arc<tokio::sync::Mutex<Progress>>;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    /// `None` before the first append, and after one has failed.
+    upload: Option<Upload>,
+    received_bytes: u64,
+}
+
+impl Visit<'_> {
+    /// Appends make nothing visible, so they are not fenced and outlast changes of epoch.
+    pub(super) async fn append(
+        &self,
+        lease: LeaseId,
+        size_bytes: u64,
+        offset: u64,
+        blocks: Vec<Block>,
+    ) -> Response {
+        let (uploads, now) = (&self.replica.uploads, self.node.now());
+        let incoming = match offset {
+            0 => uploads.grant(lease, Incoming::default(), now)?,
+            _ => uploads.renew(lease, now)?,
+        };
+        let mut progress = incoming.lock().await;
+        if offset < progress.received_bytes && progress.upload.is_some() {
+            return Ok(Reply::Done);
+        }
+        let appended = async {
+            let mut upload = match progress.upload.take() {
+                Some(upload) if offset == progress.received_bytes => upload,
+                None if offset == 0 => self.replica.store.upload(size_bytes).await?,
+                _ => return Err(Refusal::Missing),
+            };
+            let received_bytes = offset + length(&blocks);
+            if !blocks.is_empty() {
+                upload.append(blocks).await?;
+            }
+            *progress = Progress { upload: Some(upload), received_bytes };
+            Ok(Reply::Done)
+        };
+        appended.await.inspect_err(|_| drop(uploads.release(lease)))
+    }
+
+    pub(super) async fn commit(&self, key: Key, version: Version, content: Content) -> Response {
+        let Content::Object { attributes, metadata, body } = content else {
+            let delete = |store: &Handle| Some(store.delete(key.clone(), version));
+            return self.write(&key, version, delete).await;
+        };
+        let header = Header { key: key.clone(), version, attributes, metadata };
+        let response = match body {
+            Source::Inline(blocks) => {
+                if self.replica.store.stats().queued_bytes > self.node.config.disk_queue_bytes {
+                    return Err(Refusal::Busy);
+                }
+                return self.write(&key, version, |store| Some(store.put(header, blocks))).await;
+            }
+            Source::Streamed(lease) => {
+                // The upload is given up only once admitted: a refused commit will be sent again.
+                let commit = |_: &Handle| {
+                    let incoming = self.replica.uploads.release(lease)?;
+                    Some(incoming.try_lock().ok()?.upload.take()?.commit(header))
+                };
+                self.write(&key, version, commit).await
+            }
+            Source::Parts(upload, parts) => Box::pin(self.link(header, &upload, parts)).await,
+        };
+        // A commit that is sent again in a new epoch finds that the first used up its body.
+        match response {
+            Err(Refusal::Missing) if holds(self.stat(&key).await?, version) => Ok(Reply::Done),
+            response => response,
+        }
+    }
+
+    pub(super) async fn received(&self, key: &[u8], version: Version) -> Response {
+        self.admit(key, |_| Reply::Received(self.replica.store.has_accepted(key, version))).await
+    }
+
+    /// Admits and submits a client's write, and answers once it is durable.
+    async fn write(
+        &self,
+        key: &[u8],
+        version: Version,
+        submit: impl FnOnce(&Handle) -> Option<Pending<Written>>,
+    ) -> Response {
+        let submit = |route: &Route| {
+            // Tombstones from before the seal may be dropped at any time, and with them the only
+            // evidence that this version has been superseded, or that it superseded another.
+            if version.epoch < route.seal.0 {
+                return Err(Refusal::Sealed);
+            }
+            submit(&self.replica.store).ok_or(Refusal::Missing)
+        };
+        let written = self.admit(key, submit).await??;
+        if self.node.peek_map().obeys(Rule::DurableVersions) {
+            written.await?;
+        }
+        Ok(Reply::Done)
+    }
+
+    /// Each part reached some two replicas, so it may be that none has all of them.
+    async fn link(&self, header: Header, upload: &[u8], parts: Vec<(u16, Version)>) -> Response {
+        let parts: Vec<(Key, Version)> = parts
+            .into_iter()
+            .map(|(number, version)| (key::part(upload, number), version))
+            .collect();
+        let link = |store: &Handle| Some(store.link(header.clone(), parts.clone()));
+        match self.write(&header.key, header.version, link).await {
+            Err(Refusal::Missing) => {}
+            response => return response,
+        }
+        let mut fetches = futures::stream::iter(parts.clone())
+            .map(|(key, version)| async move {
+                if !holds(self.replica.store.stat(key.clone()).await?, version) {
+                    self.node.counters.note(Event::PartFetch);
+                    self.node.fetch(self.replica, &key, version, Priority::Foreground).await?;
+                }
+                Ok::<_, Refusal>(())
+            })
+            .buffer_unordered(PARTS_AT_ONCE);
+        while let Some(fetched) = fetches.next().await {
+            fetched.map_err(|_| Refusal::Missing)?;
+        }
+        self.write(&header.key, header.version, link).await
+    }
+}

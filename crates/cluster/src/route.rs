@@ -1,0 +1,68 @@
+//! Where a key lives under one map.
+
+use std::ops::Deref;
+
+use cairn_map::{DiskId, Epoch, Map, Member, Members, REPLICAS};
+
+use crate::key;
+use crate::message::Target;
+
+/// The most disks that a partition has: its members, and one that is joining.
+pub(crate) const MAX_SEATS: usize = REPLICAS + 1;
+
+/// A disk's place in [`Members::disks`].
+pub(crate) type Seat = usize;
+
+/// The members of a key's partition.
+#[derive(Debug, Clone)]
+pub(crate) struct Route {
+    members: Members,
+    map_epoch: Epoch,
+}
+
+impl Route {
+    /// `None` for a local key, and before the first placement.
+    pub fn of(map: &Map, key: &[u8]) -> Option<Self> {
+        Some(Self { members: map.members(key::partition(map, key)?)?, map_epoch: map.epoch() })
+    }
+
+    /// The seats of the disks that are not lost.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> {
+        (0..self.disks.len()).filter(|&seat| !self.disks[seat].is_lost())
+    }
+
+    /// Where `disk` sits, unless it is lost.
+    pub fn seat_of(&self, disk: DiskId) -> Option<Seat> {
+        self.seats().find(|&seat| self.disks[seat].disk == disk)
+    }
+
+    pub fn map_epoch(&self) -> Epoch {
+        self.map_epoch
+    }
+
+    pub fn target(&self, seat: Seat) -> Target {
+        Target { disk: self.disks[seat].disk, epoch: self.epoch, map_epoch: self.map_epoch }
+    }
+
+    /// Whether flushes by the chosen disks make a write durable.
+    pub fn can_hold(&self, chosen: impl Fn(Seat) -> bool) -> bool {
+        self.is_quorum(|member| self.chose(member, &chosen))
+    }
+
+    /// Whether the chosen disks between them know of every acknowledged write.
+    pub fn can_vouch(&self, chosen: impl Fn(Seat) -> bool) -> bool {
+        self.is_quorum(|member| member.votes && self.chose(member, &chosen))
+    }
+
+    fn chose(&self, member: &Member, chosen: impl Fn(Seat) -> bool) -> bool {
+        self.seat_of(member.disk).is_some_and(chosen)
+    }
+}
+
+impl Deref for Route {
+    type Target = Members;
+
+    fn deref(&self) -> &Members {
+        &self.members
+    }
+}
