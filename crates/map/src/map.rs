@@ -1,15 +1,13 @@
 //! The map itself, and how to look things up in it.
 
-use std::hash::Hasher;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
-use siphasher::sip::SipHasher13;
 
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
-    PartitionId, Rule,
+    PartitionId, Partitioner, Rule,
 };
 
 /// The whole cluster at one epoch.
@@ -159,14 +157,14 @@ impl Map {
         self.doubted.iter().copied()
     }
 
-    /// The partition of the keys of `bucket` that are grouped under `group`; `None` before the
-    /// first placement. When the count doubles from n, partition p becomes p and p + n.
+    /// See [`Partitioner::partition_of`].
     pub fn partition_of(&self, bucket: BucketId, group: &[u8]) -> Option<PartitionId> {
-        let mask = self.partition_count().checked_sub(1)?;
-        let mut hasher = SipHasher13::new_with_keys(self.hash_key.0, self.hash_key.1);
-        hasher.write(&bucket.0.to_le_bytes());
-        hasher.write(group);
-        Some(PartitionId(hasher.finish() as u32 & mask))
+        self.partitioner().partition_of(bucket, group)
+    }
+
+    /// What sends keys to partitions, until the next split.
+    pub fn partitioner(&self) -> Partitioner {
+        Partitioner { hash_key: self.hash_key, count: self.partition_count() }
     }
 
     /// One bucket.

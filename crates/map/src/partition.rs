@@ -86,6 +86,13 @@ impl Partition {
         self.moving.is_some_and(|moving| moving.to == disk)
     }
 
+    /// Whether the floor waits for `disk` to have a round with both peers.
+    pub fn awaits_settling(&self, disk: DiskId) -> bool {
+        // While there is doubt, a tombstone says more than absence does.
+        let steady = self.moving.is_none() && self.doubt.is_none();
+        steady && self.seat_of(disk).is_some_and(|seat| self.settled[seat] < self.seal)
+    }
+
     /// Starts a new epoch for a change of members. What the old ones had settled among themselves
     /// says nothing about the new.
     pub(crate) fn reseated(&mut self, now: Epoch) {

@@ -68,8 +68,7 @@ impl Map {
         let entry = self.partition_mut(partition);
         let Some(seat) = entry.seat_of(id) else { return self.finish_move(partition) };
         entry.newcomers[seat] = false;
-        // While there is doubt, a tombstone says more than absence does.
-        if grade == Grade::Synced && entry.moving.is_none() && entry.doubt.is_none() {
+        if grade == Grade::Synced && entry.awaits_settling(id) {
             entry.settled[seat] = entry.settled[seat].max(seal.min(entry.seal));
             let settled = entry.settled.into_iter().min().unwrap_or_default();
             if settled > entry.floor {

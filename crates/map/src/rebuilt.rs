@@ -1,0 +1,36 @@
+//! Going on from a node's copy of the map, when the registry has lost its own.
+
+use std::sync::Arc;
+
+use crate::{Epoch, Map};
+
+/// More epochs than any copy can lag by. Disks may hold versions from all of those.
+const EPOCH_MARGIN: u64 = 1 << 24;
+/// Likewise for ids, which must never be used twice.
+const ID_MARGIN: u32 = 1 << 12;
+
+impl Map {
+    /// This map, as the start of a new registry: far beyond its own epoch and beyond `seen`.
+    ///
+    /// Whatever came after this copy is forgotten, behind records included. So every disk is
+    /// taken to be unsynced and behind, and nobody votes until it has had a round.
+    pub fn rebuilt(&self, seen: Epoch) -> Self {
+        let now = Epoch(self.epoch.max(seen).0 + EPOCH_MARGIN);
+        let mut map = Self { epoch: now, fenced_at: now, ..self.clone() };
+        map.last_node.0 += ID_MARGIN;
+        map.last_disk.0 += ID_MARGIN;
+        map.last_bucket.0 += u64::from(ID_MARGIN);
+        for partition in map.partitions.iter_mut() {
+            partition.reseated(now);
+        }
+        for disk in self.disks() {
+            let mut disk = disk.clone();
+            disk.unsynced = disk.partitions.clone();
+            disk.voteless = disk.partitions.clone();
+            disk.behind = disk.partitions.clone();
+            disk.catching_up_since = Some(now);
+            map.disks.insert(disk.id, Arc::new(disk));
+        }
+        map
+    }
+}

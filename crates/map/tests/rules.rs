@@ -1,0 +1,342 @@
+//! The protocol's rules as the map enforces them, on one partition with members A, B and C.
+
+use cairn_map::{
+    Change, ClusterId, DiskId, Epoch, Grade, Loss, Map, Member, Members, NodeId, Partition,
+    PartitionId, Presence, Refusal, Synced, Trouble,
+};
+
+const P: PartitionId = PartitionId(0);
+const A: DiskId = DiskId(1);
+const B: DiskId = DiskId(2);
+const C: DiskId = DiskId(3);
+const D: DiskId = DiskId(4);
+const E: DiskId = DiskId(5);
+
+struct Cluster(Map);
+
+/// A round that has done its copying, and is not yet on record.
+struct Round(Change);
+
+impl Cluster {
+    fn new() -> Self {
+        let mut cluster = Self(Map::new(ClusterId(1), (2, 3)));
+        for disk in [A, B, C, D, E] {
+            let (name, zone, address) = (disk.to_string(), String::new(), String::new());
+            cluster.make(Change::PutNode { name, zone, address });
+            let node = NodeId(disk.0);
+            cluster.make(Change::AddDisk { node, path: String::new(), capacity_bytes: 1 });
+            cluster.reopen(disk, None);
+        }
+        cluster.make(Change::Place { seats: vec![[A, B, C]] });
+        cluster
+    }
+
+    fn attempt(&mut self, change: Change) -> Result<(), Refusal> {
+        self.0.apply(&Change::decode(&Change::encode(&[change])).expect("it was just encoded"))
+    }
+
+    #[track_caller]
+    fn make(&mut self, change: Change) {
+        assert_eq!(self.attempt(change), Ok(()));
+    }
+
+    fn opened_at(&self, disk: DiskId) -> Epoch {
+        self.0.seated(disk).opened_at
+    }
+
+    fn reopen(&mut self, disk: DiskId, closed: Option<u64>) {
+        let stamp = self.0.seated(disk).stamp + 1;
+        self.make(Change::OpenDisk { disk, path: String::new(), stamp, closed });
+    }
+
+    fn crash(&mut self, disk: DiskId) {
+        self.reopen(disk, None);
+    }
+
+    fn lose(&mut self, disk: DiskId) {
+        self.make(Change::LoseDisk { disk, loss: Loss::Blank });
+    }
+
+    fn begin(&mut self, disk: DiskId) {
+        self.make(Change::BeginRound { disk, opened_at: self.opened_at(disk) });
+    }
+
+    #[track_caller]
+    fn copy(&self, disk: DiskId, sources: &[DiskId]) -> Round {
+        let synced = Synced {
+            partition: P,
+            began: self.0.epoch(),
+            sources: sources.into(),
+            grade: self.0.grade(P, disk, sources).expect("the round proves nothing"),
+            seal: self.partition().seal,
+        };
+        let (opened_at, stamp) = (self.opened_at(disk), self.0.seated(disk).stamp + 1);
+        Round(Change::FinishRound { disk, opened_at, stamp, synced: vec![synced] })
+    }
+
+    fn record(&mut self, Round(change): Round) -> Result<(), Refusal> {
+        self.attempt(change)
+    }
+
+    #[track_caller]
+    fn sync(&mut self, disk: DiskId, sources: &[DiskId]) {
+        self.make(self.copy(disk, sources).0);
+    }
+
+    fn partition(&self) -> &Partition {
+        self.0.partition(P).expect("it was placed")
+    }
+
+    fn members(&self) -> Members {
+        self.0.members(P).expect("it was placed")
+    }
+
+    fn member(&self, disk: DiskId) -> Member {
+        *self.members().get(disk).expect("it is a member")
+    }
+
+    fn is_quorum(&self, disks: &[DiskId]) -> bool {
+        self.members().is_quorum(|member| disks.contains(&member.disk))
+    }
+
+    fn is_whole(&self) -> bool {
+        self.0.troubles().is_empty()
+    }
+}
+
+#[test]
+fn a_crashed_disk_has_no_vote_until_it_has_synced() {
+    let mut cluster = Cluster::new();
+    let before = cluster.members().epoch;
+    cluster.crash(A);
+    assert!(!cluster.member(A).votes && cluster.members().epoch > before);
+    assert_eq!(cluster.0.troubles(), [Trouble::Unsynced { disk: A, partitions: 1 }]);
+    cluster.sync(A, &[B, C]);
+    assert!(cluster.member(A).votes && cluster.is_whole());
+}
+
+#[test]
+fn a_clean_stop_keeps_the_vote_once_and_only_at_its_own_flush_count() {
+    for (closed, keeps) in [(Some(7), true), (Some(8), false), (None, false)] {
+        let mut cluster = Cluster::new();
+        cluster.make(Change::StopDisk { disk: A, opened_at: cluster.opened_at(A), flush_count: 7 });
+        cluster.reopen(A, closed);
+        assert_eq!(cluster.member(A).votes, keeps);
+        cluster.reopen(A, closed);
+        assert!(!cluster.member(A).votes);
+    }
+}
+
+#[test]
+fn merging_with_one_peer_gives_the_vote_back_but_leaves_the_disk_unsynced() {
+    let mut cluster = Cluster::new();
+    cluster.crash(A);
+    cluster.crash(B);
+    cluster.sync(A, &[B]);
+    assert!(cluster.member(A).votes && !cluster.0.seated(A).is_unmarked(P));
+}
+
+#[test]
+fn a_peer_that_is_behind_cannot_vouch_until_the_absent_one_is_given_up() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::MarkBehind { disk: B });
+    cluster.crash(A);
+    assert_eq!(cluster.0.grade(P, A, &[B]), None);
+    let opened_at = cluster.opened_at(C);
+    cluster.make(Change::SetPresence { disk: C, opened_at, presence: Presence::GivenUp });
+    assert_eq!(cluster.0.grade(P, A, &[B]), Some(Grade::Merged));
+}
+
+#[test]
+fn one_behind_record_covers_a_whole_outage() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::MarkBehind { disk: C });
+    cluster.crash(A);
+    cluster.sync(A, &[B]);
+    assert!(cluster.member(C).excused && cluster.member(C).votes);
+    assert_eq!(cluster.attempt(Change::MarkBehind { disk: C }), Err(Refusal::AlreadySo));
+}
+
+#[test]
+fn a_record_that_a_running_round_will_clear_excuses_nobody() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::MarkBehind { disk: C });
+    cluster.begin(C);
+    assert!(!cluster.member(C).excused);
+    let round = cluster.copy(C, &[A, B]);
+    cluster.make(Change::MarkBehind { disk: C });
+    assert_eq!(cluster.record(round), Ok(()));
+    assert_eq!(cluster.0.troubles(), [Trouble::Behind { disk: C, partitions: 1 }]);
+}
+
+#[test]
+fn a_round_from_before_the_fence_clears_no_record() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::MarkBehind { disk: C });
+    let round = cluster.copy(C, &[A, B]);
+    cluster.begin(C);
+    assert_eq!(cluster.record(round), Ok(()));
+    assert!(!cluster.is_whole());
+    cluster.sync(C, &[A, B]);
+    assert!(cluster.is_whole());
+}
+
+#[test]
+fn a_round_is_void_if_anybody_in_it_has_opened_or_been_lost_since() {
+    for disturb in [Cluster::crash, Cluster::lose] {
+        for disk in [A, B, C] {
+            let mut cluster = Cluster::new();
+            cluster.crash(A);
+            let round = cluster.copy(A, &[B, C]);
+            disturb(&mut cluster, disk);
+            assert!(cluster.record(round).is_err());
+            assert!(!cluster.member(A).votes);
+        }
+    }
+}
+
+#[test]
+fn a_move_needs_joint_quorums_and_ends_with_the_newcomers_round() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::StartMove { partition: P, from: C, to: D });
+    assert!(cluster.is_quorum(&[A, B]) && cluster.is_quorum(&[A, C, D]));
+    assert!(!cluster.is_quorum(&[A, C]) && !cluster.is_quorum(&[A, D]));
+    cluster.crash(B);
+    assert_eq!(cluster.0.grade(P, D, &[A, B]), None);
+    cluster.sync(D, &[A, C]);
+    assert_eq!((cluster.partition().seats, cluster.partition().moving), ([A, B, D], None));
+}
+
+#[test]
+fn a_disk_forgets_a_partition_before_it_may_join_again() {
+    let mut cluster = Cluster::new();
+    let join = Change::StartMove { partition: P, from: C, to: D };
+    cluster.make(join.clone());
+    cluster.make(Change::CancelMove { partition: P });
+    assert_eq!(cluster.attempt(join.clone()), Err(Refusal::BadSeats(P)));
+    let (opened_at, began) = (cluster.opened_at(D), cluster.0.epoch());
+    let forgot = Change::Forgot { disk: D, opened_at, stamp: 2, began, partitions: vec![P] };
+    cluster.make(forgot.clone());
+    cluster.make(join);
+    cluster.make(Change::CancelMove { partition: P });
+    assert_eq!(cluster.attempt(forgot), Err(Refusal::Overtaken));
+}
+
+#[test]
+fn losing_a_member_that_stays_cancels_the_move() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::StartMove { partition: P, from: C, to: D });
+    cluster.lose(A);
+    assert!(cluster.partition().moving.is_none() && cluster.is_quorum(&[B, C]));
+}
+
+#[test]
+fn the_floor_rises_once_all_three_have_synced_since_the_seal() {
+    let mut cluster = Cluster::new();
+    let early = cluster.copy(C, &[A, B]);
+    let seal = cluster.members().epoch;
+    cluster.make(Change::Seal { partition: P, seal });
+    cluster.sync(A, &[B, C]);
+    cluster.sync(B, &[A, C]);
+    assert_eq!(cluster.record(early), Ok(()));
+    cluster.sync(C, &[A]);
+    assert_eq!(cluster.members().floor, Epoch(0));
+    cluster.sync(C, &[A, B]);
+    assert_eq!((cluster.members().floor, cluster.members().epoch), (seal, cluster.0.epoch()));
+}
+
+#[test]
+fn the_floor_stands_still_during_a_move() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::Seal { partition: P, seal: cluster.members().epoch });
+    cluster.make(Change::StartMove { partition: P, from: C, to: D });
+    for (disk, peers) in [(A, [B, C]), (B, [A, C]), (C, [A, B])] {
+        cluster.sync(disk, &peers);
+    }
+    assert_eq!(cluster.members().floor, Epoch(0));
+}
+
+#[test]
+fn an_unmarked_survivor_is_waited_for_and_promoted() {
+    let mut cluster = Cluster::new();
+    cluster.lose(A);
+    cluster.lose(B);
+    let reseat = Change::Reseat { partition: P, seats: [D, E, C] };
+    assert_eq!(cluster.attempt(reseat.clone()), Err(Refusal::Overtaken));
+    assert!(!cluster.0.may_erase(A));
+    cluster.sync(C, &[]);
+    assert!(cluster.0.may_erase(A));
+    cluster.make(reseat);
+    assert_eq!(cluster.0.grade(P, D, &[E]), None, "two empty disks vouch for nothing");
+    cluster.sync(D, &[C, E]);
+    cluster.sync(E, &[C, D]);
+    assert!(cluster.is_whole());
+}
+
+#[test]
+fn a_survivor_that_is_behind_or_unsynced_leaves_doubt_until_it_is_accepted() {
+    let fall_behind = |cluster: &mut Cluster, disk| cluster.make(Change::MarkBehind { disk });
+    for mark in [fall_behind, Cluster::crash] {
+        let mut cluster = Cluster::new();
+        mark(&mut cluster, C);
+        cluster.lose(A);
+        cluster.lose(B);
+        assert_eq!(cluster.0.grade(P, C, &[]), None);
+        cluster.make(Change::Reseat { partition: P, seats: [D, E, C] });
+        assert_eq!(cluster.members().doubt, Some(cluster.0.epoch()));
+        cluster.make(Change::AcceptSurvivor { partition: P });
+        assert_eq!(cluster.members().doubt, None);
+    }
+}
+
+#[test]
+fn losing_the_survivor_before_it_is_copied_casts_doubt() {
+    let mut cluster = Cluster::new();
+    cluster.lose(A);
+    cluster.lose(B);
+    cluster.sync(C, &[]);
+    cluster.make(Change::Reseat { partition: P, seats: [D, E, C] });
+    cluster.lose(C);
+    assert!(cluster.members().doubt.is_some());
+    assert_eq!(cluster.0.grade(P, D, &[E]), Some(Grade::Merged));
+}
+
+#[test]
+fn both_halves_of_a_split_inherit_marks_moves_and_the_seal() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::Seal { partition: P, seal: Epoch(3) });
+    cluster.make(Change::StartMove { partition: P, from: C, to: D });
+    cluster.crash(A);
+    cluster.make(Change::MarkBehind { disk: B });
+    let (round, before) = (cluster.copy(A, &[B, C]), cluster.members());
+    cluster.make(Change::Split { count: 1 });
+    for partition in [P, PartitionId(1)] {
+        let inherited = Members { partition, epoch: cluster.0.epoch(), ..before.clone() };
+        assert_eq!(cluster.0.members(partition), Some(inherited));
+    }
+    assert_eq!(cluster.0.moving().count(), 2);
+    assert_eq!(cluster.record(round), Err(Refusal::Overtaken));
+}
+
+#[test]
+fn a_rebuilt_map_trusts_nobody_and_reuses_no_epoch() {
+    let cluster = Cluster::new();
+    let seen = Epoch(1 << 40);
+    let mut cluster = Cluster(Map::decode(&cluster.0.rebuilt(seen).encode()).unwrap());
+    assert!(cluster.members().epoch > seen);
+    assert_eq!(cluster.0.grade(P, A, &[B]), None);
+    for (disk, peers) in [(A, [B, C]), (B, [A, C]), (C, [A, B])] {
+        assert!(!cluster.member(disk).votes);
+        cluster.sync(disk, &peers);
+    }
+    assert!(cluster.is_whole());
+}
+
+#[test]
+fn a_delta_with_one_refused_change_changes_nothing() {
+    let Cluster(mut map) = Cluster::new();
+    let before = map.clone();
+    let changes = [Change::MarkBehind { disk: A }, Change::RemoveDisk { disk: B }];
+    assert_eq!(map.apply(&changes), Err(Refusal::DiskInUse(B)));
+    assert_eq!(map, before);
+}
