@@ -29,6 +29,10 @@ pub struct Config {
     pub min_hedge: Duration,
     /// How long a disk that failed to answer is asked last, before it is tried again.
     pub shun_for: Duration,
+    /// Background copying slows down while clients' requests take a disk longer than this.
+    pub yield_above: Duration,
+    /// It never slows to less than this for one disk.
+    pub min_copy_bytes_per_second: u64,
     /// How long a replica keeps an unused upload or reader for a coordinator.
     pub lease: Duration,
     /// How often a disk is searched for abandoned uploads and the keys of deleted buckets.
@@ -49,6 +53,8 @@ impl Default for Config {
             behind_after: Duration::from_millis(200),
             min_hedge: Duration::from_millis(10),
             shun_for: Duration::from_millis(500),
+            yield_above: Duration::from_millis(40),
+            min_copy_bytes_per_second: 10 * MIB,
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),

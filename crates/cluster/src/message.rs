@@ -3,12 +3,14 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use cairn_map::registry::{Entry, Position};
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::{Attributes, Block, Key, Stat, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::upkeep::{Answer, Question};
 use crate::{ByteRange, Frame, Lane};
 
 /// The first byte of every header.
@@ -28,6 +30,10 @@ pub(crate) struct Envelope {
 pub(crate) enum Request {
     /// For the replica on one disk.
     Replica(Target, Op),
+    /// The changes to the map after this position. Gives [`Reply::Deltas`].
+    Deltas(Position),
+    /// Gives [`Reply::Upkeep`].
+    Upkeep(Box<Question>),
 }
 
 /// Which disk is asked, and under which map.
@@ -117,6 +123,8 @@ pub(crate) enum Reply {
     Window(Window),
     Received(bool),
     Page(Page),
+    Deltas(Vec<Entry>),
+    Upkeep(Box<Answer>),
 }
 
 /// The start of what a replica has opened.
@@ -237,7 +245,11 @@ pub(crate) fn length(blocks: &[Block]) -> u64 {
 
 impl Request {
     pub fn lane(&self) -> Lane {
-        let Self::Replica(_, op) = self;
+        let op = match self {
+            Self::Replica(_, op) => op,
+            Self::Upkeep(question) if !question.is_bulky() => return Lane::Small,
+            Self::Upkeep(_) | Self::Deltas(_) => return Lane::Bulk,
+        };
         match op {
             Op::Read { .. } | Op::Append { .. } | Op::Scan(_) => Lane::Bulk,
             Op::Open { background: true, .. } => Lane::Bulk,
@@ -282,6 +294,8 @@ impl Frame {
             Request::Replica(target, op) => {
                 format!("{op:?} to {} in {}", target.disk, target.epoch)
             }
+            Request::Deltas(after) => format!("Deltas after {}", after.epoch),
+            Request::Upkeep(question) => format!("{question:?}"),
         })
     }
 

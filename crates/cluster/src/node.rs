@@ -2,23 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::{ArcSwap, Guard};
-use cairn_map::{DiskId, Epoch, Map, NodeId};
+use cairn_map::{Change, DiskId, Epoch, Map, NodeId, registry};
 use cairn_store::Handle;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::Notify;
 
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::coordinator::Absentees;
 use crate::counters::Counters;
+use crate::follower::{Follower, ProposeError};
 use crate::health::Health;
-use crate::message::{Envelope, Refusal, Request, Response, Wire};
+use crate::message::{Envelope, Refusal, Reply, Request, Response, Wire};
 use crate::route::Route;
-use crate::{Config, Env, Frame, Instant, Replica};
+use crate::{Config, Env, Frame, Host, Instant, Replica};
 
 /// One node: a replica for each of its disks, and a coordinator for any key.
 pub struct Node {
@@ -30,14 +30,16 @@ pub struct Node {
     pub(crate) counters: Counters,
     pub(crate) transfers: Budget,
     pub(crate) absentees: Absentees,
-    map: ArcSwap<Map>,
-    map_changed: Notify,
+    pub(crate) follower: Arc<Follower>,
+    /// Who answers questions about upkeep.
+    pub(crate) host: OnceLock<Weak<Host>>,
+    asking_around: tokio::sync::Mutex<()>,
     replicas: ArcSwap<BTreeMap<DiskId, Arc<Replica>>>,
 }
 
 impl Node {
-    /// A node with no disks yet. `map` must have been read from the registry by this process.
-    pub fn new(env: Env, config: Config, id: NodeId, map: Arc<Map>) -> Arc<Self> {
+    /// A node with no disks yet.
+    pub(crate) fn new(env: Env, config: Config, id: NodeId, follower: Arc<Follower>) -> Arc<Self> {
         Arc::new(Self {
             id,
             cache: Cache::new(config.cache_bytes, config.window_bytes),
@@ -45,8 +47,9 @@ impl Node {
             counters: Counters::default(),
             transfers: Budget::new(config.transfer_bytes),
             absentees: Absentees::default(),
-            map: ArcSwap::new(map),
-            map_changed: Notify::new(),
+            follower,
+            host: OnceLock::new(),
+            asking_around: tokio::sync::Mutex::new(()),
             replicas: ArcSwap::default(),
             env,
             config,
@@ -60,30 +63,27 @@ impl Node {
 
     /// The newest map that this node has.
     pub fn map(&self) -> Arc<Map> {
-        self.map.load_full()
+        self.follower.map()
     }
 
     /// The same, for a moment's use, without touching a count that all threads share.
     pub(crate) fn peek_map(&self) -> Guard<Arc<Map>> {
-        self.map.load()
-    }
-
-    /// Moves on to `map`, unless this node has a newer one.
-    pub fn install(&self, map: Arc<Map>) {
-        self.map.rcu(|old| if map.epoch() > old.epoch() { map.clone() } else { old.clone() });
-        self.map_changed.notify_waiters();
+        self.follower.peek()
     }
 
     /// The first map, from the present one on, of which `wanted` is true.
-    pub async fn map_where(&self, mut wanted: impl FnMut(&Map) -> bool) -> Arc<Map> {
-        loop {
-            let changed = self.map_changed.notified();
-            let map = self.map();
-            if wanted(&map) {
-                return map;
-            }
-            changed.await;
-        }
+    pub async fn map_where(&self, wanted: impl FnMut(&Map) -> bool) -> Arc<Map> {
+        self.follower.until(wanted).await
+    }
+
+    /// A map with every change that was made before this call.
+    pub async fn refresh(&self) -> Result<Arc<Map>, registry::Error> {
+        self.follower.refresh().await
+    }
+
+    /// Makes `change`, and gives a map that has it.
+    pub async fn propose(&self, change: Change) -> Result<Arc<Map>, ProposeError> {
+        self.follower.propose(change).await
     }
 
     /// Whether this node's map reaches `epoch`, which another node has shown to exist, in time.
@@ -92,11 +92,29 @@ impl Node {
         // The change is nearly always on its way already; ask only when it is overdue.
         let inquiry = pin!(async {
             self.env.runtime.sleep(self.config.behind_after / 4).await;
-            self.refresh().await.ok();
-            std::future::pending::<()>().await;
+            futures::join!(self.refresh(), self.ask_around()).1
         });
         let either = futures::future::select(arrival, inquiry);
         self.env.runtime.within(self.config.quorum_timeout / 2, either).await.is_some()
+    }
+
+    /// Asks peers for the deltas that this node lacks, for ever. The registry may have gone down
+    /// when it had told only some of the nodes, and the rest must not be stranded.
+    async fn ask_around(self: &Arc<Self>) {
+        let (runtime, pause) = (&self.env.runtime, self.config.behind_after / 4);
+        let _turn = self.asking_around.lock().await;
+        loop {
+            let (head, map) = self.follower.head();
+            let peers: Vec<_> =
+                map.nodes().map(|node| node.id).filter(|&id| id != self.id).collect();
+            if let Some(&peer) = peers.get(runtime.random() as usize % peers.len().max(1)) {
+                let answer = runtime.within(pause * 4, self.call(peer, Request::Deltas(head)));
+                if let Some(Ok(Reply::Deltas(deltas))) = answer.await {
+                    self.follower.absorb(deltas);
+                }
+            }
+            runtime.sleep(pause).await;
+        }
     }
 
     pub(crate) fn route(&self, key: &[u8]) -> Result<Route, Refusal> {
@@ -104,7 +122,7 @@ impl Node {
     }
 
     /// Starts serving `disk`. This node's map must already show that it has opened.
-    pub fn attach(self: &Arc<Self>, disk: DiskId, store: Handle) -> Arc<Replica> {
+    pub(crate) fn attach(self: &Arc<Self>, disk: DiskId, store: Handle) -> Arc<Replica> {
         let replica = Arc::new(Replica::new(disk, store));
         self.change_replicas(|replicas| drop(replicas.insert(disk, replica.clone())));
         self.spawn(self.clone().tend(replica.clone()));
@@ -112,7 +130,7 @@ impl Node {
     }
 
     /// Stops serving `disk`. Requests that have begun may still reach its store.
-    pub fn detach(&self, disk: DiskId) {
+    pub(crate) fn detach(&self, disk: DiskId) {
         self.change_replicas(|replicas| drop(replicas.remove(&disk)));
     }
 
@@ -161,6 +179,11 @@ impl Node {
     async fn dispatch(self: &Arc<Self>, Envelope { from, request }: Envelope) -> Response {
         match request {
             Request::Replica(target, op) => self.serve_replica(from, target, op).await,
+            Request::Deltas(after) => Ok(Reply::Deltas(self.follower.deltas_after(after))),
+            Request::Upkeep(question) => {
+                let host = self.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
+                Box::pin(host.answer(*question)).await.map(|answer| Reply::Upkeep(answer.into()))
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use cairn_map::{Bucket, BucketId, Change, Epoch, Map, Refusal};
 
 use super::attempts::Access;
-use crate::control::Unmade;
+use crate::ProposeError;
 use crate::{Error, ListQuery, Node};
 
 impl Node {
@@ -106,8 +106,8 @@ impl Node {
 
     async fn change(self: &Arc<Self>, change: Change) -> Result<Arc<Map>, Error> {
         self.propose(change).await.map_err(|unmade| match unmade {
-            Unmade::Refused(Refusal::BucketExists) => Error::BucketExists,
-            Unmade::Refused(Refusal::NoSuchBucket) => Error::NoSuchBucket,
+            ProposeError::Refused(Refusal::BucketExists) => Error::BucketExists,
+            ProposeError::Refused(Refusal::NoSuchBucket) => Error::NoSuchBucket,
             _ => Error::Unavailable,
         })
     }

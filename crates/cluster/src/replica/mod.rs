@@ -2,6 +2,7 @@
 
 mod copy;
 mod leases;
+mod pace;
 mod read;
 mod repair;
 mod scan;
@@ -32,6 +33,7 @@ pub struct Replica {
     pub store: Handle,
     /// Held shared from checking a request against the map until the store has it.
     fence: RwLock<()>,
+    pub(crate) pace: pace::Pace,
     reads: Budget,
     readers: Leases<Arc<read::Opened>>,
     uploads: Leases<write::Incoming>,
@@ -45,6 +47,7 @@ impl Replica {
             disk,
             store,
             fence: RwLock::new(()),
+            pace: pace::Pace::default(),
             reads: Budget::new(MAX_READS),
             readers: Leases::new(),
             uploads: Leases::new(),

@@ -80,7 +80,14 @@ impl Visit<'_> {
             return Ok(contents);
         }
         let _reading = self.replica.reads.take(1).ok_or(Refusal::Busy)?;
-        let (metadata, window) = opened.read_disk(&range, with_metadata).await?;
+        let (pace, read) = (&self.replica.pace, opened.read_disk(&range, with_metadata));
+        let (metadata, window) = match opened.priority {
+            Priority::Foreground => pace.time(self.node, read).await?,
+            Priority::Background => {
+                pace.admit(self.node, range.end - range.start).await;
+                read.await?
+            }
+        };
         if opened.priority == Priority::Foreground {
             cache.insert(&opened.key, &range, stat, metadata.as_ref(), &window);
         }

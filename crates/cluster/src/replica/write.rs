@@ -111,7 +111,7 @@ impl Visit<'_> {
         };
         let written = self.admit(key, submit).await??;
         if self.node.peek_map().obeys(Rule::DurableVersions) {
-            written.await?;
+            self.replica.pace.time(self.node, written).await?;
         }
         Ok(Reply::Done)
     }

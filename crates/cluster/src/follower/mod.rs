@@ -1,0 +1,221 @@
+//! This node's copy of the map: following the registry, and proposing changes to it.
+
+mod propose;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, Guard};
+use cairn_map::registry::{Entry, Error, Position, Snapshot, Tail};
+use cairn_map::{Change, Epoch, Map};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::Env;
+use crate::backoff::Backoff;
+
+pub use propose::ProposeError;
+
+/// How many deltas are kept for peers that missed them and cannot reach the registry.
+const RECENT_DELTAS: usize = 256;
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const LONGEST_RETRY: Duration = Duration::from_millis(500);
+
+/// Holds the newest map that this node has seen. It never goes back.
+pub(crate) struct Follower {
+    env: Env,
+    /// Apart from `log`, so that a request never waits while a delta is applied.
+    current: ArcSwap<Map>,
+    log: Mutex<Log>,
+    advanced: Notify,
+    /// Held during a read of the registry. Has the number of the last one, and how it went.
+    last_read: tokio::sync::Mutex<(u64, Result<(), Error>)>,
+    reads_begun: AtomicU64,
+    problem: Mutex<Option<Error>>,
+    proposals: propose::Queue,
+}
+
+struct Log {
+    head: Position,
+    /// Each with the position that it was appended to.
+    recent: VecDeque<(Position, Entry)>,
+}
+
+impl Follower {
+    /// Starts from `snapshot`, which may be long out of date.
+    pub fn new(env: Env, snapshot: &Snapshot) -> Result<Arc<Self>, cairn_map::Undecodable> {
+        Ok(Arc::new(Self {
+            env,
+            current: ArcSwap::from_pointee(Map::decode(&snapshot.map)?),
+            log: Mutex::new(Log { head: snapshot.position, recent: VecDeque::new() }),
+            advanced: Notify::new(),
+            last_read: tokio::sync::Mutex::new((0, Ok(()))),
+            reads_begun: AtomicU64::new(0),
+            problem: Mutex::new(None),
+            proposals: propose::Queue::default(),
+        }))
+    }
+
+    /// Follows the registry and carries proposals to it, for ever.
+    pub async fn run(self: Arc<Self>) {
+        futures::join!(self.watch(), self.carry_proposals());
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.current.load_full()
+    }
+
+    pub fn peek(&self) -> Guard<Arc<Map>> {
+        self.current.load()
+    }
+
+    /// The map and its place in the registry's log.
+    pub fn head(&self) -> (Position, Arc<Map>) {
+        let log = self.log.lock();
+        (log.head, self.map())
+    }
+
+    /// The map, encoded.
+    pub fn snapshot(&self) -> Snapshot {
+        let (position, map) = self.head();
+        Snapshot { position, map: map.encode() }
+    }
+
+    /// What went wrong the last time that the registry was read, if anything.
+    pub fn problem(&self) -> Option<Error> {
+        self.problem.lock().clone()
+    }
+
+    /// The first map from now on, this one included, that is as wanted.
+    pub async fn until(&self, mut wanted: impl FnMut(&Map) -> bool) -> Arc<Map> {
+        loop {
+            let advanced = self.advanced.notified();
+            let map = self.map();
+            if wanted(&map) {
+                return map;
+            }
+            advanced.await;
+        }
+    }
+
+    /// A map later than `epoch`.
+    pub async fn after(&self, epoch: Epoch) -> Arc<Map> {
+        self.until(|map| map.epoch() > epoch).await
+    }
+
+    /// A map with every change that was made before this call. Callers share reads.
+    pub async fn refresh(&self) -> Result<Arc<Map>, Error> {
+        let begun_before = self.reads_begun.load(SeqCst);
+        let mut last = self.last_read.lock().await;
+        if last.0 <= begun_before {
+            let number = self.reads_begun.fetch_add(1, SeqCst) + 1;
+            let head = self.log.lock().head;
+            *last = (number, self.digest(self.env.registry.read(Some(head)).await).await);
+        }
+        last.1.clone().map(|()| self.map())
+    }
+
+    /// What a peer at `position` lacks, as far as it is still kept here.
+    pub fn deltas_after(&self, position: Position) -> Vec<Entry> {
+        let log = self.log.lock();
+        let lacking = log.recent.iter().skip_while(|(before, _)| *before != position);
+        lacking.map(|(_, entry)| entry.clone()).collect()
+    }
+
+    /// Applies those of `entries` that go on from here, whoever they came from.
+    pub fn absorb(&self, entries: Vec<Entry>) {
+        let mut log = self.log.lock();
+        let (mut map, before) = (Map::clone(&self.map()), log.head);
+        for entry in entries {
+            if entry.position.epoch <= log.head.epoch {
+                continue;
+            }
+            if entry.position != log.head.after(&entry.delta) {
+                break;
+            }
+            // Its proposer applied it to this very map, so only another release could disagree.
+            if !Change::decode(&entry.delta).is_ok_and(|changes| map.apply(&changes).is_ok()) {
+                tracing::error!("cannot apply {} of the map; upgrade Cairn", entry.position.epoch);
+                break;
+            }
+            let previous = std::mem::replace(&mut log.head, entry.position);
+            log.recent.push_back((previous, entry));
+            if log.recent.len() > RECENT_DELTAS {
+                log.recent.pop_front();
+            }
+        }
+        if log.head != before {
+            self.publish(map);
+        }
+    }
+
+    /// Jumps to `snapshot`, if that is a later map of the same cluster.
+    fn adopt(&self, snapshot: &Snapshot) -> bool {
+        let mut log = self.log.lock();
+        if snapshot.position.epoch <= log.head.epoch {
+            return snapshot.position.lineage == log.head.lineage;
+        }
+        match Map::decode(&snapshot.map) {
+            Ok(map) if map.cluster() == self.map().cluster() => {
+                *log = Log { head: snapshot.position, recent: VecDeque::new() };
+                self.publish(map);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn publish(&self, map: Map) {
+        self.current.store(Arc::new(map));
+        self.advanced.notify_waiters();
+    }
+
+    /// Takes in what the registry answered.
+    async fn digest(&self, answer: Result<Tail, Error>) -> Result<(), Error> {
+        let answer = match answer {
+            // A registry that was rebuilt from the nodes starts anew, beyond all their epochs.
+            Err(Error::Diverged(head)) if self.is_succeeded_by(head) => {
+                self.env.registry.read(None).await
+            }
+            answer => answer,
+        };
+        let outcome = answer.and_then(|tail| {
+            let Some(end) = tail.end() else { return Ok(()) };
+            if tail.snapshot.as_ref().is_none_or(|snapshot| self.adopt(snapshot)) {
+                self.absorb(tail.entries);
+            }
+            if self.log.lock().head.epoch < end.epoch { Err(Error::Diverged(end)) } else { Ok(()) }
+        });
+        let mut problem = self.problem.lock();
+        match (&*problem, &outcome) {
+            (None, Err(error)) => tracing::warn!("{error}"),
+            (Some(_), Ok(())) => tracing::info!("the registry answers again"),
+            _ => {}
+        }
+        *problem = outcome.clone().err();
+        outcome
+    }
+
+    fn is_succeeded_by(&self, other: Position) -> bool {
+        let head = self.log.lock().head;
+        other.lineage != head.lineage && other.epoch > head.epoch
+    }
+
+    async fn watch(&self) {
+        let mut backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
+        loop {
+            let head = self.log.lock().head;
+            // After a failure a plain read shows at once that all is well again.
+            let outcome = match self.problem() {
+                Some(_) => self.refresh().await.map(drop),
+                None => self.digest(self.env.registry.watch(head).await).await,
+            };
+            match outcome {
+                Ok(()) => backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY),
+                Err(_) => self.env.runtime.sleep(backoff.next_delay()).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Proposing changes. All that wait at one time share one delta, so a node with twelve disks
+//! troubles the registry no more than a node with one.
+
+use std::sync::Arc;
+
+use cairn_map::registry::{Entry, Error};
+use cairn_map::{Change, Map, Refusal};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use super::{FIRST_RETRY, Follower, LONGEST_RETRY};
+use crate::backoff::Backoff;
+
+/// Why a change was not made, or may not have been.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// It does not apply to the newest map, which this node now has.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// It may have been made, and may yet be.
+    #[error(transparent)]
+    Registry(#[from] Error),
+}
+
+type Verdicts = Vec<Result<(), Refusal>>;
+
+struct Proposal {
+    changes: Vec<Change>,
+    answer: oneshot::Sender<Result<Verdicts, Error>>,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    waiting: Mutex<Vec<Proposal>>,
+    arrived: Notify,
+}
+
+impl Follower {
+    /// Makes `change`, and gives a map that has it.
+    pub async fn propose(&self, change: Change) -> Result<Arc<Map>, ProposeError> {
+        self.propose_each(vec![change]).await?.into_iter().try_for_each(|verdict| verdict)?;
+        Ok(self.map())
+    }
+
+    /// Makes those of `changes` that apply, in order and in one epoch, and says which they were.
+    pub async fn propose_each(&self, changes: Vec<Change>) -> Result<Verdicts, Error> {
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (answer, answered) = oneshot::channel();
+        self.proposals.waiting.lock().push(Proposal { changes, answer });
+        self.proposals.arrived.notify_one();
+        answered.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
+    }
+
+    pub(super) async fn carry_proposals(&self) {
+        loop {
+            self.proposals.arrived.notified().await;
+            let mut batch = Vec::new();
+            let outcome = self.append(&mut batch).await;
+            let mut verdicts = outcome.map(Vec::into_iter);
+            for Proposal { changes, answer } in batch {
+                let own = verdicts.as_mut().map(|all| all.take(changes.len()).collect());
+                answer.send(own.map_err(|error| error.clone())).ok();
+            }
+        }
+    }
+
+    /// Compares and swaps until it wins, taking whatever else arrives meanwhile into `batch`.
+    async fn append(&self, batch: &mut Vec<Proposal>) -> Result<Verdicts, Error> {
+        let mut backoff = Backoff::new(FIRST_RETRY / 8, LONGEST_RETRY);
+        loop {
+            batch.append(&mut self.proposals.waiting.lock());
+            batch.retain(|proposal| !proposal.answer.is_closed());
+            let (head, map) = self.head();
+            let changes = || batch.iter().flat_map(|proposal| &proposal.changes);
+            let mut next = map.successor();
+            let verdicts: Verdicts = changes().map(|change| next.amend(change)).collect();
+            let made = changes().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
+            let made: Vec<Change> = made.map(|(change, _)| change.clone()).collect();
+
+            if made.is_empty() {
+                // A refusal holds only if the map that gave it was the newest.
+                if batch.is_empty() || self.refresh().await?.epoch() == map.epoch() {
+                    return Ok(verdicts);
+                }
+                continue;
+            }
+            let delta = Change::encode(&made);
+            match self.env.registry.append(head, delta.clone()).await {
+                Ok(position) => {
+                    self.absorb(vec![Entry { position, delta }]);
+                    return Ok(verdicts);
+                }
+                Err(Error::Conflict | Error::Diverged(_)) => {
+                    let share = (self.env.runtime.random() % 1024) as u32;
+                    self.env.runtime.sleep(backoff.next_delay() * share / 1024).await;
+                    self.refresh().await?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The controller: one elected node that notices silence and decides what moves where.
+//!
+//! It keeps nothing that is not in the map, but for timers, so it may die at any step. And two at
+//! once would only waste work, as each change is checked against the map that it lands on.
+
+mod liveness;
+
+use std::hash::{Hash, Hasher};
+use std::pin::pin;
+
+use cairn_map::{Change, Epoch, Map, Presence, placement, registry};
+use futures::future::select;
+
+use self::liveness::Liveness;
+use super::Host;
+use super::operate::stored_bytes;
+use crate::Instant;
+
+/// How many partitions may be joining one disk for no more urgent reason than balance.
+const IDLE_JOINS: usize = 32;
+/// A plan is made again after so many reporting periods, in case the room to rebuild has changed.
+const PLAN_PERIODS: u32 = 10;
+
+struct Controller<'a> {
+    host: &'a Host,
+    liveness: Liveness,
+    /// What the last plan was made for, and until when it is good.
+    planned: Option<(u64, Instant)>,
+    lost_disks: usize,
+    /// A disk that was wiped rejoins within moments, and is the best place for what it held.
+    hold_until: Instant,
+    compacted_at: Epoch,
+}
+
+impl Host {
+    /// Acts as the controller whenever this node holds the lease.
+    pub(super) async fn stand_for_controller(&self) {
+        let lease = self.upkeep.lease;
+        let holds =
+            || async { self.node.env.registry.campaign(self.id(), lease).await == Ok(self.id()) };
+        loop {
+            if holds().await {
+                tracing::info!(path = "elected", "this node is now the controller");
+                let renewing = async {
+                    self.sleep(lease / 3).await;
+                    while holds().await {
+                        self.sleep(lease / 3).await;
+                    }
+                };
+                select(pin!(renewing), pin!(Controller::new(self).run())).await;
+                *self.shortfall.lock() = None;
+            }
+            self.sleep(lease / 2).await;
+        }
+    }
+}
+
+impl<'a> Controller<'a> {
+    fn new(host: &'a Host) -> Self {
+        Self {
+            host,
+            liveness: Liveness::default(),
+            planned: None,
+            lost_disks: 0,
+            hold_until: Instant::default(),
+            compacted_at: Epoch(0),
+        }
+    }
+
+    async fn run(mut self) {
+        let Host { node, upkeep, .. } = self.host;
+        let mut reports_due = node.now();
+        loop {
+            let placed = node.map().partition_count() > 0;
+            if node.now() >= reports_due {
+                let period = if placed { upkeep.report_every } else { upkeep.retry_after };
+                reports_due = node.now() + period;
+                if let Ok(reports) = node.env.registry.reports(None).await {
+                    self.liveness.hear(reports, node.now(), upkeep);
+                }
+            }
+            let epoch = node.map().epoch();
+            if let Err(error) = self.act().await {
+                tracing::debug!("the controller will try again: {error}");
+                self.planned = None;
+            }
+            self.host.sleep(upkeep.retry_after).await;
+            node.env.runtime.within(reports_due - node.now(), node.follower.after(epoch)).await;
+        }
+    }
+
+    async fn act(&mut self) -> Result<(), registry::Error> {
+        let Host { node, upkeep, .. } = self.host;
+        let map = node.map();
+        let mut changes = self.liveness.verdicts(&map, upkeep);
+        let spent = map.disks().filter(|disk| disk.is_lost() && disk.partitions.is_empty());
+        changes.extend(spent.map(|disk| Change::RemoveDisk { disk: disk.id }));
+        node.follower.propose_each(changes).await?;
+
+        let map = node.map();
+        let changes = if map.partition_count() == 0 { self.place(&map) } else { self.plan(&map) };
+        node.follower.propose_each(changes).await?;
+
+        if map.epoch().0 >= self.compacted_at.0 + upkeep.compact_every {
+            node.env.registry.compact(node.follower.snapshot()).await?;
+            self.compacted_at = map.epoch();
+        }
+        Ok(())
+    }
+
+    fn place(&self, map: &Map) -> Vec<Change> {
+        let upkeep = &self.host.upkeep;
+        let in_map = |id| map.disk(id).is_some_and(|disk| disk.presence == Presence::Up);
+        let started = self.liveness.reports().filter(|report| {
+            let mut serving = report.disks.iter().filter(|disk| disk.serving).peekable();
+            report.started && serving.peek().is_some() && serving.all(|disk| in_map(disk.disk))
+        });
+        if started.count() < upkeep.first_nodes {
+            return Vec::new();
+        }
+        let placed = placement::first(map, upkeep.partitions_per_disk);
+        *self.host.shortfall.lock() = placed.as_ref().err().map(ToString::to_string);
+        placed.into_iter().collect()
+    }
+
+    fn plan(&mut self, map: &Map) -> Vec<Change> {
+        let (now, upkeep) = (self.host.node.now(), &self.host.upkeep);
+        let lost_disks = map.disks().filter(|disk| disk.is_lost()).count();
+        if lost_disks > std::mem::replace(&mut self.lost_disks, lost_disks) {
+            self.hold_until = now + upkeep.report_every / 2;
+        }
+        let shape = shape(map);
+        let still_good =
+            self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
+        if still_good || now < self.hold_until {
+            return Vec::new();
+        }
+        self.planned = Some((shape, now + upkeep.report_every * PLAN_PERIODS));
+
+        if let Some(split) = placement::split(map, upkeep.partitions_per_disk)
+            && map.troubles().is_empty()
+        {
+            return vec![split];
+        }
+        let plan = placement::plan(map, stored_bytes(map, self.liveness.reports()), IDLE_JOINS);
+        *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| shortfall.to_string());
+        plan.steps.into_iter().map(|step| step.change).collect()
+    }
+}
+
+/// A hash of all that a plan depends on. Planning costs in proportion to the cluster, and most
+/// epochs change nothing that bears on it.
+fn shape(map: &Map) -> u64 {
+    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+    for disk in map.disks() {
+        (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
+        (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);
+        disk.behind.is_empty().hash(&mut hasher);
+        if disk.is_lost() {
+            map.partitions_of(disk).for_each(|(_, it)| it.promoted.hash(&mut hasher));
+        }
+    }
+    hasher.finish()
+}

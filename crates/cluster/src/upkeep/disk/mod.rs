@@ -1,0 +1,178 @@
+//! The life of one disk, from being handed to the node until the node stops.
+//!
+//! ```text
+//! examine ── ours and current ──────────────────────▶ open ─▶ serve ─▶ stop cleanly
+//!    │  ▲                                               ▲        │
+//!    │  └───────────────────────────────────────────────┼─ fail ─┘
+//!    └ blank, old or lost ─▶ record the loss ─▶ wait ─▶ format under a new id
+//! ```
+
+mod admit;
+mod label;
+mod scrub;
+mod serving;
+mod stamp;
+
+use std::fmt;
+use std::sync::Arc;
+
+use cairn_disk::Device;
+use cairn_map::DiskId;
+use cairn_store::Geometry;
+
+use self::admit::{Admission, Setback};
+use self::serving::Ending;
+pub(super) use self::serving::ServingDisk;
+use super::Host;
+use super::host::Phase;
+
+/// A device, and how to use it.
+#[derive(Clone)]
+pub struct DiskSpec {
+    /// Where it is on this node. Disks are known by their labels, so paths may change.
+    pub path: String,
+    /// The device itself.
+    pub device: Arc<dyn Device>,
+    /// How to lay it out, if it is formatted.
+    pub geometry: Geometry,
+    /// Its store's settings.
+    pub store: cairn_store::Config,
+    /// When it may be formatted without asking.
+    pub format: Format,
+}
+
+/// What may be overwritten. Whichever is chosen, a disk of this cluster is never erased while its
+/// contents could be wanted, and an old one always is after that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Format {
+    /// Nothing else.
+    Never,
+    /// A blank device.
+    Blank,
+    /// Also one that has failed, was forgotten, or holds something else.
+    Anything,
+}
+
+/// What a node is doing with a device.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DiskState {
+    /// Finding out what is on it.
+    Opening,
+    /// In use.
+    Serving(DiskId),
+    /// Lost, and kept untouched until its partitions are safe without it.
+    Kept(DiskId),
+    /// Out of use, for this reason.
+    Unused(String),
+}
+
+impl DiskState {
+    pub(super) fn is_problem(&self) -> bool {
+        matches!(self, Self::Kept(_) | Self::Unused(_))
+    }
+}
+
+impl fmt::Display for DiskState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Opening => f.write_str("opening"),
+            Self::Serving(disk) => write!(f, "serving as {disk}"),
+            Self::Kept(disk) => write!(
+                f,
+                "{disk} is lost, and is kept until its partitions have two voting members or an \
+                 accepted survivor"
+            ),
+            Self::Unused(reason) => f.write_str(reason),
+        }
+    }
+}
+
+/// One path of a node.
+pub(super) struct Bay {
+    state: DiskState,
+    /// Whether its label has been looked for yet.
+    examined: bool,
+    /// The disk whose label was found there.
+    label: Option<DiskId>,
+    /// Whether a task looks after it.
+    pub kept: bool,
+}
+
+impl Bay {
+    pub fn is_decided(&self) -> bool {
+        self.state != DiskState::Opening
+    }
+}
+
+impl Host {
+    /// Opens one more disk, in the background. Nothing happens if its path is in use, or is still
+    /// being tried.
+    pub fn add_disk(self: &Arc<Self>, spec: DiskSpec) {
+        let vacant = self.bays.update(|bays| {
+            let vacant = bays.get(&spec.path).is_none_or(|bay| !bay.kept);
+            if vacant {
+                let bay =
+                    Bay { state: DiskState::Opening, examined: false, label: None, kept: true };
+                bays.insert(spec.path.clone(), bay);
+            }
+            vacant
+        });
+        if vacant {
+            self.node.env.runtime.spawn(Box::pin(self.clone().keep(spec)));
+        }
+    }
+
+    /// What is being done with each device, by path.
+    pub fn disks(&self) -> Vec<(String, DiskState)> {
+        self.bays
+            .read(|bays| bays.iter().map(|(path, bay)| (path.clone(), bay.state.clone())).collect())
+    }
+
+    async fn keep(self: Arc<Self>, spec: DiskSpec) {
+        self.phase.until(|phase| *phase >= Phase::Running).await;
+        let mut admission = Admission::new(&self, &spec);
+        let mut backoff = self.upkeep.backoff();
+        while let Some(admitted) = self.unless_stopping(admission.attempt()).await {
+            let setback = match admitted {
+                Ok(opened) => {
+                    self.set_state(&spec.path, DiskState::Serving(opened.disk));
+                    match self.serve(opened).await {
+                        Ending::Stopped => break,
+                        Ending::Superseded => {
+                            Setback::Passing("its opening is not in the map".into())
+                        }
+                        Ending::Failed(error) => Setback::Passing(error.to_string()),
+                        Ending::Dismissed => {
+                            Setback::Lasting("it was taken out of the cluster".into())
+                        }
+                    }
+                }
+                Err(setback) => setback,
+            };
+            let (Setback::Passing(reason) | Setback::Lasting(reason)) = &setback;
+            self.set_state(&spec.path, DiskState::Unused(reason.clone()));
+            if let Setback::Lasting(_) = setback {
+                break;
+            }
+            self.unless_stopping(self.sleep(backoff.next_delay())).await;
+        }
+        self.update_bay(&spec.path, |bay| {
+            (bay.examined, bay.label, bay.kept) = (true, None, false)
+        });
+    }
+
+    fn set_state(&self, path: &str, state: DiskState) {
+        self.update_bay(path, |bay| {
+            match &state {
+                state if *state == bay.state => {}
+                state if state.is_problem() => tracing::warn!("{path}: {state}"),
+                state => tracing::info!("{path}: {state}"),
+            }
+            bay.state = state;
+        });
+    }
+
+    fn update_bay(&self, path: &str, update: impl FnOnce(&mut Bay)) {
+        self.bays.update(|bays| bays.get_mut(path).map(update));
+    }
+}

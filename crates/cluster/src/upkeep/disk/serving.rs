@@ -1,0 +1,161 @@
+//! A disk in service: the tasks that tend it, and the ways in which its service ends.
+
+use std::sync::Arc;
+
+use cairn_map::{Change, DiskId, Epoch, Loss, Map, Presence};
+use cairn_store::{Error, Event};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+
+use super::admit::Admitted;
+use super::stamp::Stamp;
+use crate::upkeep::sync::{Digests, Lane};
+use crate::upkeep::{DiskReport, Host};
+use crate::{Node, Replica};
+
+/// One opening of one disk.
+pub(in crate::upkeep) struct ServingDisk {
+    pub replica: Arc<Replica>,
+    pub opened_at: Epoch,
+    pub digests: Digests,
+    pub scrub_now: Notify,
+    /// For each lane of rounds, what kept its last one from finishing, if an operator can help.
+    pub hindrances: Mutex<[Option<String>; 2]>,
+    stamp: Stamp,
+}
+
+pub(super) enum Ending {
+    /// The node was told to stop.
+    Stopped,
+    /// The map has lost or forgotten the disk.
+    Dismissed,
+    /// The map was rebuilt from a copy that lacks this opening.
+    Superseded,
+    Failed(Error),
+}
+
+impl ServingDisk {
+    pub fn id(&self) -> DiskId {
+        self.replica.disk
+    }
+
+    /// Makes durable all that the disk has accepted, and gives the stamp to tell the map.
+    pub async fn vouch(&self, node: &Node) -> Result<u64, Error> {
+        self.stamp.raise(&self.replica.store, || node.map().epoch()).await
+    }
+
+    pub fn report(&self) -> DiskReport {
+        let stats = self.replica.store.stats();
+        DiskReport {
+            disk: self.id(),
+            opened_at: self.opened_at,
+            serving: true,
+            failed: false,
+            flush_count: stats.flush_count,
+            used_bytes: stats.live_bytes,
+            capacity_bytes: stats.capacity_bytes,
+            damaged: self.replica.damaged_count() as u64,
+        }
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.hindrances.lock().iter().flatten().next().map(|it| format!("{} {it}", self.id()))
+    }
+
+    /// Why this opening is over, if `map` says that it is.
+    fn ending(&self, map: &Map) -> Option<Ending> {
+        match map.disk(self.id()).filter(|disk| !disk.is_lost()) {
+            None => Some(Ending::Dismissed),
+            Some(disk) => (disk.opened_at != self.opened_at).then_some(Ending::Superseded),
+        }
+    }
+}
+
+impl Host {
+    pub(super) async fn serve(&self, admitted: Admitted) -> Ending {
+        let Admitted { disk: id, opened_at, store, stamp, events } = admitted;
+        let disk = Arc::new(ServingDisk {
+            replica: self.node.attach(id, store.clone()),
+            opened_at,
+            digests: Digests::default(),
+            scrub_now: Notify::new(),
+            hindrances: Mutex::default(),
+            stamp,
+        });
+        self.serving.lock().insert(id, disk.clone());
+        let ending =
+            self.unless_stopping(self.tend(&disk, events)).await.unwrap_or(Ending::Stopped);
+        self.serving.lock().remove(&id);
+        self.node.detach(id);
+
+        self.note(DiskReport { failed: matches!(ending, Ending::Failed(_)), ..disk.report() });
+        let closed = store.close().await;
+        match (&ending, closed) {
+            (Ending::Stopped, Ok(flush_count)) => {
+                // If this is not heard, the disk is taken to have crashed, which costs one round.
+                self.ensure(Change::StopDisk { disk: id, opened_at, flush_count }).await.ok();
+            }
+            (Ending::Failed(error), _) => {
+                self.unless_stopping(self.report_failure(&disk, error)).await;
+            }
+            _ => {}
+        }
+        ending
+    }
+
+    async fn tend(&self, disk: &ServingDisk, mut events: mpsc::UnboundedReceiver<Event>) -> Ending {
+        let failure = async {
+            while let Some(event) = events.recv().await {
+                match event {
+                    Event::Damaged { key, .. } => self.node.report_damage(disk.id(), key),
+                    Event::Failed(error) => return Ending::Failed(error),
+                }
+            }
+            Ending::Failed(Error::Closed)
+        };
+        let dismissal = async {
+            let map = self.follower().until(|map| disk.ending(map).is_some()).await;
+            disk.ending(&map).unwrap_or(Ending::Superseded)
+        };
+        let ticks = async {
+            loop {
+                self.sleep(self.upkeep.report_every).await;
+                disk.replica.store.tick();
+            }
+        };
+        let chores = [
+            self.keep_syncing(disk, Lane::CatchUp).boxed(),
+            self.keep_syncing(disk, Lane::Bulk).boxed(),
+            self.keep_sealing(disk).boxed(),
+            self.keep_forgetting(disk).boxed(),
+            self.keep_scrubbing(disk).boxed(),
+            ticks.boxed(),
+        ];
+        // Each chore has a waker of its own in this set, so one's progress does not poll the rest.
+        let chores: futures::stream::FuturesUnordered<_> = chores.into_iter().collect();
+        let chores = futures::StreamExt::count(chores).then(|_| std::future::pending());
+        futures::future::select_all([failure.boxed(), dismissal.boxed(), chores.boxed()]).await.0
+    }
+
+    /// Has a failed disk's partitions rebuilt at once.
+    ///
+    /// It is lost for good only if they can all do without it. Otherwise the cause may be one that
+    /// is common to several disks and will pass, and the disk is opened again as after a crash.
+    async fn report_failure(&self, disk: &ServingDisk, error: &Error) {
+        let (id, opened_at) = (disk.id(), disk.opened_at);
+        tracing::error!(path = "disk-failed", "{id}: {error}");
+        let presence = Presence::GivenUp;
+        self.insist(Change::SetPresence { disk: id, opened_at, presence }).await.ok();
+        let map = self.node.map();
+        let sound = |member: &cairn_map::Member| {
+            member.disk != id && member.votes && member.presence == Presence::Up
+        };
+        let dispensable = map.disk(id).is_some_and(|disk| {
+            disk.partitions.iter().filter_map(|it| map.members(it)).all(|it| it.is_quorum(sound))
+        });
+        if dispensable || *error == Error::Unknown {
+            self.insist(Change::LoseDisk { disk: id, loss: Loss::Failed }).await.ok();
+        }
+    }
+}

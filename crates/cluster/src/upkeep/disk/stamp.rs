@@ -1,0 +1,42 @@
+//! A count on the disk that the map keeps a copy of.
+//!
+//! It is raised, durably, before each thing that the disk tells the map about its contents: that
+//! it opened, finished a round, or forgot a partition. So a disk that was rolled back past any of
+//! them shows a lower count than the map's. An old disk never raises it, however often it is
+//! restarted, which is not true of the store's own counts.
+//!
+//! It is the version of a tombstone, as those can be written to a full disk.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use cairn_map::Epoch;
+use cairn_store::{Error, Handle, Key, Version};
+
+pub(super) struct Stamp {
+    count: AtomicU64,
+    /// The epoch of the node's map when it was last raised before this opening.
+    pub seen: Epoch,
+}
+
+impl Stamp {
+    pub async fn read(store: &Handle) -> Result<Self, Error> {
+        let version = store.stat(key()).await?.map(|stat| stat.version).unwrap_or_default();
+        Ok(Self { count: AtomicU64::new(version.counter), seen: Epoch(version.epoch) })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count.load(SeqCst)
+    }
+
+    /// Flushes all that the store has accepted, and then a higher count, which it gives.
+    pub async fn raise(&self, store: &Handle, now: impl FnOnce() -> Epoch) -> Result<u64, Error> {
+        store.flush().await?;
+        let counter = self.count.fetch_add(1, SeqCst) + 1;
+        let version = Version { epoch: now().0, counter, ..Version::default() };
+        store.delete(key(), version).await.map(|_| counter)
+    }
+}
+
+fn key() -> Key {
+    crate::key::local(b"stamp")
+}

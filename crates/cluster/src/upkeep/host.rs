@@ -1,0 +1,227 @@
+//! A whole node: its start, its background tasks and its stop.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_map::registry;
+use cairn_map::{Change, DiskId, Epoch, NodeId, Refusal, Undecodable};
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::disk::{Bay, ServingDisk};
+use super::latch::Latch;
+use super::{Archive, DiskReport, DiskSpec, Upkeep};
+use crate::follower::{Follower, ProposeError};
+use crate::{Config, Env, Node};
+
+/// Memory for the bodies that rounds are copying to this node's disks, in KiB.
+const COPY_KIB: usize = 64 * 1024;
+
+/// What a node is made of.
+pub struct Setup {
+    /// Unique in the cluster, and the same at every start.
+    pub name: String,
+    /// Its rack or site.
+    pub zone: String,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Leave out a device that did not open: the cluster will miss it and act.
+    pub disks: Vec<DiskSpec>,
+    /// How quickly it heals.
+    pub upkeep: Upkeep,
+    /// Where it keeps its own copy of the map.
+    pub archive: Arc<dyn Archive>,
+}
+
+/// Why a node cannot start.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StartError {
+    /// The map is not one that this program can read.
+    #[error(transparent)]
+    Map(#[from] Undecodable),
+}
+
+/// A [`Node`] with its disks and their upkeep.
+pub struct Host {
+    pub(super) node: Arc<Node>,
+    pub(super) upkeep: Upkeep,
+    pub(super) archive: Arc<dyn Archive>,
+    /// The epoch of the archived map. Held while it is saved.
+    pub(super) archived: tokio::sync::Mutex<Epoch>,
+    pub(super) phase: Latch<Phase>,
+    /// By path.
+    pub(super) bays: Latch<BTreeMap<String, Bay>>,
+    pub(super) serving: Mutex<BTreeMap<DiskId, Arc<ServingDisk>>>,
+    /// The last that is known of each of this node's disks, earlier runs included.
+    pub(super) ledger: Mutex<BTreeMap<DiskId, DiskReport>>,
+    /// Why this node, as the controller, cannot place all partitions as it should.
+    pub(super) shortfall: Mutex<Option<String>>,
+    pub(super) copy_kib: Semaphore,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Phase {
+    /// Its map may be long out of date, so it opens no disk.
+    #[default]
+    Unconfirmed,
+    Running,
+    Stopping,
+    Stopped,
+}
+
+impl Host {
+    /// Joins the cluster, under the id that the map has for this name. The disks then open in the
+    /// background, each at its own pace.
+    ///
+    /// With no map in the archive this waits for the registry, however long. With one it does not,
+    /// so that a lost registry can be rebuilt from nodes that have restarted since.
+    pub async fn start(env: Env, config: Config, setup: Setup) -> Result<Arc<Self>, StartError> {
+        let Setup { name, zone, address, disks, upkeep, archive } = setup;
+        let snapshot = match archive.load().await {
+            Some(snapshot) => snapshot,
+            None => persist(&env, &upkeep, || first_snapshot(&env)).await,
+        };
+        let follower = Follower::new(env.clone(), &snapshot)?;
+        env.runtime.spawn(Box::pin(follower.clone().run()));
+
+        let enrolment = Change::PutNode { name: name.clone(), zone, address };
+        let id = persist(&env, &upkeep, || async {
+            let enrolled = follower.propose(enrolment.clone()).await;
+            let known = follower.map().node_named(&name).map(|node| node.id);
+            known.ok_or_else(|| enrolled.err().unwrap_or(Refusal::Overtaken.into()))
+        });
+        let host = Arc::new(Self {
+            node: Node::new(env.clone(), config, id.await, follower.clone()),
+            upkeep,
+            archive,
+            archived: tokio::sync::Mutex::new(Epoch(0)),
+            phase: Latch::default(),
+            bays: Latch::default(),
+            serving: Mutex::default(),
+            ledger: Mutex::default(),
+            shortfall: Mutex::default(),
+            copy_kib: Semaphore::new(COPY_KIB),
+        });
+        host.node.host.set(Arc::downgrade(&host)).ok();
+        disks.into_iter().for_each(|disk| host.add_disk(disk));
+        env.runtime.spawn(Box::pin(host.clone().run(enrolment)));
+        Ok(host)
+    }
+
+    /// What serves clients and peers.
+    pub fn node(&self) -> &Arc<Node> {
+        &self.node
+    }
+
+    /// Whether it has read the current map, the cluster has partitions, and each disk has been
+    /// opened or found wanting.
+    pub fn is_ready(&self) -> bool {
+        self.has_started() && self.node.map().partition_count() > 0
+    }
+
+    /// What is wrong with the registry, as seen from here.
+    pub fn registry_problem(&self) -> Option<registry::Error> {
+        self.follower().problem()
+    }
+
+    /// Closes the disks and tells the map, so that they come back with their votes.
+    pub async fn stop(&self) {
+        self.phase.update(|phase| *phase = Phase::Stopping.max(*phase));
+        let runtime = &self.node.env.runtime;
+        let closed = self.bays.until(|bays| bays.values().all(|bay| !bay.kept));
+        runtime.within(self.upkeep.work_timeout(), closed).await;
+        runtime.within(self.upkeep.peer_timeout, self.node.env.registry.resign(self.id())).await;
+        self.archive_through(self.node.map().epoch()).await.ok();
+        self.phase.update(|phase| *phase = Phase::Stopped);
+    }
+
+    async fn run(self: Arc<Self>, enrolment: Change) {
+        let work = async {
+            self.persist(|| self.confirm(&enrolment)).await;
+            self.phase.update(|phase| *phase = Phase::Running.max(*phase));
+            futures::join!(self.keep_reporting(), self.keep_archive(), self.stand_for_controller());
+        };
+        self.unless_stopping(work).await;
+    }
+
+    /// Reads the current map, and what this node last reported of its disks.
+    async fn confirm(&self, enrolment: &Change) -> Result<(), ProposeError> {
+        self.ensure(enrolment.clone()).await?;
+        if self.node.map().node(self.id()).is_none() {
+            return Err(Refusal::NoSuchNode(self.id()).into());
+        }
+        Ok(self.recall_report().await?)
+    }
+
+    pub(super) fn has_started(&self) -> bool {
+        self.phase.read(|phase| *phase == Phase::Running)
+            && self.bays.read(|bays| bays.values().all(Bay::is_decided))
+    }
+
+    pub(super) fn id(&self) -> NodeId {
+        self.node.id
+    }
+
+    pub(super) fn follower(&self) -> &Follower {
+        &self.node.follower
+    }
+
+    pub(super) async fn sleep(&self, duration: Duration) {
+        self.node.env.runtime.sleep(duration).await;
+    }
+
+    /// Makes a change, unless it is already so.
+    pub(super) async fn ensure(&self, change: Change) -> Result<(), ProposeError> {
+        match self.follower().propose(change).await {
+            Ok(_) | Err(ProposeError::Refused(Refusal::AlreadySo)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Proposes a change until the registry has given a verdict on it.
+    pub(super) async fn insist(&self, change: Change) -> Result<(), Refusal> {
+        let verdicts = self.persist(|| self.follower().propose_each(vec![change.clone()])).await;
+        verdicts.into_iter().collect()
+    }
+
+    pub(super) async fn persist<T, E: Display, F: Future<Output = Result<T, E>>>(
+        &self,
+        attempt: impl FnMut() -> F,
+    ) -> T {
+        persist(&self.node.env, &self.upkeep, attempt).await
+    }
+
+    /// What `work` gives, or `None` if the node is told to stop first.
+    pub(super) async fn unless_stopping<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let stopping = self.phase.until(|phase| *phase >= Phase::Stopping);
+        match select(pin!(stopping), pin!(work)).await {
+            Either::Left(_) => None,
+            Either::Right((output, _)) => Some(output),
+        }
+    }
+}
+
+async fn first_snapshot(env: &Env) -> Result<registry::Snapshot, registry::Error> {
+    env.registry.read(None).await?.snapshot.ok_or(registry::Error::Empty)
+}
+
+/// Tries until it works, and says once that it is waiting.
+async fn persist<T, E: Display, F: Future<Output = Result<T, E>>>(
+    env: &Env,
+    upkeep: &Upkeep,
+    mut attempt: impl FnMut() -> F,
+) -> T {
+    let (mut backoff, mut told) = (upkeep.backoff(), false);
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) if !std::mem::replace(&mut told, true) => tracing::warn!("waiting: {error}"),
+            Err(_) => {}
+        }
+        env.runtime.sleep(backoff.next_delay()).await;
+    }
+}

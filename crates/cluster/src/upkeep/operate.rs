@@ -1,0 +1,146 @@
+//! What an operator can ask of a cluster.
+
+use cairn_map::{Change, DiskId, Loss, Map, NodeId, Presence, Refusal, placement, registry};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Host, NodeReport, Question};
+
+/// An operator's command. Each only starts something, which the cluster then sees through.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Moves all partitions off these disks, if the others have room for them.
+    Drain(Vec<DiskId>),
+    /// Puts drained disks back to use.
+    Undrain(Vec<DiskId>),
+    /// Rebuilds these silent disks without waiting for the timeout. They may still return.
+    GiveUp(Vec<DiskId>),
+    /// These disks will never return, or must not be believed if they do. There is no way back.
+    DeclareLost(Vec<DiskId>),
+    /// Takes empty disks out of the map.
+    ForgetDisks(Vec<DiskId>),
+    /// Takes a node out of the map, with its empty disks.
+    ForgetNode(NodeId),
+    /// Wherever two disks were lost, takes the third for the truth. Keys may go back to older
+    /// values, and deleted ones may return.
+    AcceptSurvivors,
+    /// Doubles the number of partitions.
+    Split,
+    /// Starts a scrub of every disk.
+    Scrub,
+    /// Founds the registry anew from the nodes' maps, after it lost its data or was restored from
+    /// a backup. Every node must answer, but for those named.
+    RebuildRegistry {
+        /// Nodes that are gone for good.
+        without: Vec<NodeId>,
+    },
+}
+
+/// Why a command was not carried out.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum OperationError {
+    /// It does not apply.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// It would leave too little room, or too few nodes.
+    #[error("{0}")]
+    Shortfall(String),
+    /// It may have been carried out.
+    #[error(transparent)]
+    Registry(#[from] registry::Error),
+    /// A node that had to take part did not.
+    #[error("node {0} does not answer; start it, or say that it is gone for good")]
+    Unanswered(String),
+    /// There is nothing to rebuild.
+    #[error("the registry has every change that the nodes have seen, so it was left as it is")]
+    RegistryIsSound,
+}
+
+impl Host {
+    /// Carries out a command, on any node. To repeat one is harmless, except for a split.
+    pub async fn operate(&self, operation: Operation) -> Result<(), OperationError> {
+        match operation {
+            Operation::RebuildRegistry { without } => self.rebuild_registry(without).await,
+            Operation::Scrub => self.scrub_everywhere().await,
+            operation => {
+                let map = self.follower().refresh().await?;
+                if let Operation::Drain(disks) = &operation {
+                    let reports = self.reports().await?;
+                    let stored_bytes = stored_bytes(&map, reports.iter().map(|(_, report)| report));
+                    placement::check_removal(&map, disks, stored_bytes)
+                        .map_err(|shortfall| OperationError::Shortfall(shortfall.to_string()))?;
+                }
+                self.make_all(&map, changes_for(&operation, &map)).await?;
+                if let Operation::ForgetNode(node) = operation {
+                    self.node.env.registry.report(node, None).await?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Tries the changes out first, so that a command that is refused has done nothing.
+    async fn make_all(&self, map: &Map, changes: Vec<Change>) -> Result<(), OperationError> {
+        let done = |verdict| if verdict == Err(Refusal::AlreadySo) { Ok(()) } else { verdict };
+        let mut trial = map.successor();
+        changes.iter().try_for_each(|change| done(trial.amend(change)))?;
+        Ok(self.follower().propose_each(changes).await?.into_iter().try_for_each(done)?)
+    }
+
+    async fn scrub_everywhere(&self) -> Result<(), OperationError> {
+        let nodes: Vec<_> = self.node.map().nodes().map(|node| node.id).collect();
+        let answers = join_all(nodes.iter().map(|&node| self.ask_briefly(node, Question::Scrub)));
+        let silent = nodes.iter().zip(answers.await).find(|(_, answer)| answer.is_none());
+        silent.map_or(Ok(()), |(&node, _)| Err(self.unanswered(node)))
+    }
+
+    pub(super) fn unanswered(&self, id: NodeId) -> OperationError {
+        let name = self.node.map().node(id).map(|node| node.name.clone());
+        OperationError::Unanswered(name.unwrap_or_else(|| id.0.to_string()))
+    }
+}
+
+fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
+    let each = |disks: &[DiskId], change: &dyn Fn(DiskId) -> Change| {
+        disks.iter().copied().map(change).collect::<Vec<_>>()
+    };
+    let forget = |disk| Change::RemoveDisk { disk };
+    match operation {
+        Operation::Drain(disks) => {
+            each(disks, &|disk| Change::SetDraining { disk, draining: true })
+        }
+        Operation::Undrain(disks) => {
+            each(disks, &|disk| Change::SetDraining { disk, draining: false })
+        }
+        Operation::GiveUp(disks) => each(disks, &|disk| {
+            let opened_at = map.disk(disk).map(|disk| disk.opened_at).unwrap_or_default();
+            Change::SetPresence { disk, opened_at, presence: Presence::GivenUp }
+        }),
+        Operation::DeclareLost(disks) => {
+            each(disks, &|disk| Change::LoseDisk { disk, loss: Loss::Declared })
+        }
+        Operation::ForgetDisks(disks) => each(disks, &forget),
+        &Operation::ForgetNode(node) => {
+            let disks = map.disks_of(node).map(|disk| forget(disk.id));
+            disks.chain([Change::RemoveNode { node }]).collect()
+        }
+        Operation::AcceptSurvivors => map
+            .partitions()
+            .filter(|(id, partition)| partition.doubt.is_some() || map.losses(*id) > 1)
+            .map(|(partition, _)| Change::AcceptSurvivor { partition })
+            .collect(),
+        Operation::Split => vec![Change::Split { count: map.partition_count() }],
+        Operation::Scrub | Operation::RebuildRegistry { .. } => Vec::new(),
+    }
+}
+
+/// The size of one copy of everything, from how much the reported disks hold for each seat.
+pub(super) fn stored_bytes<'a>(map: &Map, reports: impl Iterator<Item = &'a NodeReport>) -> u64 {
+    let (mut used_bytes, mut seats) = (0, 0);
+    for report in reports.flat_map(|report| &report.disks) {
+        let Some(disk) = map.disk(report.disk) else { continue };
+        used_bytes += report.used_bytes;
+        seats += map.partitions_of(disk).filter(|(_, it)| it.seat_of(disk.id).is_some()).count();
+    }
+    used_bytes / (seats as u64).max(1) * u64::from(map.partition_count())
+}

@@ -1,0 +1,100 @@
+//! What nodes ask each other in the course of upkeep.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_map::{DiskId, Epoch, NodeId, PartitionId};
+use cairn_store::{Key, Stat};
+use serde::{Deserialize, Serialize};
+
+use super::sync::{Digest, Slices};
+use super::{Host, NodeReport, OperationError};
+use crate::message::{Refusal, Reply, Request};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// Whether a disk serves. Gives [`Answer::Done`].
+    Probe { disk: DiskId },
+    /// Reach `epoch` of the map, finish what was accepted before, and say where the disk differs
+    /// from these digests of whole partitions. Gives [`Answer::Differing`].
+    Compare { disk: DiskId, epoch: Epoch, partition_count: u32, roots: Vec<(PartitionId, Digest)> },
+    /// The entries in these slices, from a key on. Gives [`Answer::Entries`].
+    List { disk: DiskId, partition_count: u32, slices: Vec<(PartitionId, Slices)>, from: Key },
+    /// Gives [`Answer::Report`].
+    Report,
+    /// Scrub every disk now. Gives [`Answer::Done`].
+    Scrub,
+    /// How good this node's map is for rebuilding the registry from. Gives [`Answer::Standing`].
+    Standing,
+    /// Rebuild the registry from this node's map. Gives [`Answer::Refounded`].
+    Refound { without: Vec<NodeId> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Done,
+    /// The digest of each slice, for the partitions that differ.
+    Differing(Vec<(PartitionId, Vec<Digest>)>),
+    /// In key order; and where to go on from, if short of the end.
+    Entries(Vec<(Key, Stat)>, Option<Key>),
+    Report(NodeReport),
+    /// Whether the registry lacks something that this node has seen, and the node's epoch.
+    Standing(bool, Epoch),
+    Refounded(Result<(), OperationError>),
+}
+
+impl Question {
+    /// Whether it, or its answer, may be large.
+    pub fn is_bulky(&self) -> bool {
+        matches!(self, Self::Compare { .. } | Self::List { .. })
+    }
+}
+
+impl Host {
+    pub(crate) async fn answer(self: Arc<Self>, question: Question) -> Result<Answer, Refusal> {
+        let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
+        match question {
+            Question::Probe { disk } => serving(disk).map(|_| Answer::Done),
+            Question::Compare { disk, epoch, partition_count, roots } => {
+                if !self.node.catch_up(epoch).await {
+                    return Err(Refusal::Unreachable);
+                }
+                self.compare(&*serving(disk)?, partition_count, roots).await.map(Answer::Differing)
+            }
+            Question::List { disk, partition_count, slices, from } => {
+                let (entries, next) =
+                    self.list(&*serving(disk)?, partition_count, slices, from).await?;
+                Ok(Answer::Entries(entries, next))
+            }
+            Question::Report => Ok(Answer::Report(self.report())),
+            Question::Scrub => {
+                self.serving.lock().values().for_each(|disk| disk.scrub_now.notify_one());
+                Ok(Answer::Done)
+            }
+            Question::Standing => Ok(self.standing().await),
+            Question::Refound { without } => Ok(Answer::Refounded(self.refound(&without).await)),
+        }
+    }
+
+    /// Asks something that a healthy node answers at once.
+    pub(super) async fn ask_briefly(&self, node: NodeId, question: Question) -> Option<Answer> {
+        self.ask_within(self.upkeep.peer_timeout, node, question).await
+    }
+
+    pub(super) async fn ask(&self, node: NodeId, question: Question) -> Option<Answer> {
+        self.ask_within(self.upkeep.work_timeout(), node, question).await
+    }
+
+    pub(super) async fn ask_within(
+        &self,
+        limit: Duration,
+        node: NodeId,
+        question: Question,
+    ) -> Option<Answer> {
+        let call = self.node.call(node, Request::Upkeep(question.into()));
+        match self.node.env.runtime.within(limit, call).await? {
+            Ok(Reply::Upkeep(answer)) => Some(*answer),
+            _ => None,
+        }
+    }
+}

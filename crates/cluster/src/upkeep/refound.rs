@@ -1,0 +1,77 @@
+//! Founding the registry: for a new cluster, or anew from the nodes when it has lost its data.
+
+use cairn_map::registry::{Error, Position, Snapshot};
+use cairn_map::{Epoch, Map, NodeId};
+use futures::future::join_all;
+
+use super::{Answer, Host, OperationError, Question};
+use crate::Env;
+
+/// Starts a cluster with `map`. It is a [`Conflict`](Error::Conflict) if the registry has one.
+pub async fn found(env: &Env, map: &Map) -> Result<(), Error> {
+    env.registry.found(None, founding(env, map)).await
+}
+
+fn founding(env: &Env, map: &Map) -> Snapshot {
+    Snapshot { position: Position::founding(env.runtime.random(), map.epoch()), map: map.encode() }
+}
+
+impl Host {
+    /// Has the registry rebuilt by the node with the best map.
+    pub(super) async fn rebuild_registry(
+        &self,
+        without: Vec<NodeId>,
+    ) -> Result<(), OperationError> {
+        let best = self.best_map(&without).await?;
+        let limit = self.upkeep.work_timeout() * 3;
+        match self.ask_within(limit, best, Question::Refound { without }).await {
+            Some(Answer::Refounded(outcome)) => outcome,
+            _ => Err(self.unanswered(best)),
+        }
+    }
+
+    pub(super) async fn standing(&self) -> Answer {
+        let cut_off =
+            matches!(self.follower().refresh().await, Err(Error::Empty | Error::Diverged(_)));
+        Answer::Standing(cut_off, self.node.map().epoch())
+    }
+
+    /// Replaces what the registry holds by this node's map.
+    pub(super) async fn refound(&self, without: &[NodeId]) -> Result<(), OperationError> {
+        let (env, registry) = (&self.node.env, &self.node.env.registry);
+        // Read first: if somebody else rebuilds it meanwhile, the swap fails.
+        let replacing = match registry.read(None).await {
+            Ok(tail) => tail.end(),
+            Err(Error::Empty) => None,
+            Err(error) => return Err(error.into()),
+        };
+        // This map may name nodes that the first node to be asked had never heard of.
+        if self.best_map(without).await? != self.id() {
+            return Err(cairn_map::Refusal::Overtaken.into());
+        }
+        let map = self.node.map();
+        let beyond = replacing.map_or(Epoch(0), |head| head.epoch);
+        registry.found(replacing, founding(env, &map.rebuilt(beyond))).await?;
+        tracing::warn!(path = "registry-rebuilt", "rebuilt the registry from {}", map.epoch());
+        self.follower().refresh().await?;
+        Ok(())
+    }
+
+    /// The node with the newest map, among those that the registry has fallen short of. The others
+    /// are older, or have followed a restored registry down a history that never should have been.
+    async fn best_map(&self, without: &[NodeId]) -> Result<NodeId, OperationError> {
+        let nodes = self.node.map().nodes().map(|node| node.id).collect::<Vec<_>>();
+        let asked = nodes.into_iter().filter(|node| !without.contains(node));
+        let standings = join_all(asked.map(|node| async move {
+            match self.ask(node, Question::Standing).await {
+                Some(Answer::Standing(cut_off, epoch)) => Ok((cut_off, epoch, node)),
+                _ => Err(self.unanswered(node)),
+            }
+        }));
+        let standings: Result<Vec<_>, _> = standings.await.into_iter().collect();
+        match standings?.into_iter().max() {
+            Some((true, _, node)) => Ok(node),
+            _ => Err(OperationError::RegistryIsSound),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! What a node says about itself, and whether the cluster is whole.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use cairn_map::{DiskId, Epoch, NodeId, registry};
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Host, Question};
+
+/// The first byte of a report.
+const FORMAT: u8 = 1;
+const NODES_AT_ONCE: usize = 256;
+
+/// Left with the registry about once a second.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// Each of its disks has been opened or found wanting.
+    pub started: bool,
+    /// Those that are not lost, whether they serve or not.
+    pub disks: Vec<DiskReport>,
+    /// What an operator should know, in words.
+    pub problems: Vec<String>,
+}
+
+/// The last that a node knows of one disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// Which disk.
+    pub disk: DiskId,
+    /// Which of its openings this is about.
+    pub opened_at: Epoch,
+    /// Whether it answers now.
+    pub serving: bool,
+    /// Whether it stopped serving because a write failed.
+    pub failed: bool,
+    /// If it ever shows a lower one, it is old.
+    pub flush_count: u64,
+    /// What its objects take.
+    pub used_bytes: u64,
+    /// What they may take.
+    pub capacity_bytes: u64,
+    /// How many objects are known to be damaged, and are not yet repaired.
+    pub damaged: u64,
+}
+
+impl NodeReport {
+    /// `None` if it is of another format.
+    pub fn decode(body: &[u8]) -> Option<Self> {
+        postcard::from_bytes(body.strip_prefix(&[FORMAT])?).ok()
+    }
+
+    fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![FORMAT]).expect("a report is plain data").into()
+    }
+
+    /// What it says of one disk.
+    pub fn disk(&self, id: DiskId) -> Option<&DiskReport> {
+        self.disks.iter().find(|report| report.disk == id)
+    }
+}
+
+impl Host {
+    /// Every node's latest report, however old.
+    pub async fn reports(&self) -> Result<Vec<(NodeId, NodeReport)>, registry::Error> {
+        let reports = self.node.env.registry.reports(None).await?.into_iter();
+        Ok(reports.filter_map(|it| Some((it.node, NodeReport::decode(&it.body)?))).collect())
+    }
+
+    /// Why the cluster is not whole; nothing if it is.
+    ///
+    /// This asks every node, because the map takes seconds to hear of a death and never hears of
+    /// damage.
+    pub async fn troubles(&self) -> Vec<String> {
+        let runtime = &self.node.env.runtime;
+        let holds_data = |disk: &&cairn_map::Disk| !disk.partitions.is_empty() && !disk.is_gone();
+        let nodes: BTreeSet<_> =
+            self.node.map().disks().filter(holds_data).map(|it| it.node).collect();
+        let ask = |node| async move { (node, self.ask_briefly(node, Question::Report).await) };
+        let answers: Vec<_> =
+            futures::stream::iter(nodes).map(ask).buffered(NODES_AT_ONCE).collect().await;
+        // Afterwards, so that the map knows of whatever opening a node has reported.
+        runtime.within(self.upkeep.peer_timeout, self.follower().refresh()).await;
+
+        let map = self.node.map();
+        let mut troubles: Vec<_> = map.troubles().iter().map(ToString::to_string).collect();
+        let mut problems = Vec::new();
+        for (id, answer) in answers {
+            let Some(node) = map.node(id) else { continue };
+            let Some(Answer::Report(report)) = answer else {
+                troubles.push(format!("node {} does not answer; check it", node.name));
+                continue;
+            };
+            for disk in map.disks_of(id).filter(holds_data) {
+                let place = format!("{} ({} on {})", disk.id, disk.path, node.name);
+                match report.disk(disk.id).filter(|it| it.serving && it.opened_at == disk.opened_at)
+                {
+                    None => troubles.push(format!("{place} is not serving")),
+                    Some(DiskReport { damaged: 0, .. }) => {}
+                    Some(DiskReport { damaged, .. }) => {
+                        troubles.push(format!("{place} has {damaged} damaged objects to repair"));
+                    }
+                }
+            }
+            problems.extend(report.problems.iter().map(|it| format!("node {}: {it}", node.name)));
+        }
+        // A problem may explain a trouble, but is none by itself.
+        if !troubles.is_empty() {
+            troubles.extend(problems);
+        }
+        troubles
+    }
+
+    pub(super) fn report(&self) -> NodeReport {
+        let serving: Vec<_> = self.serving.lock().values().cloned().collect();
+        let mut problems: Vec<_> = self.shortfall.lock().iter().cloned().collect();
+        for disk in &serving {
+            problems.extend(disk.problem());
+            self.note(disk.report());
+        }
+        let stuck = self.disks().into_iter().filter(|(_, state)| state.is_problem());
+        problems.extend(stuck.map(|(path, state)| format!("{path}: {state}")));
+
+        let map = self.node.map();
+        let mut ledger = self.ledger.lock();
+        ledger.retain(|&id, _| map.disk(id).is_some_and(|disk| !disk.is_lost()));
+        let is_serving = |id| serving.iter().any(|disk| disk.id() == id);
+        let disks = ledger.values().map(|it| DiskReport { serving: is_serving(it.disk), ..*it });
+        let disks = disks.collect();
+        drop(ledger);
+        NodeReport { started: self.has_started(), disks, problems }
+    }
+
+    pub(super) fn note(&self, report: DiskReport) {
+        self.ledger.lock().insert(report.disk, report);
+    }
+
+    /// Takes over the flush counts of this node's last run. They stay in each report until their
+    /// disks open, or a disk that is missing for one run could return old in the next, unnoticed.
+    pub(super) async fn recall_report(&self) -> Result<(), registry::Error> {
+        let reports = self.node.env.registry.reports(Some(self.id())).await?;
+        let last = reports.iter().filter_map(|report| NodeReport::decode(&report.body));
+        last.flat_map(|report| report.disks).for_each(|disk| self.note(disk));
+        Ok(())
+    }
+
+    pub(super) async fn keep_reporting(&self) {
+        loop {
+            let report = self.report();
+            // A failure needs no handling: the next report is due soon, and says more.
+            self.node.env.registry.report(self.id(), Some(report.encode())).await.ok();
+            let started = self
+                .bays
+                .until(|bays| !report.started && bays.values().all(|bay| bay.is_decided()));
+            self.node.env.runtime.within(self.upkeep.report_every, started).await;
+        }
+    }
+}

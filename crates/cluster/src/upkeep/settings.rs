@@ -1,0 +1,71 @@
+//! How quickly a cluster heals.
+
+use std::time::Duration;
+
+use cairn_map::placement::PARTITIONS_PER_DISK;
+
+use crate::backoff::Backoff;
+
+/// The settings of a node's background work. They bear on how soon things happen, never on what
+/// is answered. All nodes should have the same, as any may become the controller.
+#[derive(Debug, Clone)]
+pub struct Upkeep {
+    /// The first placement waits until this many nodes have opened their disks.
+    pub first_nodes: usize,
+    /// How many partitions each disk should be in, at least. The count doubles to keep it so.
+    pub partitions_per_disk: u32,
+    /// How often a node reports its flush counts, which also shows that it is alive. A disk that
+    /// is rolled back by less than this may pass for current.
+    pub report_every: Duration,
+    /// How long a disk goes unreported before the map calls it silent.
+    pub silent_after: Duration,
+    /// How long before it is given up, and its partitions are rebuilt elsewhere.
+    pub rebuild_after: Duration,
+    /// How long a dead controller goes unreplaced. Whole seconds, two or more.
+    pub lease: Duration,
+    /// The first delay before something is tried again.
+    pub retry_after: Duration,
+    /// The longest such delay.
+    pub max_backoff: Duration,
+    /// How long a peer may take to show that it is there. Real work may take ten times as long.
+    pub peer_timeout: Duration,
+    /// How often tombstones are sealed. One is dropped within about three such periods, and a put
+    /// that takes longer than one period to commit may be refused.
+    pub seal_every: Duration,
+    /// The least time from the start of one scrub of a disk to the next.
+    pub scrub_every: Duration,
+    /// How fast a disk is scrubbed.
+    pub scrub_bytes_per_second: u64,
+    /// How many deltas the registry gathers between snapshots.
+    pub compact_every: u64,
+}
+
+impl Default for Upkeep {
+    fn default() -> Self {
+        Self {
+            first_nodes: 3,
+            partitions_per_disk: PARTITIONS_PER_DISK,
+            report_every: Duration::from_secs(1),
+            silent_after: Duration::from_secs(4),
+            rebuild_after: Duration::from_secs(600),
+            lease: Duration::from_secs(3),
+            retry_after: Duration::from_millis(50),
+            max_backoff: Duration::from_secs(2),
+            peer_timeout: Duration::from_secs(1),
+            seal_every: Duration::from_secs(600),
+            scrub_every: Duration::from_secs(7 * 24 * 3600),
+            scrub_bytes_per_second: 8 << 20,
+            compact_every: 512,
+        }
+    }
+}
+
+impl Upkeep {
+    pub(super) fn backoff(&self) -> Backoff {
+        Backoff::new(self.retry_after, self.max_backoff)
+    }
+
+    pub(super) fn work_timeout(&self) -> Duration {
+        self.peer_timeout * 10
+    }
+}

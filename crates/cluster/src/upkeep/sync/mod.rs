@@ -1,0 +1,23 @@
+//! Sync rounds: the one procedure by which a disk catches up, is rebuilt, takes over a partition
+//! or agrees with its peers that tombstones may go.
+//!
+//! A round belongs to the disk that gains by it, and only pulls. It is the same every time:
+//!
+//! 1. [`round`] reads from the map what is wanting, and from the peers who is there.
+//! 2. [`source`]: each peer reaches that map's epoch and finishes what it had accepted.
+//! 3. [`pull`] compares [`digests`], and copies whatever is newer.
+//! 4. [`round`] flushes, and tells the map, which decides what that was worth.
+//!
+//! Nothing of a round's progress is stored. One that is cut short starts again, and the digests
+//! pass over what it had done.
+
+mod digests;
+mod forget;
+mod pull;
+mod round;
+mod seal;
+mod source;
+
+pub(super) use digests::Digests;
+pub(crate) use digests::{Digest, Slices};
+pub(super) use round::Lane;

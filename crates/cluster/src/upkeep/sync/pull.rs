@@ -1,0 +1,142 @@
+//! Copying to one disk whatever one peer has that is newer.
+
+use std::collections::BTreeMap;
+
+use cairn_disk::Priority;
+use cairn_map::{DiskId, Map, PartitionId};
+use cairn_store::{Key, Stat};
+use futures::StreamExt;
+use parking_lot::Mutex;
+
+use super::digests::{Slices, Table};
+use super::source::yield_now;
+use crate::key::Parsed;
+use crate::message::Refusal;
+use crate::upkeep::disk::ServingDisk;
+use crate::upkeep::{Answer, Host, Question};
+
+/// Writes in flight make digests differ for a moment. A slice that agrees once is done.
+const COMPARISONS: usize = 3;
+/// So many keys are gathered, and then read in the order in which they lie on the source.
+const SORTED_KEYS: usize = 64 * 1024;
+/// Each copy waits for a flush, so small objects need many at once.
+const COPIES_AT_ONCE: usize = 64;
+/// A disk stops taking in new partitions when less than this share of it is free, as what is left
+/// is needed by those that it already has.
+const RESERVE_SHARE: u64 = 25;
+
+/// One disk's pull from one peer, as of one map.
+pub(super) struct Pull<'a> {
+    pub host: &'a Host,
+    pub disk: &'a ServingDisk,
+    pub map: &'a Map,
+    pub table: &'a Table,
+    pub source: DiskId,
+}
+
+/// The partitions in which something could not be copied, and why.
+pub(super) type Shortfalls = BTreeMap<PartitionId, Refusal>;
+
+impl Pull<'_> {
+    /// `None` if the source could not be compared.
+    pub async fn run(&self, partitions: &[PartitionId]) -> Option<Shortfalls> {
+        let slices = self.differences(partitions).await?;
+        let shortfalls = Mutex::new(Shortfalls::new());
+        let mut from = (!slices.is_empty()).then(Key::new);
+        let mut newer = Vec::new();
+        while let Some(start) = from {
+            let (disk, partition_count) = (self.source, self.table.count());
+            let list =
+                Question::List { disk, partition_count, slices: slices.clone(), from: start };
+            let Answer::Entries(entries, next) = self.ask(list).await? else { return None };
+            for (key, theirs) in entries {
+                if self.lacks(&key, &theirs).await? {
+                    newer.push((key, theirs));
+                }
+            }
+            from = next;
+            if from.is_none() || newer.len() >= SORTED_KEYS {
+                self.copy_all(std::mem::take(&mut newer), &shortfalls).await;
+            }
+            yield_now().await;
+        }
+        Some(shortfalls.into_inner())
+    }
+
+    async fn ask(&self, question: Question) -> Option<Answer> {
+        self.host.ask(self.map.seated(self.source).node, question).await
+    }
+
+    async fn differences(&self, partitions: &[PartitionId]) -> Option<Vec<(PartitionId, Slices)>> {
+        let mut left: BTreeMap<_, _> = partitions.iter().map(|&id| (id, Slices::ALL)).collect();
+        for _ in 0..COMPARISONS {
+            let compare = Question::Compare {
+                disk: self.source,
+                epoch: self.map.epoch(),
+                partition_count: self.table.count(),
+                roots: left.keys().map(|&id| (id, self.table.root(id))).collect(),
+            };
+            let Answer::Differing(differing) = self.ask(compare).await? else { return None };
+            let narrowed = differing.into_iter().filter_map(|(id, theirs)| {
+                let mut slices = *left.get(&id)?;
+                slices.narrow(&self.table.slices(id), &theirs);
+                (!slices.is_empty()).then_some((id, slices))
+            });
+            left = narrowed.collect();
+            if left.is_empty() {
+                break;
+            }
+        }
+        Some(left.into_iter().collect())
+    }
+
+    async fn lacks(&self, key: &Key, theirs: &Stat) -> Option<bool> {
+        let floor = self.map.partition(self.table.partition_of(key)?)?.floor;
+        if !crate::replica::counts(theirs, floor) || self.is_garbage(key) {
+            return Some(false);
+        }
+        let ours = self.disk.replica.store.stat(key.clone()).await.ok()?;
+        Some(ours.is_none_or(|ours| ours.version < theirs.version))
+    }
+
+    fn is_garbage(&self, key: &[u8]) -> bool {
+        Parsed::of(key)
+            .is_none_or(|key| self.host.node.map().removed_buckets().contains(&key.bucket))
+    }
+
+    /// Tombstones go first, as they make room.
+    async fn copy_all(&self, mut newer: Vec<(Key, Stat)>, shortfalls: &Mutex<Shortfalls>) {
+        newer.sort_by_key(|(_, stat)| stat.object.map(|object| object.position));
+        let copy = |(key, stat): (Key, Stat)| async move {
+            let Some(partition) = self.table.partition_of(&key) else { return };
+            // Once the source has stopped answering, each further key would cost a timeout.
+            if shortfalls.lock().get(&partition) == Some(&Refusal::Unreachable) {
+                return;
+            }
+            if let Err(refusal) = self.copy(partition, &key, &stat).await
+                && !self.is_garbage(&key)
+            {
+                tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
+                shortfalls.lock().insert(partition, refusal);
+            }
+        };
+        futures::stream::iter(newer).for_each_concurrent(COPIES_AT_ONCE, copy).await;
+    }
+
+    async fn copy(&self, partition: PartitionId, key: &Key, stat: &Stat) -> Result<(), Refusal> {
+        let (node, replica) = (&self.host.node, &self.disk.replica);
+        let size_bytes = stat.object.map_or(0, |object| object.size_bytes);
+        let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
+        if joining && size_bytes > 0 {
+            let stats = replica.store.stats();
+            let reserve_bytes = stats.capacity_bytes / RESERVE_SHARE;
+            if stats.used_bytes + size_bytes + reserve_bytes > stats.capacity_bytes {
+                return Err(Refusal::Full);
+            }
+        }
+        replica.pace.admit(node, size_bytes.min(node.config.window_bytes)).await;
+        let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
+        let _memory = self.host.copy_kib.acquire_many(held_kib).await;
+        node.copy(replica, key, self.source, Priority::Background).await
+    }
+}

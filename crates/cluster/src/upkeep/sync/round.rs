@@ -1,0 +1,239 @@
+//! Deciding when a disk needs a round, and with whom; and recording it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_map::{Change, DiskId, Epoch, Grade, Map, Partition, PartitionId, REPLICAS, Synced};
+use futures::StreamExt;
+use futures::future::join_all;
+use smallvec::SmallVec;
+
+use super::pull::Pull;
+use crate::Instant;
+use crate::backoff::Backoff;
+use crate::message::Refusal;
+use crate::upkeep::disk::ServingDisk;
+use crate::upkeep::{Host, Question};
+
+/// How many partitions one round of the bulk lane takes on. Each round costs its sources a pass
+/// over their indexes, but nothing counts until the round is recorded.
+const BULK_PARTITIONS: usize = 64;
+const SOURCES_AT_ONCE: usize = 4;
+
+/// Each disk runs two rounds at a time, so that getting its vote back never waits for hours of
+/// rebuilding.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::upkeep) enum Lane {
+    /// Clears the marks of a member.
+    CatchUp,
+    /// Copies whole partitions, and settles seals.
+    Bulk,
+}
+
+/// One partition's part in a round.
+struct Errand {
+    partition: PartitionId,
+    sources: SmallVec<[DiskId; REPLICAS]>,
+}
+
+struct Rounds<'a> {
+    host: &'a Host,
+    disk: &'a ServingDisk,
+    lane: Lane,
+    /// A disk that is too slow falls behind again and again. Each time costs a few puts a wait for
+    /// the registry, so it tries ever less often.
+    begin_backoff: Backoff,
+    began_at: Option<Instant>,
+}
+
+impl Host {
+    pub(in crate::upkeep) async fn keep_syncing(&self, disk: &ServingDisk, lane: Lane) {
+        let begin_backoff = self.upkeep.backoff();
+        let mut rounds = Rounds { host: self, disk, lane, begin_backoff, began_at: None };
+        let mut backoff = self.upkeep.backoff();
+        loop {
+            let map = self.node.map();
+            let (epoch, openings) = (map.epoch(), rounds.latest_opening(&map));
+            if rounds.errands(&map, |_| true).is_empty() {
+                drop(map);
+                disk.hindrances.lock()[lane as usize] = None;
+                backoff = self.upkeep.backoff();
+                self.follower().after(epoch).await;
+                // Lets a burst of changes pass, and bounds what a busy map costs an idle disk.
+                self.sleep(self.upkeep.retry_after).await;
+            } else if rounds.run(&map).await.is_some() {
+                backoff = self.upkeep.backoff();
+            } else {
+                let peer_opened =
+                    self.follower().until(|map| rounds.latest_opening(map) > openings);
+                self.node.env.runtime.within(backoff.next_delay(), peer_opened).await;
+            }
+        }
+    }
+}
+
+impl Rounds<'_> {
+    /// One round. `None` if it achieved nothing.
+    async fn run(&mut self, map: &Map) -> Option<()> {
+        let (host, id) = (self.host, self.disk.id());
+        let present = self.probe(map).await;
+        let present = |disk| present.contains(&disk);
+        self.begin_if_behind(map, &self.errands(map, present)).await?;
+
+        let map = &host.node.map();
+        let table = host.table_of(self.disk, map.partition_count()).await.ok()?;
+        self.disk.replica.drain().await.ok()?;
+        let mut errands = self.errands(map, present);
+        self.prioritize(map, &mut errands);
+
+        // A partition's sources take turns, or both would send what the disk lacks.
+        let mut failures = BTreeMap::new();
+        for turn in 0..REPLICAS {
+            let mut by_source = BTreeMap::<_, Vec<_>>::new();
+            for errand in &errands {
+                if let Some(&source) = errand.sources.get(turn) {
+                    by_source.entry(source).or_default().push(errand.partition);
+                }
+            }
+            let pull = |(source, partitions): (DiskId, Vec<PartitionId>)| {
+                let pull = Pull { host, disk: self.disk, map, table: &table, source };
+                async move {
+                    let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
+                    let shortfalls = pull.run(&partitions).await;
+                    (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
+                }
+            };
+            let mut pulls =
+                futures::stream::iter(by_source).map(pull).buffer_unordered(SOURCES_AT_ONCE);
+            while let Some((source, shortfalls)) = pulls.next().await {
+                failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
+            }
+        }
+        self.disk.hindrances.lock()[self.lane as usize] = failures.values().find_map(hindrance);
+
+        let proved = |Errand { partition, mut sources }| {
+            sources.retain(|source| !failures.contains_key(&(partition, *source)));
+            let grade = self.gain(map, partition, &sources)?;
+            let seal = map.partition(partition)?.seal;
+            Some(Synced { partition, began: map.epoch(), sources, grade, seal })
+        };
+        let synced: Vec<_> = errands.into_iter().filter_map(proved).collect();
+        synced.iter().for_each(|synced| trace(id, synced));
+        if synced.is_empty() {
+            return None;
+        }
+        let (stamp, opened_at) = (self.disk.vouch(&host.node).await.ok()?, self.disk.opened_at);
+        host.insist(Change::FinishRound { disk: id, opened_at, stamp, synced }).await.ok()
+    }
+
+    /// The partitions of this lane that a round with the `present` disks would do some good.
+    fn errands(&self, map: &Map, present: impl Fn(DiskId) -> bool) -> Vec<Errand> {
+        let Some(disk) = map.disk(self.disk.id()) else { return Vec::new() };
+        let errand = |(id, partition): (PartitionId, &Partition)| {
+            let lane = match partition.seat_of(disk.id) {
+                None => Lane::Bulk,
+                Some(seat) if partition.newcomers[seat] => Lane::Bulk,
+                Some(_) if !disk.is_unmarked(id) || map.losses(id) > 1 => Lane::CatchUp,
+                Some(_) if partition.awaits_settling(disk.id) => Lane::Bulk,
+                Some(_) => return None,
+            };
+            let usable =
+                |&peer: &DiskId| peer != disk.id && !map.seated(peer).is_lost() && present(peer);
+            let sources: SmallVec<_> = partition.seats.into_iter().filter(usable).collect();
+            (lane == self.lane && self.gain(map, id, &sources).is_some())
+                .then_some(Errand { partition: id, sources })
+        };
+        map.partitions_of(disk).filter_map(errand).collect()
+    }
+
+    /// What a round with `sources` would prove, if that would change anything.
+    fn gain(&self, map: &Map, id: PartitionId, sources: &[DiskId]) -> Option<Grade> {
+        let (disk, partition) = (map.disk(self.disk.id())?, map.partition(id)?);
+        map.grade(id, disk.id, sources).filter(|grade| match grade {
+            Grade::Promoted => !partition.promoted,
+            Grade::Merged => disk.voteless.contains(id),
+            Grade::CaughtUp => disk.behind.contains(id) || disk.voteless.contains(id),
+            Grade::Synced => true,
+        })
+    }
+
+    /// Which of the peers that could help are there.
+    async fn probe(&self, map: &Map) -> BTreeSet<DiskId> {
+        let errands = self.errands(map, |_| true);
+        let peers: BTreeSet<_> = errands.into_iter().flat_map(|errand| errand.sources).collect();
+        let answers = join_all(peers.into_iter().map(|disk| async move {
+            self.host
+                .ask_briefly(map.seated(disk).node, Question::Probe { disk })
+                .await
+                .map(|_| disk)
+        }));
+        answers.await.into_iter().flatten().collect()
+    }
+
+    /// A behind record goes on covering new writes until a round has fenced them off.
+    async fn begin_if_behind(&mut self, map: &Map, errands: &[Errand]) -> Option<()> {
+        let (host, disk) = (self.host, map.disk(self.disk.id())?);
+        let behind = errands.iter().any(|errand| disk.behind.contains(errand.partition));
+        if self.lane == Lane::Bulk || !behind || disk.catching_up_since.is_some() {
+            return (!errands.is_empty()).then_some(());
+        }
+        match self.began_at.map(|at| host.node.now() - at) {
+            Some(since) if since < host.upkeep.max_backoff * 2 => {
+                host.sleep(self.begin_backoff.next_delay().saturating_sub(since)).await;
+            }
+            _ => self.begin_backoff = host.upkeep.backoff(),
+        }
+        self.began_at = Some(host.node.now());
+        host.ensure(Change::BeginRound { disk: disk.id, opened_at: self.disk.opened_at }).await.ok()
+    }
+
+    /// Puts the partitions with the fewest copies first. Otherwise the order is random, also of
+    /// each one's sources, which spreads the reading and lets none that is stuck hold up the rest.
+    fn prioritize(&self, map: &Map, errands: &mut Vec<Errand>) {
+        let random = || self.host.node.env.runtime.random();
+        for errand in errands.iter_mut().filter(|errand| !errand.sources.is_empty()) {
+            let turns = random() as usize % errand.sources.len();
+            errand.sources.rotate_left(turns);
+        }
+        if self.lane == Lane::CatchUp {
+            return;
+        }
+        let copies = |errand: &Errand| {
+            let partition = map.partition(errand.partition)?;
+            let seats = partition.seats.into_iter().zip(partition.newcomers);
+            let copies = seats.filter(|&(seat, new)| !new && !map.seated(seat).is_gone()).count();
+            Some((copies, !partition.is_joined_by(self.disk.id())))
+        };
+        errands.sort_by_cached_key(|errand| (copies(errand), random()));
+        let most_urgent = errands.first().and_then(copies);
+        let settling = most_urgent == Some((REPLICAS, true));
+        errands.truncate(if settling { usize::MAX } else { BULK_PARTITIONS });
+    }
+
+    /// When a disk that shares a partition with this one last opened.
+    fn latest_opening(&self, map: &Map) -> Option<Epoch> {
+        let partitions = map.partitions_of(map.disk(self.disk.id())?);
+        partitions.flat_map(|(_, it)| it.seats).map(|seat| map.seated(seat).opened_at).max()
+    }
+}
+
+fn hindrance(refusal: &Refusal) -> Option<String> {
+    match refusal {
+        Refusal::Full | Refusal::TooLarge => {
+            Some("has no room for what it must copy; add disks or delete objects".into())
+        }
+        Refusal::Damaged => {
+            Some("needs an object of which no peer has a good copy; put or delete it again".into())
+        }
+        _ => None,
+    }
+}
+
+fn trace(disk: DiskId, synced: &Synced) {
+    let path = match synced.grade {
+        Grade::Promoted => "round-promoted",
+        Grade::Merged => "round-merged",
+        Grade::CaughtUp => "round-caught-up",
+        Grade::Synced => "round-synced",
+    };
+    tracing::debug!(path, "{disk} has {} from {:?}", synced.partition, synced.sources);
+}
