@@ -1,7 +1,34 @@
-//! The store of one disk.
+//! The store of one disk: objects and their index, appended into large extents.
+//!
+//! There is no journal. What must reach the disk before what is a graph of dependencies, whose
+//! kinds of [`Edge`] are all listed in one place, and one scheduler turns that graph into writes,
+//! flushes and resets. Start at [`Handle`].
+//!
+//! This crate knows nothing of networks or replicas, and has no thread, clock or randomness.
 
 mod api;
 mod block;
+mod chunk;
+mod codec;
+mod config;
+mod edge;
+mod entry;
+mod extent;
+mod handle;
+mod index;
+mod log;
+mod medium;
+mod probe;
+mod recovery;
+mod root;
+mod scheduler;
+mod stats;
+mod store;
 
 pub use api::*;
 pub use block::{BLOCK_BYTES, Block};
+pub use config::{Config, Geometry, Policy, Start};
+pub use edge::Edge;
+pub use handle::{Handle, Pending, Reader, Upload};
+pub use scheduler::IoStats;
+pub use stats::Stats;

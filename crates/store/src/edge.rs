@@ -1,0 +1,54 @@
+//! Every reason for which one thing waits for another.
+
+/// A kind of dependency edge. Crash safety is these and nothing else.
+///
+/// The conformance tests leave out each in turn, and must then fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Edge {
+    /// A batch counts as durable only with all those before it, because recovery accepts only an
+    /// unbroken chain. This one delays no write, which is why a put costs a single flush.
+    BatchBeforeBatch,
+    /// A write is acknowledged once its batch is durable.
+    BatchBeforeAcknowledgement,
+    /// A version is shown once its batch is durable.
+    BatchBeforeSight,
+    /// Moved chunks are durable before the index points at them.
+    MoveBeforeIndex,
+    /// Index runs and the manifest are durable before the root that names them.
+    RunBeforeRoot,
+    /// The log is durable, and so the chunks in it, before a root whose runs point into it.
+    LogBeforeRoot,
+    /// One root area is durable before the other is overwritten.
+    RootBeforeRoot,
+    /// What recovery read is durable before anything is written on the strength of it.
+    RecoveryBeforeWrite,
+    /// An extent is reset after the index updates that killed or moved its chunks.
+    IndexBeforeReset,
+    /// A log extent is reset after a root whose checkpoint lies beyond it.
+    CheckpointBeforeReset,
+    /// An index extent is reset after a root that does not name it.
+    RootBeforeReset,
+    /// An extent is reset after chunks that only an upload or a reader knows of have left it.
+    HoldBeforeReset,
+    /// An extent is reset after the reads of it that are in flight.
+    ReadBeforeReset,
+}
+
+impl Edge {
+    /// Every kind.
+    pub const ALL: [Self; 13] = [
+        Self::BatchBeforeBatch,
+        Self::BatchBeforeAcknowledgement,
+        Self::BatchBeforeSight,
+        Self::MoveBeforeIndex,
+        Self::RunBeforeRoot,
+        Self::LogBeforeRoot,
+        Self::RootBeforeRoot,
+        Self::RecoveryBeforeWrite,
+        Self::IndexBeforeReset,
+        Self::CheckpointBeforeReset,
+        Self::RootBeforeReset,
+        Self::HoldBeforeReset,
+        Self::ReadBeforeReset,
+    ];
+}

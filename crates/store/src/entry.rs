@@ -1,0 +1,97 @@
+//! What the index holds for a key.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::chunk::Chunk;
+use crate::{Attributes, Geometry, ObjectStat, Stat, Version};
+
+pub type Chunks = SmallVec<[Chunk; 1]>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub version: Version,
+    /// `None` for a tombstone.
+    pub object: Option<Object>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    pub attributes: Attributes,
+    /// `None` if it is intact. Otherwise, how much of the body has no chunk at all.
+    pub damage: Option<u64>,
+    /// The body, in order. The metadata is in the last one.
+    pub chunks: Chunks,
+}
+
+pub fn body_bytes(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.body_bytes)).sum()
+}
+
+impl Entry {
+    pub fn chunks(&self) -> &[Chunk] {
+        self.object.as_ref().map_or(&[], |object| &object.chunks)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.object.as_ref().is_some_and(|object| object.damage.is_some())
+    }
+
+    pub fn into_damaged(mut self) -> Self {
+        if let Some(object) = &mut self.object {
+            object.damage.get_or_insert(0);
+        }
+        self
+    }
+
+    pub fn stat(&self, geometry: &Geometry) -> Stat {
+        let object = self.object.as_ref().map(|object| ObjectStat {
+            size_bytes: body_bytes(&object.chunks).saturating_add(object.damage.unwrap_or(0)),
+            attributes: object.attributes,
+            damaged: object.damage.is_some(),
+            position: object.chunks.first().map_or(0, |chunk| geometry.device_offset(chunk.place)),
+        });
+        Stat { version: self.version, object }
+    }
+
+    /// The value that the index stores. It is empty for a key that has been forgotten.
+    pub fn encode(entry: Option<&Self>) -> Box<[u8]> {
+        entry.map(crate::codec::encode).unwrap_or_default().into()
+    }
+
+    /// The inverse of [`Self::encode`], for values that have passed [`Self::is_plausible`].
+    pub fn decode(value: &[u8]) -> Option<Self> {
+        crate::codec::decode(value)
+    }
+
+    /// Whether a value that was read from disk can be used.
+    pub fn is_plausible(value: &[u8], geometry: &Geometry) -> bool {
+        value.is_empty()
+            || Self::decode(value).is_some_and(|entry| {
+                entry.chunks().len() <= geometry.most_chunks()
+                    && entry.chunks().iter().all(|chunk| chunk.is_plausible(geometry))
+            })
+    }
+}
+
+/// The size of the index's live contents, before compression. It is kept exactly, so that whether
+/// a put is admitted depends on what is stored and not on when runs were last merged.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub entries: u64,
+    pub bytes: u64,
+}
+
+impl Tally {
+    /// Counts a change of `key`'s value from one length to another; zero means no entry.
+    pub fn count(&mut self, key: &[u8], old_value_bytes: usize, new_value_bytes: usize) {
+        if old_value_bytes > 0 {
+            self.entries = self.entries.saturating_sub(1);
+            self.bytes = self.bytes.saturating_sub((key.len() + old_value_bytes) as u64);
+        }
+        if new_value_bytes > 0 {
+            self.entries += 1;
+            self.bytes += (key.len() + new_value_bytes) as u64;
+        }
+    }
+}

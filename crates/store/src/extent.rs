@@ -1,0 +1,219 @@
+//! What each extent is being used for, and how much of it is still needed.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::scheduler::Dependency;
+
+/// An extent's number, from the start of the disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExtentId(pub u32);
+
+/// A byte of an extent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Place {
+    pub extent: ExtentId,
+    pub offset: u32,
+}
+
+impl Place {
+    pub fn start_of(extent: ExtentId) -> Self {
+        Self { extent, offset: 0 }
+    }
+
+    pub fn plus(self, bytes: u32) -> Self {
+        Self { offset: self.offset + bytes, ..self }
+    }
+}
+
+/// Where an extent is in its life: from `Free` to one of the next three, and round again.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Role {
+    /// May be overwritten.
+    #[default]
+    Free,
+    /// Part of the log since the last checkpoint, or next in line to be.
+    Log,
+    /// Being filled with what reclamation moves.
+    Survivors,
+    /// Holds index runs and manifests.
+    Index,
+    /// Was `Log` or `Survivors`. Its chunks can only die or be moved.
+    Sealed,
+    /// Holds nothing that is needed, once what its reset waits for is durable.
+    Resetting,
+}
+
+/// What a checkpoint keeps about an extent.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Of the chunks that the index points at, once for each pointer.
+    pub live_bytes: u64,
+    /// The reading of [`Extents::clock`] when it was taken into use.
+    pub born: u64,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Extent {
+    pub role: Role,
+    pub usage: Usage,
+    /// Of the chunks that uploads and readers keep alive without the index.
+    pub held_bytes: u64,
+    /// Sweeps that are at work in it.
+    pub pins: u32,
+    /// The checkpoint that takes it out of what recovery replays.
+    pub replayed_until: Dependency,
+}
+
+impl Extent {
+    /// What reclamation would have to move.
+    pub fn needed_bytes(&self) -> u64 {
+        self.usage.live_bytes.saturating_add(self.held_bytes)
+    }
+}
+
+/// The table of all extents.
+pub struct Extents {
+    table: Vec<Extent>,
+    /// Handed out lowest first, which keeps a sparse file small and a hard disk's seeks short.
+    free: BTreeSet<ExtentId>,
+    /// Those that may have become empty.
+    suspects: Vec<ExtentId>,
+    /// Counts the extents that the log has filled: time, as the data feels it.
+    pub clock: u64,
+    pub live_bytes: u64,
+    pub held_bytes: u64,
+    /// All that has ever been released, so that it can be told whether anything has changed.
+    pub released_bytes: u64,
+    pub resetting: u32,
+}
+
+impl Extents {
+    /// Extents with anything live are sealed, and the rest are free until they are claimed.
+    pub fn new(usages: &[Usage]) -> Self {
+        let role = |usage: &Usage| if usage.live_bytes > 0 { Role::Sealed } else { Role::Free };
+        let table: Vec<_> = usages
+            .iter()
+            .map(|usage| Extent { role: role(usage), usage: *usage, ..Extent::default() })
+            .collect();
+        let ids = (0..).map(ExtentId);
+        Self {
+            free: ids.zip(&table).filter(|(_, e)| e.role == Role::Free).map(|(id, _)| id).collect(),
+            table,
+            suspects: Vec::new(),
+            clock: usages.iter().map(|usage| usage.born).max().unwrap_or(0),
+            live_bytes: usages.iter().fold(0, |sum, usage| sum.saturating_add(usage.live_bytes)),
+            held_bytes: 0,
+            released_bytes: 0,
+            resetting: 0,
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ExtentId, &Extent)> {
+        (0..).map(ExtentId).zip(&self.table)
+    }
+
+    pub fn free_count(&self) -> u32 {
+        self.free.len() as u32
+    }
+
+    /// Takes a free extent into use.
+    pub fn allocate(&mut self, role: Role) -> Option<ExtentId> {
+        let id = *self.free.first()?;
+        self.clock += u64::from(role == Role::Log);
+        self.claim(id, role);
+        Some(id)
+    }
+
+    /// Gives an extent the role that recovery found it in.
+    pub fn claim(&mut self, id: ExtentId, role: Role) {
+        self.free.remove(&id);
+        self.get_mut(id).role = role;
+        self.get_mut(id).usage.born = self.clock;
+    }
+
+    /// Nothing more will be appended to it.
+    pub fn seal(&mut self, id: ExtentId, replayed_until: Dependency) {
+        self.get_mut(id).role = Role::Sealed;
+        self.get_mut(id).replayed_until = replayed_until;
+        self.suspects.push(id);
+    }
+
+    pub fn add_live(&mut self, id: ExtentId, bytes: u64) {
+        self.get_mut(id).usage.live_bytes += bytes;
+        self.live_bytes += bytes;
+    }
+
+    pub fn remove_live(&mut self, id: ExtentId, bytes: u64) {
+        // Counts come from the disk, so one that is too low must not stop the process.
+        let usage = &mut self.get_mut(id).usage;
+        let bytes = bytes.min(usage.live_bytes);
+        usage.live_bytes -= bytes;
+        self.live_bytes -= bytes;
+        self.released_bytes += bytes;
+        self.suspect(id);
+    }
+
+    pub fn hold(&mut self, id: ExtentId, bytes: u64) {
+        self.get_mut(id).held_bytes += bytes;
+        self.held_bytes += bytes;
+    }
+
+    pub fn unhold(&mut self, id: ExtentId, bytes: u64) {
+        self.get_mut(id).held_bytes -= bytes;
+        self.held_bytes -= bytes;
+        self.released_bytes += bytes;
+        self.suspect(id);
+    }
+
+    pub fn pin(&mut self, id: ExtentId) {
+        self.get_mut(id).pins += 1;
+    }
+
+    pub fn unpin(&mut self, id: ExtentId) {
+        self.get_mut(id).pins -= 1;
+        self.suspect(id);
+    }
+
+    /// A sealed extent that nothing points into any more, if there is one.
+    pub fn poll_empty(&mut self, mind_holds: bool) -> Option<ExtentId> {
+        while let Some(id) = self.suspects.pop() {
+            let Extent { role, usage, held_bytes, pins, .. } = self[id];
+            let held = mind_holds && held_bytes > 0;
+            if role == Role::Sealed && usage.live_bytes == 0 && pins == 0 && !held {
+                return Some(id);
+            }
+        }
+        None
+    }
+
+    pub fn begin_reset(&mut self, id: ExtentId) {
+        self.get_mut(id).role = Role::Resetting;
+        self.resetting += 1;
+    }
+
+    pub fn end_reset(&mut self, id: ExtentId) {
+        self.get_mut(id).role = Role::Free;
+        self.resetting -= 1;
+        self.free.insert(id);
+    }
+
+    fn suspect(&mut self, id: ExtentId) {
+        if self[id].usage.live_bytes == 0 {
+            self.suspects.push(id);
+        }
+    }
+
+    fn get_mut(&mut self, id: ExtentId) -> &mut Extent {
+        &mut self.table[id.0 as usize]
+    }
+}
+
+impl std::ops::Index<ExtentId> for Extents {
+    type Output = Extent;
+
+    fn index(&self, id: ExtentId) -> &Extent {
+        &self.table[id.0 as usize]
+    }
+}

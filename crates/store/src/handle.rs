@@ -1,0 +1,360 @@
+//! The way in: a store joined to a device, shared between tasks.
+//!
+//! There is no thread here either. Callers and the device take turns at a lock, and whoever holds
+//! it passes on the I/O and the answers that its step produced. So an answer from memory costs no
+//! hop between threads, and the same code runs under any executor, the simulator's included.
+
+use std::future::Future;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+
+use cairn_disk::{Device, IoError, Sink};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use crate::entry::{Chunks, Entry, Object};
+use crate::probe::Probe;
+use crate::store::{HoldId, Outcome, Output, Store};
+use crate::{
+    Block, Config, Error, Event, Header, Key, Observer, OpenError, Opened, Page, Piece, Span,
+    Start, Stat, Stats, Version, Written, recovery,
+};
+
+/// The store of one disk.
+///
+/// Every request is submitted when it is made, not when its [`Pending`] is polled, and goes on if
+/// that is dropped. Every answer shows only what is durable. Writes are conditional on version:
+/// the store keeps the higher one, and answers when that one is durable.
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    device: Arc<dyn Device>,
+    sink: Sink,
+    events: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+enum State {
+    Running(Box<Store>),
+    Stopped(Error, Box<Stats>),
+}
+
+impl Handle {
+    /// Recovers or formats `device`. `seed` must be fresh randomness each time, and `events` is
+    /// called with no lock held.
+    pub async fn start(
+        device: Arc<dyn Device>,
+        start: Start,
+        config: Config,
+        seed: u64,
+        events: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<(Self, Opened), OpenError> {
+        let recovered = match start {
+            Start::Existing => recovery::recover(&mut Probe::new(&*device)).await?,
+            Start::Format { label, geometry } => {
+                geometry.check(device.size_bytes())?;
+                recovery::format(label, geometry)
+            }
+        };
+        let opened = recovered.opened;
+        let (store, ready) = Store::new(recovered, config, seed);
+        let handle = Self(Arc::new_cyclic(|shared: &Weak<Shared>| {
+            let shared = shared.clone();
+            let sink: Sink = Arc::new(move |completion| {
+                if let Some(handle) = shared.upgrade().map(Self) {
+                    drop(handle.step(|store| store.handle_completion(completion)));
+                }
+            });
+            let state = Mutex::new(State::Running(Box::new(store)));
+            Shared { state, device, sink, events: Box::new(events) }
+        }));
+        match handle.request(|_| ready).await {
+            Ok(()) => Ok((handle, opened)),
+            Err(Error::Failed(error)) => Err(OpenError::Io(error)),
+            Err(Error::Unknown) => Err(OpenError::Damaged("index")),
+            Err(error) => Err(OpenError::Io(IoError(error.to_string()))),
+        }
+    }
+
+    /// What the index has for `key`.
+    pub fn stat(&self, key: Key) -> Pending<Option<Stat>> {
+        self.request(|store| store.stat(key))
+    }
+
+    /// Opens what `key` has now, tombstone or object, and keeps it readable whatever comes later.
+    pub fn open(&self, key: Key) -> Pending<Option<Reader>> {
+        self.request_with_hold(
+            |store| store.open(key),
+            |hold, stat| Some(Reader { hold, stat: stat? }),
+        )
+    }
+
+    /// Up to `limit` entries with keys in `start..end`, as they were at one moment.
+    pub fn scan(&self, start: Key, end: Option<Key>, limit: usize) -> Pending<Page> {
+        self.request(|store| store.scan(start, end, limit))
+    }
+
+    /// Writes an object that is small enough to be in memory.
+    pub fn put(&self, header: Header, body: Vec<Block>) -> Pending<Written> {
+        self.request(|store| {
+            let upload =
+                store.new_upload(body.iter().map(|block| block.bytes().len() as u64).sum());
+            store.commit(upload, body, header, Vec::new())
+        })
+    }
+
+    /// Reserves room for an object of exactly `size_bytes`, to be streamed.
+    pub fn upload(&self, size_bytes: u64) -> Pending<Upload> {
+        let begin = |store: &mut Store| {
+            let upload = store.new_upload(size_bytes);
+            (upload, store.reserve(upload))
+        };
+        self.request_with_hold(begin, |hold, ()| Upload { hold })
+    }
+
+    /// Writes an object whose body is those of `parts`, without copying them. It owns their chunks
+    /// from then on, whatever becomes of the parts.
+    pub fn link(&self, header: Header, parts: Vec<(Key, Version)>) -> Pending<Written> {
+        self.request(|store| {
+            let upload = store.new_upload(0);
+            store.commit(upload, Vec::new(), header, parts)
+        })
+    }
+
+    /// Records that this version exists and that its bytes are lost, so that no older one is
+    /// taken for the latest. A put of the same version mends it.
+    pub fn put_lost(&self, header: Header, size_bytes: u64) -> Pending<Written> {
+        let Header { key, version, attributes, .. } = header;
+        let object = Some(Object { attributes, damage: Some(size_bytes), chunks: Chunks::new() });
+        self.request(|store| store.put_entry(key, Entry { version, object }))
+    }
+
+    /// Writes a tombstone. This works on a full disk.
+    pub fn delete(&self, key: Key, version: Version) -> Pending<Written> {
+        self.request(|store| store.put_entry(key, Entry { version, object: None }))
+    }
+
+    /// Drops the entry of `key` altogether if it has exactly this version, and says whether it did.
+    pub fn forget(&self, key: Key, version: Version) -> Pending<bool> {
+        self.request(|store| store.forget(key, version))
+    }
+
+    /// Whether this version or an intact higher one is in the log, where only a crash or a failed
+    /// disk can keep it from becoming durable. Says no if it would have to read the disk.
+    pub fn has_accepted(&self, key: &[u8], version: Version) -> bool {
+        self.step(|store| store.has_accepted(key, version)).unwrap_or(false)
+    }
+
+    /// Done when every write submitted before it has been answered.
+    pub fn flush(&self) -> Pending<()> {
+        self.request(Store::flush)
+    }
+
+    /// Replaces the observer. Done when the new one has seen the whole index.
+    pub fn observe(&self, observer: Box<dyn Observer>) -> Pending<()> {
+        self.request(|store| store.observe(observer))
+    }
+
+    /// Verifies about `bytes` more of the disk, and says whether that ended a pass over all of it.
+    /// What it finds comes as [`Event::Damaged`].
+    pub fn scrub(&self, bytes: u64) -> Pending<bool> {
+        self.request(|store| store.scrub(bytes))
+    }
+
+    /// Takes a checkpoint now.
+    pub fn checkpoint(&self) -> Pending<()> {
+        self.request(Store::checkpoint)
+    }
+
+    /// Starts merging the whole index into one run.
+    pub fn compact(&self) {
+        drop(self.step(Store::compact));
+    }
+
+    /// Starts reclaiming one extent, whether or not the room is needed.
+    pub fn reclaim(&self) {
+        drop(self.step(Store::reclaim));
+    }
+
+    /// Recounts every extent from the index, and lists what does not agree: a pointer into an
+    /// extent that has been reset, or room that nothing accounts for. The list should be empty.
+    pub fn audit(&self) -> Pending<Vec<String>> {
+        self.request(Store::audit)
+    }
+
+    /// Finishes the writes submitted so far and stops cleanly. Gives the final flush count.
+    pub fn close(&self) -> Pending<u64> {
+        self.request(Store::close)
+    }
+
+    /// To be called about once a second. It has the last batches vouched for, and lets an idle
+    /// disk reclaim ahead of need.
+    pub fn tick(&self) {
+        drop(self.step(Store::handle_tick));
+    }
+
+    /// How things stand, or stood when the store stopped.
+    pub fn stats(&self) -> Stats {
+        match &*self.0.state.lock() {
+            State::Running(store) => store.stats(),
+            State::Stopped(_, stats) => **stats,
+        }
+    }
+
+    /// Has the store take one step, and then passes on what came of it, with the lock released.
+    fn step<T>(&self, step: impl FnOnce(&mut Store) -> T) -> Result<T, Error> {
+        let mut state = self.0.state.lock();
+        let store = match &mut *state {
+            State::Running(store) => store,
+            State::Stopped(error, _) => return Err(error.clone()),
+        };
+        let value = step(store);
+        let outputs: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_output()).collect();
+        let mut ios: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_io()).collect();
+        let mut stopped = None;
+        if let Some(Output::Stopped(error)) =
+            outputs.iter().find(|o| matches!(o, Output::Stopped(_)))
+        {
+            let stats = Box::new(store.stats());
+            stopped = Some(std::mem::replace(&mut *state, State::Stopped(error.clone(), stats)));
+            ios.clear();
+        }
+        drop(state);
+
+        for io in ios {
+            self.0.device.submit(io, &self.0.sink);
+        }
+        for output in outputs {
+            match output {
+                Output::Answer(answer) => answer(),
+                Output::Event(event) => (self.0.events)(event),
+                Output::Stopped(_) => {}
+            }
+        }
+        // Wakes those who were still waiting, now that they can find out why.
+        drop(stopped);
+        Ok(value)
+    }
+
+    fn request<T: Send + 'static>(
+        &self,
+        request: impl FnOnce(&mut Store) -> Outcome<T>,
+    ) -> Pending<T> {
+        self.pending(self.step(request).unwrap_or_else(|error| Outcome::Now(Err(error))), |value| {
+            value
+        })
+    }
+
+    /// The hold is guarded from the start, so that it is released even if nobody takes the answer.
+    fn request_with_hold<T: Send + 'static, U>(
+        &self,
+        request: impl FnOnce(&mut Store) -> (HoldId, Outcome<T>),
+        wrap: impl FnOnce(Hold, T) -> U + Send + 'static,
+    ) -> Pending<U> {
+        match self.step(request) {
+            Ok((id, outcome)) => {
+                let hold = Hold { handle: self.clone(), id, owned: true };
+                self.pending(outcome, |value| wrap(hold, value))
+            }
+            Err(error) => Pending::Now(Some(Err(error))),
+        }
+    }
+
+    fn pending<T: Send + 'static, U>(
+        &self,
+        outcome: Outcome<T>,
+        wrap: impl FnOnce(T) -> U + Send + 'static,
+    ) -> Pending<U> {
+        match outcome {
+            Outcome::Now(result) => Pending::Now(Some(result.map(wrap))),
+            Outcome::Later(receiver) => {
+                let handle = self.clone();
+                let unanswered = move |_| {
+                    let refusal = handle.step(|store| store.refusal());
+                    Err(refusal.unwrap_or_else(Some).unwrap_or(Error::Closed))
+                };
+                Pending::Later(
+                    receiver.map(|sent| sent.unwrap_or_else(unanswered).map(wrap)).boxed(),
+                )
+            }
+        }
+    }
+}
+
+/// The answer to a request that has been submitted.
+pub enum Pending<T> {
+    #[doc(hidden)]
+    Now(Option<Result<T, Error>>),
+    #[doc(hidden)]
+    Later(BoxFuture<'static, Result<T, Error>>),
+}
+
+impl<T> Unpin for Pending<T> {}
+
+impl<T> Future for Pending<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        match self.get_mut() {
+            Self::Now(result) => Poll::Ready(result.take().expect("polled after it was ready")),
+            Self::Later(future) => future.poll_unpin(context),
+        }
+    }
+}
+
+/// Releases what it holds when it is dropped.
+struct Hold {
+    handle: Handle,
+    id: HoldId,
+    /// False once a commit has taken it over.
+    owned: bool,
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        if self.owned {
+            drop(self.handle.step(|store| store.release(self.id)));
+        }
+    }
+}
+
+/// An object being written. Nothing of it is visible before the commit, and if it is dropped
+/// without one, its room comes back.
+pub struct Upload {
+    hold: Hold,
+}
+
+impl Upload {
+    /// Adds to the body. Waiting for each before the next is the backpressure.
+    pub fn append(&mut self, blocks: Vec<Block>) -> Pending<()> {
+        self.hold.handle.request(|store| store.append(self.hold.id, blocks))
+    }
+
+    /// Makes it the object of `header.key`, unless a higher version is.
+    pub fn commit(mut self, header: Header) -> Pending<Written> {
+        self.hold.owned = false;
+        self.hold.handle.request(|store| store.commit(self.hold.id, Vec::new(), header, Vec::new()))
+    }
+}
+
+/// One version of one key. It stays readable through overwrites, deletes and reclamation.
+pub struct Reader {
+    hold: Hold,
+    stat: Stat,
+}
+
+impl Reader {
+    /// What was opened.
+    pub fn stat(&self) -> &Stat {
+        &self.stat
+    }
+
+    /// Reads and verifies the start of `span`. Several reads may be in flight.
+    pub fn read(&self, span: Span) -> Pending<Piece> {
+        self.hold.handle.request(|store| store.read(self.hold.id, span))
+    }
+}

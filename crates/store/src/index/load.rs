@@ -1,0 +1,86 @@
+//! Bringing missed leaves into memory, from whichever copy is intact.
+
+use std::sync::Arc;
+
+use super::{Index, Mirrored, Miss, Pocket, Side};
+use crate::Geometry;
+use crate::chunk::Sectors;
+use crate::extent::Place;
+use crate::probe::ATTEMPTS;
+
+/// The reading of a missed leaf, and of those after it that will be needed next.
+pub struct Load {
+    miss: Miss,
+    count: usize,
+    attempt: u8,
+}
+
+/// What came of one read.
+pub enum Loaded {
+    /// The caller can start again.
+    Done,
+    /// Something was bad. Read again.
+    Again(Load),
+    /// Both copies of a leaf are lost.
+    Lost,
+}
+
+impl Load {
+    pub fn new(miss: Miss) -> Self {
+        let ahead = miss.run.leaves[miss.leaf..].iter().map(|leaf| leaf.stored);
+        let count = if miss.in_order { Mirrored::stretch(ahead) } else { 1 };
+        Self { miss, count, attempt: 0 }
+    }
+
+    /// What to read next.
+    pub fn span(&self, geometry: &Geometry) -> (Place, Place) {
+        let (leaves, side) =
+            (&self.miss.run.leaves[self.miss.leaf..], Side::for_attempt(self.attempt));
+        let span = |nth: usize| leaves[nth].stored.span(side, geometry);
+        (span(0).0, span(self.count - 1).1)
+    }
+}
+
+impl Index {
+    /// Takes what the read of `load.span()` gave, or `None` if it failed.
+    pub fn handle_load(
+        &mut self,
+        mut load: Load,
+        sectors: Option<&Sectors>,
+        pocket: &mut Pocket,
+        geometry: &Geometry,
+    ) -> Loaded {
+        let Miss { run, leaf: first, in_order } = &load.miss;
+        if !self.has_run(run.id) {
+            return Loaded::Done;
+        }
+        let side = Side::for_attempt(load.attempt);
+        let parse = |leaf: usize| {
+            let bytes = run.leaves[leaf].stored.verify(side, sectors?, geometry)?;
+            run.parse_leaf(leaf, &bytes, geometry).map(Arc::new)
+        };
+        let leaves: Option<Vec<_>> = (*first..first + load.count).map(parse).collect();
+        let Some(leaves) = leaves else {
+            load.attempt += 1;
+            // A failed read does not say which leaf is at fault, so in the end ask for just one.
+            if load.attempt == 2 {
+                load.count = 1;
+            }
+            return if load.attempt < 2 + 2 * ATTEMPTS {
+                Loaded::Again(load)
+            } else {
+                Loaded::Lost
+            };
+        };
+        if *in_order {
+            pocket.0.retain(|(id, _), _| *id != run.id && self.has_run(*id));
+        }
+        for (id, leaf) in (*first..).map(|leaf| run.leaf_id(leaf)).zip(leaves) {
+            if !in_order || self.cache_has_room() {
+                self.cache.insert(id, leaf.clone());
+            }
+            pocket.0.insert(id, leaf);
+        }
+        Loaded::Done
+    }
+}

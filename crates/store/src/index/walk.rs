@@ -1,0 +1,148 @@
+//! Going through the index in key order.
+//!
+//! Between calls a walk is nothing but the key to go on from, so it keeps no run from being
+//! merged away and no extent from being reset, however slow it is.
+
+use std::collections::btree_map;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use super::leaf::LeafCursor;
+use super::{Index, Memtable, Miss, Pocket, Run, Update};
+use crate::scheduler::Dependency;
+
+/// Which part of the index to go through.
+#[derive(Clone, Copy)]
+pub enum Layers<'a> {
+    All,
+    Frozen,
+    Runs(&'a [Arc<Run>]),
+}
+
+/// Why a walk stopped.
+pub enum Stop {
+    End,
+    /// The visitor asked.
+    Paused,
+    Missed(Miss),
+}
+
+/// Stands on one entry of one layer.
+enum Cursor<'a> {
+    Memtable { key: &'a [u8], update: &'a Update, rest: btree_map::Range<'a, Box<[u8]>, Update> },
+    Run { run: &'a Arc<Run>, leaf: usize, at: LeafCursor },
+}
+
+impl Cursor<'_> {
+    fn key(&self) -> &[u8] {
+        match self {
+            Self::Memtable { key, .. } => key,
+            Self::Run { at, .. } => at.key(),
+        }
+    }
+
+    fn value(&self) -> (&[u8], Dependency) {
+        match self {
+            Self::Memtable { update, .. } => (&update.value, update.dependency),
+            Self::Run { at, .. } => (at.value(), Dependency::NONE),
+        }
+    }
+}
+
+impl Index {
+    /// Shows `visit` the newest value of each key from `from` on, forgotten keys' empty ones
+    /// included, and moves `from` past each key shown.
+    pub fn walk(
+        &self,
+        layers: Layers,
+        from: &mut Vec<u8>,
+        pocket: &Pocket,
+        visit: impl FnMut(&[u8], &[u8], Dependency) -> ControlFlow<()>,
+    ) -> Stop {
+        self.try_walk(layers, from, pocket, visit).unwrap_or_else(Stop::Missed)
+    }
+
+    fn try_walk(
+        &self,
+        layers: Layers,
+        from: &mut Vec<u8>,
+        pocket: &Pocket,
+        mut visit: impl FnMut(&[u8], &[u8], Dependency) -> ControlFlow<()>,
+    ) -> Result<Stop, Miss> {
+        let (memtables, runs) = match layers {
+            Layers::All => ([Some(&self.memtable), self.frozen.as_ref()], &self.runs[..]),
+            Layers::Frozen => ([self.frozen.as_ref(), None], &[][..]),
+            Layers::Runs(runs) => ([None, None], runs),
+        };
+        // Newest first, so that the first of equal keys is the one that counts.
+        let mut cursors: Vec<_> = memtables
+            .into_iter()
+            .flatten()
+            .filter_map(|table| seek_memtable(table, from))
+            .collect();
+        for run in runs {
+            if let Some(leaf) = run.leaf_from(from) {
+                cursors.extend(self.seek_run(run, leaf, from, pocket)?);
+            }
+        }
+
+        while let Some(least) = cursors.iter().min_by(|a, b| a.key().cmp(b.key())) {
+            let (value, dependency) = least.value();
+            let flow = visit(least.key(), value, dependency);
+            least.key().clone_into(from);
+            from.push(0);
+            if flow.is_break() {
+                return Ok(Stop::Paused);
+            }
+            let shown = &from[..from.len() - 1];
+            let mut next = 0;
+            while let Some(cursor) = cursors.get_mut(next) {
+                if cursor.key() != shown || self.advance(cursor, pocket)? {
+                    next += 1;
+                } else {
+                    cursors.remove(next);
+                }
+            }
+        }
+        Ok(Stop::End)
+    }
+
+    fn seek_run<'a>(
+        &self,
+        run: &'a Arc<Run>,
+        leaf: usize,
+        from: &[u8],
+        pocket: &Pocket,
+    ) -> Result<Option<Cursor<'a>>, Miss> {
+        let at = LeafCursor::seek(self.leaf(run, leaf, pocket, true)?.clone(), from);
+        Ok(at.map(|at| Cursor::Run { run, leaf, at }))
+    }
+
+    /// Returns whether there was another entry.
+    fn advance(&self, cursor: &mut Cursor, pocket: &Pocket) -> Result<bool, Miss> {
+        match cursor {
+            Cursor::Memtable { key, update, rest } => {
+                let Some(next) = rest.next() else { return Ok(false) };
+                (*key, *update) = (next.0, next.1);
+            }
+            Cursor::Run { run, leaf, at } => {
+                if !at.advance() {
+                    if *leaf + 1 == run.leaves.len() {
+                        return Ok(false);
+                    }
+                    let Some(next) = self.seek_run(run, *leaf + 1, &[], pocket)? else {
+                        return Ok(false);
+                    };
+                    *cursor = next;
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn seek_memtable<'a>(memtable: &'a Memtable, from: &[u8]) -> Option<Cursor<'a>> {
+    let mut rest = memtable.updates.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+    let (key, update) = rest.next()?;
+    Some(Cursor::Memtable { key, update, rest })
+}

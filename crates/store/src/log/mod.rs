@@ -1,0 +1,261 @@
+//! The log: new chunks and index updates, appended together in chained batches.
+//!
+//! An update rides behind its chunks in the same stream. No barrier separates them, because
+//! recovery accepts a batch only if it is whole and so are all before it.
+
+mod batch;
+mod replay;
+
+use std::collections::VecDeque;
+
+use cairn_disk::{Buffer, Priority};
+
+use self::batch::{FRAME_BYTES, Frame, Section};
+pub use self::batch::{Position, Record};
+pub use self::replay::{Replayed, replay};
+use crate::chunk::{CHECKSUM_BYTES, Chunk, Slot};
+use crate::extent::{ExtentId, Place, Role};
+use crate::medium::Medium;
+use crate::scheduler::Dependency;
+use crate::{Block, Config, Edge, codec, root};
+
+/// The batch that is still taking appends.
+struct Open {
+    blocks: Vec<(Slot, Block)>,
+    chunk_bytes: u32,
+    records: Vec<u8>,
+    /// A promise, kept when the batch is sealed.
+    dependency: Dependency,
+}
+
+/// The log's writing end. Callers make sure that a free extent is there before they append.
+pub struct Log {
+    position: Position,
+    open: Option<Open>,
+    /// The records of the last batch sealed.
+    echo: Vec<u8>,
+    /// Batches sealed and not yet durable, oldest first.
+    sealed: VecDeque<Dependency>,
+    /// The last batch that was sealed because somebody was waiting for it.
+    committing: Dependency,
+    /// The highest batch that a later one vouches for.
+    vouched_through: u64,
+    /// The highest batch that one should.
+    unvouched_through: u64,
+    /// Promises of a durable batch that vouches for the given one, oldest first.
+    awaiting_vouch: VecDeque<(u64, Dependency)>,
+    /// The extents filled since the last checkpoint began.
+    filled: Vec<ExtentId>,
+    /// The bytes written since then.
+    grown_bytes: u64,
+    batch_bytes: u32,
+    barriers: bool,
+}
+
+impl Log {
+    /// Goes on from `position`, having `filled` extents since the last checkpoint.
+    pub fn new(position: Position, filled: Vec<ExtentId>, config: &Config) -> Self {
+        Self {
+            position,
+            open: None,
+            echo: Vec::new(),
+            sealed: VecDeque::new(),
+            committing: Dependency::NONE,
+            vouched_through: 0,
+            unvouched_through: 0,
+            awaiting_vouch: VecDeque::new(),
+            filled,
+            grown_bytes: 0,
+            batch_bytes: config.batch_bytes,
+            barriers: config.barriers,
+        }
+    }
+
+    /// The highest batch that is durable.
+    pub fn durable_through(&self) -> u64 {
+        self.position.sequence - 1 - self.sealed.len() as u64
+    }
+
+    /// Everything appended so far.
+    pub fn dependency(&self) -> Dependency {
+        let open = self.open.as_ref().map(|open| open.dependency);
+        open.or(self.sealed.back().copied()).unwrap_or(Dependency::NONE)
+    }
+
+    pub fn grown_bytes(&self) -> u64 {
+        self.grown_bytes
+    }
+
+    pub fn filled(&self) -> &[ExtentId] {
+        &self.filled
+    }
+
+    /// The extent being written and those in line.
+    pub fn extents(&self) -> [ExtentId; 3] {
+        self.position.extents()
+    }
+
+    /// Appends a chunk of `body`, whose blocks are full but for the last, and `metadata`.
+    pub fn append_chunk(
+        &mut self,
+        medium: &mut Medium,
+        body: impl IntoIterator<Item = Block>,
+        body_bytes: u32,
+        metadata: Option<Block>,
+        stamp: u32,
+    ) -> Chunk {
+        let geometry = medium.geometry;
+        let trailer_bytes =
+            metadata.as_ref().map_or(0, |m| m.bytes().len() as u32 + CHECKSUM_BYTES);
+        let mut chunk = Chunk { place: self.position.place, body_bytes, trailer_bytes, stamp };
+        let footprint = chunk.footprint(&geometry);
+        let (start, open) = self.make_room(medium, footprint);
+        chunk.place = start.plus(FRAME_BYTES + open.chunk_bytes);
+        open.blocks.extend(chunk.slots(&geometry).zip(body.into_iter().chain(metadata)));
+        open.chunk_bytes += footprint;
+        chunk
+    }
+
+    pub fn append_record(&mut self, medium: &mut Medium, record: &Record) -> Dependency {
+        let (_, open) = self.make_room(medium, codec::encoded_len(record) as u32);
+        codec::append(record, &mut open.records);
+        let dependency = open.dependency;
+        self.unvouched_through = self.position.sequence;
+        dependency
+    }
+
+    /// Durable once a later batch vouches for everything appended so far. From then on, recovery
+    /// cannot mistake rot in it for a torn tail, and so will never go back on it.
+    pub fn vouched(&mut self, medium: &mut Medium) -> Dependency {
+        let through = self.position.sequence - u64::from(self.open.is_none());
+        self.unvouched_through = self.unvouched_through.max(through);
+        match self.awaiting_vouch.back() {
+            Some(&(awaited, promise)) if awaited == through => promise,
+            _ => {
+                let promise = medium.scheduler.promise();
+                self.awaiting_vouch.push_back((through, promise));
+                promise
+            }
+        }
+    }
+
+    /// Takes the next step towards vouching for all records, with an empty batch if no other
+    /// comes. Returns whether none are left.
+    pub fn vouch(&mut self, medium: &mut Medium) -> bool {
+        if self.vouched_through >= self.unvouched_through && self.awaiting_vouch.is_empty() {
+            medium.scheduler.want(self.dependency());
+            return true;
+        }
+        if self.sealed.is_empty() && medium.extents.free_count() > 0 {
+            self.make_room(medium, 0);
+        }
+        medium.scheduler.want(self.dependency());
+        false
+    }
+
+    /// Notes which batches have become durable.
+    pub fn settle(&mut self, medium: &Medium) {
+        while self.sealed.pop_front_if(|batch| medium.scheduler.is_durable(*batch)).is_some() {}
+    }
+
+    /// Group commit: seals the open batch if somebody waits for it and the last such is durable.
+    pub fn commit(&mut self, medium: &mut Medium) {
+        let Some(open) = &self.open else { return };
+        if medium.scheduler.is_wanted(open.dependency)
+            && medium.scheduler.is_durable(self.committing)
+        {
+            self.committing = open.dependency;
+            self.seal(medium);
+        }
+    }
+
+    /// Cuts the log for a checkpoint. Returns where replay would start, and the extents before it.
+    pub fn cut(&mut self, medium: &mut Medium) -> (Position, Vec<ExtentId>) {
+        self.seal(medium);
+        self.grown_bytes = 0;
+        (self.position, std::mem::take(&mut self.filled))
+    }
+
+    /// An open batch with room for `bytes` more, and where it starts.
+    fn make_room(&mut self, medium: &mut Medium, bytes: u32) -> (Place, &mut Open) {
+        let extent_bytes = medium.geometry.extent_bytes;
+        let fits = |log: &Self, contents: u32| {
+            log.position.place.offset + FRAME_BYTES + log.echo.len() as u32 + contents
+                <= extent_bytes
+        };
+        if let Some(open) = &self.open {
+            let contents = open.chunk_bytes + open.records.len() as u32 + bytes;
+            if contents > self.batch_bytes || !fits(self, contents) {
+                self.seal(medium);
+            }
+        }
+        if self.open.is_none() && !fits(self, bytes) {
+            let [filled, next, after] = self.position.extents();
+            let last = medium.extents.allocate(Role::Log).expect("appenders check for room");
+            self.filled.push(filled);
+            self.position.place = Place::start_of(next);
+            self.position.upcoming = [after, last];
+        }
+        let open = self.open.get_or_insert_with(|| Open {
+            blocks: Vec::new(),
+            chunk_bytes: 0,
+            records: Vec::new(),
+            dependency: medium.scheduler.promise(),
+        });
+        (self.position.place, open)
+    }
+
+    fn seal(&mut self, medium: &mut Medium) {
+        let Some(open) = self.open.take() else { return };
+        let Position { salt, place, upcoming, sequence, chain } = self.position;
+        let used = FRAME_BYTES + open.chunk_bytes + (self.echo.len() + open.records.len()) as u32;
+        let padded = medium.geometry.round_up(used);
+
+        let mut batch = Buffer::with_capacity(padded as usize);
+        batch.resize(FRAME_BYTES as usize);
+        for (slot, block) in &open.blocks {
+            batch.extend_from_slice(block.bytes());
+            batch.extend_from_slice(&slot.checksum_of(block));
+        }
+        let sections = [&batch[FRAME_BYTES as usize..], &self.echo, &open.records].map(Section::of);
+        batch.extend_from_slice(&self.echo);
+        batch.extend_from_slice(&open.records);
+        batch.resize(padded as usize);
+        let vouches_through = self.durable_through();
+        let frame = Frame { sequence, vouches_through, previous: chain, upcoming, sections };
+        let chain = frame.encode(&mut batch, salt, place);
+
+        let written = if self.barriers {
+            write_with_barriers(medium, place, batch)
+        } else {
+            medium.write(place, batch.freeze(), Priority::Foreground, Dependency::NONE)
+        };
+        let earlier = medium.scheduler.edge(Edge::BatchBeforeBatch, self.dependency());
+        medium.scheduler.keep(open.dependency, &[earlier, written]);
+        while let Some((_, promise)) =
+            self.awaiting_vouch.pop_front_if(|(awaited, _)| *awaited <= vouches_through)
+        {
+            medium.scheduler.keep(promise, &[open.dependency]);
+        }
+
+        self.sealed.push_back(open.dependency);
+        self.vouched_through = vouches_through;
+        self.echo = open.records;
+        self.grown_bytes += u64::from(padded);
+        self.position =
+            Position { place: place.plus(padded), sequence: sequence + 1, chain, ..self.position };
+    }
+}
+
+/// See [`Config::barriers`].
+fn write_with_barriers(medium: &mut Medium, place: Place, batch: Buffer) -> Dependency {
+    let sector_bytes = medium.geometry.sector_bytes;
+    let mut contents = batch.freeze();
+    let frame = contents.split_to(sector_bytes as usize);
+    let mut after = Dependency::NONE;
+    if !contents.is_empty() {
+        after = medium.write(place.plus(sector_bytes), contents, Priority::Foreground, after);
+    }
+    after = medium.write(place, frame.clone(), Priority::Foreground, after);
+    medium.scheduler.write(root::SPARE_OFFSET, frame, Priority::Foreground, after)
+}

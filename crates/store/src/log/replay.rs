@@ -1,0 +1,220 @@
+//! Reading the log back, and deciding where it ends.
+//!
+//! A batch that a later one vouches for was durable, so whatever is wrong with it is rot: its
+//! records count, from its own copy or from the echo, and bad chunks are found when they are read.
+//! Beyond the last vouched batch, a bad one may be a torn write, and the log is cut there.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::batch::{FRAME_BYTES, Frame, Position, Section};
+use crate::extent::{ExtentId, Place};
+use crate::probe::{ATTEMPTS, Probe};
+use crate::{Geometry, OpenError};
+
+/// The search for later frames gives up after this many of the largest batches without one.
+const GAP_BATCHES: u32 = 8;
+
+/// The part of the log that counts.
+pub struct Replayed {
+    /// The encoded records of each batch, and whether a later batch vouches for it.
+    pub batches: Vec<(Bytes, bool)>,
+    /// The extents that lie wholly before `end`.
+    pub filled: Vec<ExtentId>,
+    pub end: Position,
+}
+
+/// A batch whose frame is intact.
+struct Found {
+    /// Which extent of the path it is in.
+    step: usize,
+    place: Place,
+    padded_bytes: u32,
+    frame: Frame,
+    checksum: u64,
+    /// Its sections, where they are intact. The chunks are not kept.
+    chunks: bool,
+    echo: Option<Bytes>,
+    records: Option<Bytes>,
+}
+
+impl Found {
+    fn is_whole(&self) -> bool {
+        self.chunks && self.echo.is_some() && self.records.is_some()
+    }
+}
+
+pub async fn replay(
+    probe: &mut Probe<'_>,
+    geometry: Geometry,
+    start: Position,
+) -> Result<Replayed, OpenError> {
+    let window = Window { start: start.place, bytes: Vec::new() };
+    let mut search = Search { probe, geometry, start, window, path: start.extents().to_vec() };
+    let found = search.find_batches().await?;
+    let path = search.path;
+
+    let vouched_through =
+        found.values().map(|batch| batch.frame.vouches_through).max().unwrap_or(0);
+    let mut batches = Vec::new();
+    let (mut end, mut step) = (start, 0);
+    loop {
+        let own = found.get(&end.sequence).filter(|own| own.frame.previous == end.chain);
+        let next = found.get(&(end.sequence + 1));
+        let vouched = end.sequence <= vouched_through;
+        if !vouched && !own.is_some_and(Found::is_whole) {
+            break;
+        }
+        let records = own.and_then(|own| own.records.clone()).or(next.and_then(|n| n.echo.clone()));
+        (step, end.place, end.chain) = match (own, next) {
+            (Some(own), _) => (own.step, own.place.plus(own.padded_bytes), own.checksum),
+            (None, Some(next)) => (next.step, next.place, next.frame.previous),
+            (None, None) => return Err(OpenError::Damaged("log")),
+        };
+        batches.push((records.ok_or(OpenError::Damaged("log"))?, vouched));
+        end.sequence += 1;
+    }
+    end.upcoming = [path[step + 1], path[step + 2]];
+    Ok(Replayed { batches, filled: path[..step].to_vec(), end })
+}
+
+/// What has been read ahead.
+struct Window {
+    start: Place,
+    bytes: Vec<u8>,
+}
+
+struct Search<'a, 'b> {
+    probe: &'a mut Probe<'b>,
+    geometry: Geometry,
+    start: Position,
+    window: Window,
+    /// The log's extents in order, as far as frames have named them.
+    path: Vec<ExtentId>,
+}
+
+impl Search<'_, '_> {
+    /// Every batch with an intact frame, by sequence number.
+    async fn find_batches(&mut self) -> Result<BTreeMap<u64, Found>, OpenError> {
+        let Geometry { extent_bytes, sector_bytes, .. } = self.geometry;
+        let largest_batch = self.geometry.batch_bytes() + self.geometry.record_bytes();
+        let mut found = BTreeMap::new();
+        let (mut step, mut place) = (0, self.start.place);
+        let (mut least_sequence, mut gap_bytes) = (self.start.sequence, 0);
+        while gap_bytes < GAP_BATCHES * largest_batch {
+            if place.offset == extent_bytes {
+                step += 1;
+                let Some(&extent) = self.path.get(step) else { break };
+                place = Place::start_of(extent);
+            }
+            // Where a batch is to be expected, one bad read is not enough to say there is none.
+            let attempts = if gap_bytes == 0 || place.offset == 0 { ATTEMPTS } else { 1 };
+            let batch = self.read_batch(step, place, attempts).await?;
+            // Frames from this extent's previous turn in the log have lower numbers.
+            match batch.filter(|batch| batch.frame.sequence >= least_sequence) {
+                Some(batch) => {
+                    self.extend_path(step, batch.frame.upcoming)?;
+                    place = place.plus(batch.padded_bytes);
+                    (least_sequence, gap_bytes) = (batch.frame.sequence.saturating_add(1), 0);
+                    found.insert(batch.frame.sequence, batch);
+                }
+                None => (place, gap_bytes) = (place.plus(sector_bytes), gap_bytes + sector_bytes),
+            }
+        }
+        Ok(found)
+    }
+
+    fn extend_path(&mut self, step: usize, upcoming: [ExtentId; 2]) -> Result<(), OpenError> {
+        for (step, extent) in (step + 1..).zip(upcoming) {
+            match self.path.get(step) {
+                Some(&known) if known == extent => {}
+                None if self.geometry.has(extent) && !self.path.contains(&extent) => {
+                    self.path.push(extent);
+                }
+                _ => return Err(OpenError::Damaged("log")),
+            }
+        }
+        Ok(())
+    }
+
+    /// The batch at `place`, with each section from whichever attempt found it intact.
+    async fn read_batch(
+        &mut self,
+        step: usize,
+        place: Place,
+        attempts: u8,
+    ) -> Result<Option<Found>, OpenError> {
+        let mut best: Option<Found> = None;
+        for attempt in 0..attempts {
+            if attempt > 0 {
+                self.window.bytes.clear();
+            }
+            let Some(mut batch) = self.parse_batch(step, place, attempt == 0).await? else {
+                continue;
+            };
+            if let Some(earlier) = best {
+                batch.chunks |= earlier.chunks;
+                batch.echo = batch.echo.or(earlier.echo);
+                batch.records = batch.records.or(earlier.records);
+            }
+            if batch.is_whole() {
+                return Ok(Some(batch));
+            }
+            best = Some(batch);
+        }
+        Ok(best)
+    }
+
+    async fn parse_batch(
+        &mut self,
+        step: usize,
+        place: Place,
+        read_ahead: bool,
+    ) -> Result<Option<Found>, OpenError> {
+        let (geometry, salt) = (self.geometry, self.start.salt);
+        let sector = self.fetch(place, geometry.sector_bytes, read_ahead).await?;
+        let Some((frame, checksum)) = Frame::decode(sector, salt, place) else { return Ok(None) };
+        if frame.batch_bytes() > u64::from(geometry.extent_bytes - place.offset) {
+            return Ok(None);
+        }
+        let padded_bytes = geometry.round_up(frame.batch_bytes() as u32);
+        let mut rest = &self.fetch(place, padded_bytes, read_ahead).await?[FRAME_BYTES as usize..];
+        let [chunks, echo, records] = frame.sections.map(|section| {
+            let contents;
+            (contents, rest) = rest.split_at(section.bytes as usize);
+            (Section::of(contents).checksum == section.checksum).then_some(contents)
+        });
+        let [echo, records] = [echo, records].map(|section| section.map(Bytes::copy_from_slice));
+        let chunks = chunks.is_some();
+        Ok(Some(Found { step, place, padded_bytes, frame, checksum, chunks, echo, records }))
+    }
+
+    /// The `len` bytes at `place`. The search only goes forwards, and so do its reads.
+    async fn fetch(
+        &mut self,
+        place: Place,
+        len: u32,
+        read_ahead: bool,
+    ) -> Result<&[u8], OpenError> {
+        let Window { start, bytes } = &mut self.window;
+        if start.extent != place.extent || place.offset > start.offset + bytes.len() as u32 {
+            *start = place;
+            bytes.clear();
+        }
+        let end = start.plus(bytes.len() as u32);
+        if place.offset + len > end.offset {
+            bytes.drain(..(place.offset - start.offset) as usize);
+            *start = place;
+            let ahead = if read_ahead {
+                self.geometry.round_up(2 * self.geometry.batch_bytes())
+            } else {
+                0
+            };
+            let until = (place.offset + len + ahead).min(self.geometry.extent_bytes);
+            let (offset, len) = (self.geometry.device_offset(end), (until - end.offset) as usize);
+            self.probe.read_into(bytes, offset, len, self.geometry.sector_bytes as usize).await?;
+        }
+        Ok(&bytes[(place.offset - start.offset) as usize..][..len as usize])
+    }
+}

@@ -1,0 +1,285 @@
+//! Finding out what is on a disk: the newest root, its manifest, and the log since.
+//!
+//! Recovery only reads, and its cost follows the size of the index's directories and of the log
+//! since the last checkpoint, never that of the data. What it finds becomes durable in the first
+//! checkpoint of the new store, before anything is answered.
+
+use bytes::Bytes;
+
+use crate::chunk::Sectors;
+use crate::entry::{Entry, Tally};
+use crate::extent::{ExtentId, Extents, Place, Role, Usage};
+use crate::index::{IndexStream, Memtable, Mirrored, Run, RunId, Side};
+use crate::log::{self, Position, Record, Replayed};
+use crate::probe::{ATTEMPTS, Probe};
+use crate::root::{self, Manifest, Root};
+use crate::scheduler::Dependency;
+use crate::{Geometry, Label, MAX_KEY_BYTES, OpenError, Opened, Tail, codec};
+
+/// The state that a store starts from.
+pub struct Recovered {
+    pub opened: Opened,
+    pub geometry: Geometry,
+    pub generation: u64,
+    /// What to write over root areas, in this order, before anything else is written.
+    pub root_repairs: Vec<(u64, Bytes)>,
+    pub extents: Extents,
+    pub log: Position,
+    /// The extents that must outlast the root that was found: the log's, and those that only
+    /// its unvouched tail emptied.
+    pub replayed: Vec<ExtentId>,
+    pub survivors: Option<Place>,
+    pub runs: Vec<Run>,
+    pub memtable: Memtable,
+    pub tally: Tally,
+    pub index_stream: IndexStream,
+    /// One copy of some part of the index was bad.
+    pub index_worn: bool,
+}
+
+/// The state of a disk that is being formatted.
+pub fn format(label: Label, geometry: Geometry) -> Recovered {
+    let [first, second, third] = [0, 1, 2].map(ExtentId);
+    let place = Place::start_of(first);
+    let log = Position { salt: 0, place, upcoming: [second, third], sequence: 1, chain: 0 };
+    let mut extents = Extents::new(&vec![Usage::default(); geometry.extents() as usize]);
+    log.extents().into_iter().for_each(|extent| extents.claim(extent, Role::Log));
+    // A root from the disk's earlier life would outrank the new ones.
+    let zeros = Bytes::from(vec![0; root::AREA_BYTES]);
+    Recovered {
+        opened: Opened { label, openings: 1, flush_count: 0, tail: Tail::Clean },
+        geometry,
+        generation: 0,
+        root_repairs: root::area_offsets(geometry.disk_bytes).map(|at| (at, zeros.clone())).into(),
+        extents,
+        log,
+        replayed: Vec::new(),
+        survivors: None,
+        runs: Vec::new(),
+        memtable: Memtable::default(),
+        tally: Tally::default(),
+        index_stream: IndexStream::default(),
+        index_worn: false,
+    }
+}
+
+pub async fn recover(probe: &mut Probe<'_>) -> Result<Recovered, OpenError> {
+    let (root, stale_area) = find_root(probe).await?;
+    let geometry = root.geometry;
+    let mut reader =
+        IndexReader { probe, geometry, budget_bytes: geometry.disk_bytes, worn: false };
+    let mut manifest = reader.manifest(&root.manifest).await?;
+    let runs = reader.runs(&manifest.runs).await?;
+    let index_worn = reader.worn;
+
+    let Replayed { batches, filled, end } = if manifest.closed {
+        Replayed { batches: Vec::new(), filled: Vec::new(), end: manifest.log }
+    } else {
+        log::replay(probe, geometry, manifest.log).await?
+    };
+    let (mut memtable, mut emptied_by_tail) = (Memtable::default(), Vec::new());
+    for (records, vouched) in batches {
+        let released = apply(&records, &mut manifest, &mut memtable, &geometry);
+        let released = released.ok_or(OpenError::Damaged("log"))?;
+        emptied_by_tail.extend(released.into_iter().filter(|_| !vouched));
+    }
+
+    let mut extents = Extents::new(&manifest.usages);
+    let in_index = runs.iter().flat_map(|run| run.extents.iter().copied());
+    let in_index = in_index.chain(root.manifest.iter().map(|piece| piece.place.extent));
+    in_index.for_each(|extent| extents.claim(extent, Role::Index));
+    let in_log = filled.iter().copied().chain(end.extents()).map(|extent| (extent, Role::Log));
+    for (extent, role) in in_log.chain(manifest.survivors.map(|at| (at.extent, Role::Survivors))) {
+        if !matches!(extents[extent].role, Role::Free | Role::Sealed) {
+            return Err(OpenError::Damaged("table of extents"));
+        }
+        extents.claim(extent, role);
+    }
+    let mut replayed = filled;
+    for extent in emptied_by_tail {
+        if extents[extent].role == Role::Free {
+            extents.claim(extent, Role::Log);
+            replayed.push(extent);
+        }
+    }
+
+    let last_piece = root.manifest.last().ok_or(OpenError::Damaged("root"))?;
+    Ok(Recovered {
+        opened: Opened {
+            label: root.label,
+            openings: manifest.openings + 1,
+            flush_count: end.sequence - 1,
+            tail: if manifest.closed { Tail::Clean } else { Tail::Uncertain },
+        },
+        geometry,
+        generation: root.generation,
+        root_repairs: stale_area.map(|offset| (offset, root.encode_area())).into_iter().collect(),
+        extents,
+        log: end,
+        replayed,
+        survivors: manifest.survivors,
+        runs,
+        memtable,
+        tally: manifest.tally,
+        index_stream: IndexStream::after(last_piece, &geometry),
+        index_worn,
+    })
+}
+
+/// The newest root, and the offset of the area that lacks it, if one does.
+async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenError> {
+    let device_bytes = probe.device_bytes();
+    if device_bytes < root::OVERHEAD_BYTES {
+        return Err(if device_bytes == 0 { OpenError::Blank } else { OpenError::Foreign });
+    }
+    let first = read_area(probe, 0).await;
+    // The device may have grown since it was formatted.
+    let fits = |root: &&Root| root.geometry.check(device_bytes).is_ok();
+    let known = first.as_ref().ok().filter(fits).map(|root| root.geometry.disk_bytes);
+    let offsets = root::area_offsets(known.unwrap_or(device_bytes));
+    let second = read_area(probe, offsets[1]).await;
+
+    let (root, stale_area) = match (first, second) {
+        (Err(newer @ OpenError::NewerFormat(_)), _)
+        | (_, Err(newer @ OpenError::NewerFormat(_))) => {
+            return Err(newer);
+        }
+        (Err(first), Err(second)) => return Err(more_telling(first, second)),
+        (Ok(first), Ok(second)) if first == second => (first, None),
+        (Ok(first), Ok(second)) if first.generation < second.generation => {
+            (second, Some(offsets[0]))
+        }
+        (Ok(first), _) => (first, Some(offsets[1])),
+        (Err(_), Ok(second)) => (second, Some(offsets[0])),
+    };
+    root.geometry.check(device_bytes)?;
+    if root.generation >= root::COUNTER_LIMIT {
+        return Err(OpenError::Damaged("root"));
+    }
+    Ok((root, stale_area))
+}
+
+/// The newer of an area's intact copies.
+async fn read_area(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError> {
+    let first = read_copy(probe, offset).await;
+    match (first, read_copy(probe, offset + root::COPY_BYTES as u64).await) {
+        (Ok(first), Ok(second)) => Ok(std::cmp::max_by_key(first, second, |root| root.generation)),
+        (Ok(root), Err(_)) | (Err(_), Ok(root)) => Ok(root),
+        (Err(first), Err(second)) => Err(more_telling(first, second)),
+    }
+}
+
+async fn read_copy(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError> {
+    let mut attempt = 1;
+    loop {
+        let copy = probe.read(offset, root::COPY_BYTES).await.map_err(OpenError::Io);
+        match copy.and_then(|copy| Root::decode(&copy)) {
+            Err(_) if attempt < ATTEMPTS => attempt += 1,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// A disk is blank only if every copy says so, as that is an invitation to format it.
+fn more_telling(a: OpenError, b: OpenError) -> OpenError {
+    std::cmp::max_by_key(a, b, |error| match error {
+        OpenError::Blank => 0,
+        OpenError::Foreign => 1,
+        OpenError::Damaged(_) | OpenError::Geometry(_) => 2,
+        OpenError::Io(_) => 3,
+        OpenError::NewerFormat(_) => 4,
+    })
+}
+
+/// Reads the parts of the index that stay in memory.
+struct IndexReader<'a, 'b> {
+    probe: &'a mut Probe<'b>,
+    geometry: Geometry,
+    /// Pointers that claim more than the disk holds must overlap, and are not followed.
+    budget_bytes: u64,
+    worn: bool,
+}
+
+impl IndexReader<'_, '_> {
+    async fn manifest(&mut self, pieces: &[Mirrored]) -> Result<Manifest, OpenError> {
+        let mut bytes = Vec::new();
+        for piece in pieces {
+            bytes.extend_from_slice(&self.read(piece, "manifest").await?);
+        }
+        // The first checkpoint replaces the manifest, whatever state its copies are in.
+        self.worn = false;
+        let manifest = codec::decode::<Manifest>(&bytes).filter(|m| m.is_plausible(&self.geometry));
+        manifest.ok_or(OpenError::Damaged("manifest"))
+    }
+
+    async fn runs(&mut self, directories: &[Vec<Mirrored>]) -> Result<Vec<Run>, OpenError> {
+        let mut runs = Vec::new();
+        for (id, directory) in (0..).map(RunId).zip(directories) {
+            let mut run = Run::new(id);
+            for piece in directory {
+                let bytes = self.read(piece, "index").await?;
+                run.load_piece(*piece, &bytes, &self.geometry)
+                    .ok_or(OpenError::Damaged("index"))?;
+            }
+            run.leaves.shrink_to_fit();
+            runs.push(run);
+        }
+        Ok(runs)
+    }
+
+    async fn read(&mut self, piece: &Mirrored, what: &'static str) -> Result<Bytes, OpenError> {
+        let geometry = &self.geometry;
+        let left = self.budget_bytes.checked_sub(piece.bytes.into());
+        self.budget_bytes =
+            left.filter(|_| piece.is_plausible(geometry)).ok_or(OpenError::Damaged(what))?;
+        let mut failure = OpenError::Damaged(what);
+        for side in (0..2 * ATTEMPTS).map(Side::for_attempt) {
+            let (start, end) = piece.span(side, geometry);
+            let (start, len) = Sectors::covering(start, end, geometry);
+            match self.probe.read(geometry.device_offset(start), len).await {
+                Ok(bytes) => match piece.verify(side, &Sectors { start, bytes }, geometry) {
+                    Some(bytes) => return Ok(bytes),
+                    None => failure = OpenError::Damaged(what),
+                },
+                Err(error) => failure = OpenError::Io(error),
+            }
+            self.worn = true;
+        }
+        Err(failure)
+    }
+}
+
+/// Brings `manifest` and `memtable` forward by one batch. Returns the extents that it released
+/// anything in, or `None` if the records make no sense.
+fn apply(
+    mut records: &[u8],
+    manifest: &mut Manifest,
+    memtable: &mut Memtable,
+    geometry: &Geometry,
+) -> Option<Vec<ExtentId>> {
+    let mut touched = Vec::new();
+    while !records.is_empty() {
+        match codec::take(&mut records)? {
+            Record::Update { key, value, old_value_bytes, released } => {
+                (key.len() <= MAX_KEY_BYTES && Entry::is_plausible(value, geometry))
+                    .then_some(())?;
+                for chunk in Entry::decode(value).iter().flat_map(Entry::chunks) {
+                    let usage = &mut manifest.usages[chunk.place.extent.0 as usize];
+                    usage.live_bytes += u64::from(chunk.footprint(geometry));
+                }
+                for (extent, bytes) in released {
+                    let usage = manifest.usages.get_mut(extent.0 as usize)?;
+                    usage.live_bytes = usage.live_bytes.checked_sub(bytes.into())?;
+                    touched.push(extent);
+                }
+                manifest.tally.count(key, old_value_bytes as usize, value.len());
+                memtable.insert(key, value.into(), Dependency::NONE);
+            }
+            Record::Survivors(place) => {
+                geometry.is_boundary(place, geometry.extent_bytes).then_some(())?;
+                touched.extend(manifest.survivors.replace(place).map(|before| before.extent));
+            }
+        }
+    }
+    Some(touched)
+}

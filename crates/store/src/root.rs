@@ -1,0 +1,111 @@
+//! The root, which recovery starts from, and the manifest that it names.
+//!
+//! There is a root area at each end of the disk, and each holds two copies. A new root goes to
+//! the first area and, once durable there, to the second. So a crash always leaves one area whole,
+//! and by the time anything is reset on the strength of a root, no older one is left to fall back
+//! on by mistake.
+//!
+//! ```text
+//! magic (8) | format (4) | Root | zeros | checksum (8)        4,096 bytes, twice
+//! ```
+
+use bytes::Bytes;
+use cairn_disk::Buffer;
+use serde::{Deserialize, Serialize};
+
+use crate::block::checksum;
+use crate::entry::Tally;
+use crate::extent::{Place, Usage};
+use crate::index::Mirrored;
+use crate::log::Position;
+use crate::{Geometry, Label, OpenError, codec};
+
+const MAGIC: [u8; 8] = *b"CairnExt";
+const FORMAT: u32 = 1;
+
+pub const COPY_BYTES: usize = 4096;
+pub const AREA_BYTES: usize = 2 * COPY_BYTES;
+/// Where [`Config::barriers`](crate::Config::barriers) keeps its write pointer.
+pub const SPARE_OFFSET: u64 = AREA_BYTES as u64;
+pub const FIRST_EXTENT_OFFSET: u64 = 2 * AREA_BYTES as u64;
+/// What of a disk is not extents.
+pub const OVERHEAD_BYTES: u64 = FIRST_EXTENT_OFFSET + AREA_BYTES as u64;
+
+/// Where the two root areas of a disk of this size lie.
+pub fn area_offsets(disk_bytes: u64) -> [u64; 2] {
+    [0, disk_bytes - disk_bytes % COPY_BYTES as u64 - AREA_BYTES as u64]
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root {
+    pub label: Label,
+    pub geometry: Geometry,
+    /// Counts roots. Of those that are intact, the highest is the one.
+    pub generation: u64,
+    /// The pieces of the [`Manifest`]. The index stream goes on after the last.
+    pub manifest: Vec<Mirrored>,
+}
+
+impl Root {
+    /// The contents of a root area.
+    pub fn encode_area(&self) -> Bytes {
+        let mut copy = [&MAGIC[..], &FORMAT.to_le_bytes(), &codec::encode(self)].concat();
+        assert!(copy.len() <= COPY_BYTES - 8, "the geometry bounds the size of a root");
+        copy.resize(COPY_BYTES - 8, 0);
+        copy.extend(checksum(&copy).to_le_bytes());
+        let mut area = Buffer::with_capacity(AREA_BYTES);
+        area.extend_from_slice(&copy);
+        area.extend_from_slice(&copy);
+        area.freeze()
+    }
+
+    /// Decodes one copy, or says what it looks like instead.
+    pub fn decode(copy: &[u8]) -> Result<Self, OpenError> {
+        let Some(after_magic) = copy.strip_prefix(&MAGIC) else {
+            let blank = copy.iter().all(|&byte| byte == 0);
+            return Err(if blank { OpenError::Blank } else { OpenError::Foreign });
+        };
+        let damaged = || OpenError::Damaged("root");
+        let (covered, stored) = copy.split_last_chunk().ok_or_else(damaged)?;
+        let (format, mut contents) = after_magic.split_first_chunk().ok_or_else(damaged)?;
+        if checksum(covered) != u64::from_le_bytes(*stored) {
+            return Err(damaged());
+        }
+        match u32::from_le_bytes(*format) {
+            FORMAT => codec::take(&mut contents).ok_or_else(damaged),
+            format => Err(OpenError::NewerFormat(format)),
+        }
+    }
+}
+
+/// A checkpoint: the whole state of the store at one position of the log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub openings: u64,
+    /// The store was closed here, and the log has nothing more.
+    pub closed: bool,
+    /// Where replay starts.
+    pub log: Position,
+    /// Where the next survivors go.
+    pub survivors: Option<Place>,
+    pub tally: Tally,
+    pub usages: Vec<Usage>,
+    /// The pieces of each run's directory, newest run first.
+    pub runs: Vec<Vec<Mirrored>>,
+}
+
+impl Manifest {
+    /// Whether a manifest that was read from disk can be used. No honest counter comes near the
+    /// bound on them, which keeps later sums from overflowing.
+    pub fn is_plausible(&self, geometry: &Geometry) -> bool {
+        let usages = self.usages.iter().flat_map(|usage| [usage.live_bytes, usage.born]);
+        let counters = [self.openings, self.log.sequence, self.tally.entries, self.tally.bytes];
+        self.usages.len() == geometry.extents() as usize
+            && usages.chain(counters).all(|counter| counter < COUNTER_LIMIT)
+            && self.log.is_plausible(geometry)
+            && self.survivors.is_none_or(|place| geometry.is_boundary(place, geometry.extent_bytes))
+    }
+}
+
+/// Above every counter that a disk can honestly reach, and safe to add up over all extents.
+pub const COUNTER_LIMIT: u64 = 1 << 43;

@@ -1,0 +1,464 @@
+//! The dependency graph, and the only code that issues I/O.
+//!
+//! Every write returns a [`Dependency`] that becomes durable when the write is. Dependencies
+//! combine, and a write, a reset or an answer names the one it must wait for. The scheduler turns
+//! that graph into writes and flushes, at a constant cost for each node however deep it is.
+//!
+//! Flushing is lazy. Nothing is flushed until somebody *wants* a dependency that needs it, and
+//! then one flush serves every write that has completed.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use cairn_disk::{Command, Completion, Io, IoError, IoId, Priority};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::Edge;
+use crate::extent::ExtentId;
+
+/// Something that will become durable. Later ones compare greater.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Dependency(u64);
+
+impl Dependency {
+    /// Waits for nothing.
+    pub const NONE: Self = Self(0);
+}
+
+/// A read of whole sectors from one extent, and whom it is for.
+pub struct Read<R> {
+    pub extent: ExtentId,
+    pub offset: u64,
+    pub len: usize,
+    pub priority: Priority,
+    pub reader: R,
+}
+
+/// What the scheduler has to tell its owner.
+pub enum Notice<A, R> {
+    /// What this answer waited for is durable.
+    Answer(A),
+    /// A read is over.
+    Read(R, Result<Bytes, IoError>),
+    /// Nothing needs this extent's contents any more, on disk or in flight.
+    Reset(ExtentId),
+    /// Others have had their turn.
+    Resumed,
+    /// A write or a flush failed. What is on the disk is now unknown, so there is no retry.
+    Failed(IoError),
+}
+
+/// What a node does once its prerequisites are durable.
+enum Action<A, R> {
+    Join,
+    Write { offset: u64, data: Bytes, priority: Priority },
+    Read(Read<R>),
+    Reset(ExtentId),
+    Answer(A),
+}
+
+enum Progress<A, R> {
+    Waiting(Action<A, R>),
+    Writing(IoId, Priority),
+    Written,
+}
+
+struct Node<A, R> {
+    progress: Progress<A, R>,
+    prerequisites: SmallVec<[Dependency; 2]>,
+    /// Prerequisites not yet durable, and one more for a promise that has not been kept.
+    missing: usize,
+    dependents: SmallVec<[Dependency; 2]>,
+    wanted: bool,
+}
+
+/// Writes that have completed, and that the next flush will make durable.
+#[derive(Default)]
+struct Unflushed {
+    writes: Vec<Dependency>,
+    bytes: u64,
+}
+
+enum InFlight<R> {
+    Write(Dependency, u64),
+    Flush(Unflushed),
+    Read(ExtentId, R),
+    Yield,
+}
+
+#[derive(Default)]
+struct Readers {
+    reads: u32,
+    reset_waits: bool,
+}
+
+/// What the scheduler has done since the disk was opened.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct IoStats {
+    /// Reads issued.
+    pub reads: u64,
+    /// Bytes in those.
+    pub read_bytes: u64,
+    /// Writes issued.
+    pub writes: u64,
+    /// Bytes in those.
+    pub written_bytes: u64,
+    /// Flushes issued.
+    pub flushes: u64,
+    /// Extents reset.
+    pub resets: u64,
+    /// Resets that found a read of their extent in flight, and waited for it.
+    pub resets_behind_reads: u64,
+    /// Steps taken along the dependency graph: the scheduler's own cost.
+    pub graph_steps: u64,
+}
+
+/// Decides every write, flush and reset. `A` is a held-back answer and `R` tells reads apart.
+pub struct Scheduler<A, R> {
+    /// Only what is not yet durable.
+    nodes: FxHashMap<Dependency, Node<A, R>>,
+    last_node: u64,
+    in_flight: FxHashMap<IoId, InFlight<R>>,
+    next_io: u64,
+    readers: FxHashMap<ExtentId, Readers>,
+
+    unflushed: Unflushed,
+    flushing: bool,
+    /// A flush is due, once the `awaited_writes` issued before this point have completed.
+    flush_due: Option<IoId>,
+    /// Foreground writes in flight that somebody wants: worth delaying a flush for.
+    awaited_writes: BTreeSet<IoId>,
+    /// Bytes given to `write` that are not yet durable.
+    pending_bytes: u64,
+    window_bytes: u64,
+
+    omit: Option<Edge>,
+    ios: VecDeque<Io>,
+    notices: VecDeque<Notice<A, R>>,
+    pub stats: IoStats,
+}
+
+impl<A, R> Scheduler<A, R> {
+    pub fn new(window_bytes: u64, omit: Option<Edge>) -> Self {
+        Self {
+            nodes: FxHashMap::default(),
+            last_node: 0,
+            in_flight: FxHashMap::default(),
+            next_io: 0,
+            readers: FxHashMap::default(),
+            unflushed: Unflushed::default(),
+            flushing: false,
+            flush_due: None,
+            awaited_writes: BTreeSet::new(),
+            pending_bytes: 0,
+            window_bytes,
+            omit,
+            ios: VecDeque::new(),
+            notices: VecDeque::new(),
+            stats: IoStats::default(),
+        }
+    }
+
+    /// Whether edges of this kind are in force. Outside tests, all are.
+    pub fn keeps(&self, edge: Edge) -> bool {
+        self.omit != Some(edge)
+    }
+
+    /// Names the reason for waiting on `dependency`.
+    pub fn edge(&self, edge: Edge, dependency: Dependency) -> Dependency {
+        if self.keeps(edge) { dependency } else { Dependency::NONE }
+    }
+
+    pub fn is_durable(&self, dependency: Dependency) -> bool {
+        !self.nodes.contains_key(&dependency)
+    }
+
+    pub fn is_wanted(&self, dependency: Dependency) -> bool {
+        self.nodes.get(&dependency).is_some_and(|node| node.wanted)
+    }
+
+    pub fn pending_bytes(&self) -> u64 {
+        self.pending_bytes
+    }
+
+    /// Whether more may be written. If not, a flush is on its way.
+    pub fn has_window(&self) -> bool {
+        self.pending_bytes < self.window_bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    /// Whether anything but a read is under way.
+    pub fn is_busy(&self) -> bool {
+        let reads: usize = self.readers.values().map(|readers| readers.reads as usize).sum();
+        self.in_flight.len() > reads || self.flush_due.is_some()
+    }
+
+    /// Durable when both are.
+    pub fn and(&mut self, a: Dependency, b: Dependency) -> Dependency {
+        match (self.is_durable(a), self.is_durable(b)) {
+            (true, _) => b,
+            (_, true) => a,
+            _ => self.add(Action::Join, &[a, b]),
+        }
+    }
+
+    /// Stands for writes that have not been decided yet. See [`Self::keep`].
+    pub fn promise(&mut self) -> Dependency {
+        self.insert(Progress::Waiting(Action::Join))
+    }
+
+    /// Says what a promise stands for.
+    pub fn keep(&mut self, promise: Dependency, prerequisites: &[Dependency]) {
+        let wanted = self.is_wanted(promise);
+        for &prerequisite in prerequisites {
+            let Some(node) = self.nodes.get_mut(&prerequisite) else { continue };
+            node.dependents.push(promise);
+            let node = self.node(promise);
+            node.prerequisites.push(prerequisite);
+            node.missing += 1;
+            if wanted {
+                self.want(prerequisite);
+            }
+        }
+        self.count_down(VecDeque::from([promise]));
+    }
+
+    /// Writes `data`, but not before `after` is durable.
+    pub fn write(
+        &mut self,
+        offset: u64,
+        data: Bytes,
+        priority: Priority,
+        after: Dependency,
+    ) -> Dependency {
+        self.pending_bytes += data.len() as u64;
+        // A write held back fills the window, and so must not wait for a flush that is not coming.
+        self.want(after);
+        self.add(Action::Write { offset, data, priority }, &[after])
+    }
+
+    /// Stands for whatever an earlier process wrote and did not flush.
+    pub fn inherited(&mut self) -> Dependency {
+        let inherited = self.insert(Progress::Written);
+        self.unflushed.writes.push(inherited);
+        inherited
+    }
+
+    /// Reads, once `after` is durable.
+    pub fn read(&mut self, read: Read<R>, after: Dependency) {
+        if self.is_durable(after) {
+            return self.issue_read(read);
+        }
+        self.want(after);
+        self.add(Action::Read(read), &[after]);
+    }
+
+    /// Reports `extent` as reset once `after` is durable and no read of it is in flight.
+    pub fn reset(&mut self, extent: ExtentId, after: &[Dependency]) {
+        self.add(Action::Reset(extent), after);
+    }
+
+    /// Hands `answer` back once `after` is durable, and sees to it that it will be.
+    pub fn answer(&mut self, answer: A, after: Dependency) {
+        self.want(after);
+        self.add(Action::Answer(answer), &[after]);
+    }
+
+    /// Asks for a [`Notice::Resumed`] after others have had a turn.
+    pub fn yield_now(&mut self) {
+        self.issue(Command::Yield, Priority::Background, InFlight::Yield);
+    }
+
+    /// Sees to it that `dependency` becomes durable, flushing as needed.
+    pub fn want(&mut self, dependency: Dependency) {
+        let mut stack: SmallVec<[Dependency; 8]> = SmallVec::from_slice(&[dependency]);
+        while let Some(dependency) = stack.pop() {
+            self.stats.graph_steps += 1;
+            let Some(node) = self.nodes.get_mut(&dependency) else { continue };
+            if std::mem::replace(&mut node.wanted, true) {
+                continue;
+            }
+            match node.progress {
+                Progress::Waiting(_) => stack.extend_from_slice(&node.prerequisites),
+                Progress::Writing(io, priority) => self.await_write(io, priority),
+                Progress::Written => self.flush_soon(),
+            }
+        }
+    }
+
+    pub fn handle_completion(&mut self, Completion { id, result }: Completion) {
+        let Some(in_flight) = self.in_flight.remove(&id) else { return };
+        match (in_flight, result) {
+            (InFlight::Read(extent, reader), result) => {
+                self.notices.push_back(Notice::Read(reader, result));
+                self.end_read(extent);
+            }
+            (InFlight::Yield, _) => self.notices.push_back(Notice::Resumed),
+            (InFlight::Write(..) | InFlight::Flush(_), Err(error)) => {
+                self.notices.push_back(Notice::Failed(error));
+            }
+            (InFlight::Write(write, bytes), Ok(_)) => {
+                self.awaited_writes.remove(&id);
+                self.unflushed.writes.push(write);
+                self.unflushed.bytes += bytes;
+                let node = self.node(write);
+                node.progress = Progress::Written;
+                if node.wanted || self.unflushed.bytes * 2 >= self.window_bytes {
+                    self.flush_soon();
+                }
+            }
+            (InFlight::Flush(flushed), Ok(_)) => {
+                self.flushing = false;
+                self.pending_bytes -= flushed.bytes;
+                let mut dependents = VecDeque::new();
+                for write in flushed.writes {
+                    self.retire(write, &mut dependents);
+                }
+                self.count_down(dependents);
+            }
+        }
+    }
+
+    pub fn has_notices(&self) -> bool {
+        !self.notices.is_empty()
+    }
+
+    pub fn poll_notice(&mut self) -> Option<Notice<A, R>> {
+        self.notices.pop_front()
+    }
+
+    pub fn poll_io(&mut self) -> Option<Io> {
+        if self.ios.is_empty() && self.flush_is_ripe() {
+            self.flush_due = None;
+            self.flushing = true;
+            self.stats.flushes += 1;
+            let flush = InFlight::Flush(std::mem::take(&mut self.unflushed));
+            self.issue(Command::Flush, Priority::Foreground, flush);
+        }
+        self.ios.pop_front()
+    }
+
+    fn flush_soon(&mut self) {
+        // With nothing unflushed, the flush in flight already covers the write in question.
+        if !self.unflushed.writes.is_empty() {
+            self.flush_due.get_or_insert(IoId(self.next_io));
+        }
+    }
+
+    /// Writes issued later than the flush fell due are not waited for, or it might never come.
+    fn flush_is_ripe(&self) -> bool {
+        !self.flushing
+            && self.flush_due.is_some_and(|due| self.awaited_writes.range(..due).next().is_none())
+    }
+
+    fn await_write(&mut self, io: IoId, priority: Priority) {
+        if priority == Priority::Foreground {
+            self.awaited_writes.insert(io);
+        }
+    }
+
+    fn node(&mut self, dependency: Dependency) -> &mut Node<A, R> {
+        self.nodes.get_mut(&dependency).expect("a node stays until it is durable")
+    }
+
+    fn insert(&mut self, progress: Progress<A, R>) -> Dependency {
+        self.last_node += 1;
+        let dependency = Dependency(self.last_node);
+        let (prerequisites, dependents) = Default::default();
+        let node = Node { progress, prerequisites, missing: 1, dependents, wanted: false };
+        self.nodes.insert(dependency, node);
+        dependency
+    }
+
+    fn add(&mut self, action: Action<A, R>, prerequisites: &[Dependency]) -> Dependency {
+        let dependency = self.insert(Progress::Waiting(action));
+        self.keep(dependency, prerequisites);
+        dependency
+    }
+
+    fn retire(&mut self, durable: Dependency, dependents: &mut VecDeque<Dependency>) {
+        dependents.extend(self.nodes.remove(&durable).into_iter().flat_map(|node| node.dependents));
+    }
+
+    /// Each of `queue` has one thing less to wait for. Starts those that have none left.
+    fn count_down(&mut self, mut queue: VecDeque<Dependency>) {
+        while let Some(dependency) = queue.pop_front() {
+            self.stats.graph_steps += 1;
+            let node = self.node(dependency);
+            node.missing -= 1;
+            if node.missing > 0 {
+                continue;
+            }
+            let Progress::Waiting(action) =
+                std::mem::replace(&mut node.progress, Progress::Written)
+            else {
+                unreachable!("a node starts once");
+            };
+            match action {
+                Action::Write { offset, data, priority } => {
+                    self.issue_write(dependency, offset, data, priority);
+                    continue;
+                }
+                Action::Join => {}
+                Action::Read(read) => self.issue_read(read),
+                Action::Reset(extent) => self.reset_behind_reads(extent),
+                Action::Answer(answer) => self.notices.push_back(Notice::Answer(answer)),
+            }
+            self.retire(dependency, &mut queue);
+        }
+    }
+
+    fn issue(&mut self, command: Command, priority: Priority, in_flight: InFlight<R>) -> IoId {
+        let id = IoId(self.next_io);
+        self.next_io += 1;
+        self.in_flight.insert(id, in_flight);
+        self.ios.push_back(Io { id, command, priority });
+        id
+    }
+
+    fn issue_write(&mut self, write: Dependency, offset: u64, data: Bytes, priority: Priority) {
+        let bytes = data.len() as u64;
+        self.stats.writes += 1;
+        self.stats.written_bytes += bytes;
+        let io =
+            self.issue(Command::Write { offset, data }, priority, InFlight::Write(write, bytes));
+        let node = self.node(write);
+        node.progress = Progress::Writing(io, priority);
+        if node.wanted {
+            self.await_write(io, priority);
+        }
+    }
+
+    fn issue_read(&mut self, Read { extent, offset, len, priority, reader }: Read<R>) {
+        self.stats.reads += 1;
+        self.stats.read_bytes += len as u64;
+        self.readers.entry(extent).or_default().reads += 1;
+        self.issue(Command::Read { offset, len }, priority, InFlight::Read(extent, reader));
+    }
+
+    fn end_read(&mut self, extent: ExtentId) {
+        let readers = self.readers.get_mut(&extent).expect("reads in flight are counted");
+        readers.reads -= 1;
+        if readers.reads == 0 && self.readers.remove(&extent).is_some_and(|last| last.reset_waits) {
+            self.reset_behind_reads(extent);
+        }
+    }
+
+    fn reset_behind_reads(&mut self, extent: ExtentId) {
+        let keeps = self.keeps(Edge::ReadBeforeReset);
+        if let Some(readers) = self.readers.get_mut(&extent).filter(|_| keeps) {
+            readers.reset_waits = true;
+            self.stats.resets_behind_reads += 1;
+        } else {
+            self.stats.resets += 1;
+            self.notices.push_back(Notice::Reset(extent));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,62 @@
+//! What a store says about itself.
+
+use crate::IoStats;
+
+/// The state of a store, and what it has done since it was opened.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Stats {
+    /// How many batches the disk has made durable in its life. A disk that shows fewer than it
+    /// once did has lost writes.
+    pub flush_count: u64,
+    /// Puts are refused when they would take `used_bytes` above this.
+    pub capacity_bytes: u64,
+    /// Objects, uploads in progress, replaced objects still being read, and the index's share.
+    pub used_bytes: u64,
+    /// The chunks that the index points at.
+    pub live_bytes: u64,
+    /// Extents that may be written.
+    pub free_extents: u32,
+    /// Extents that will be free once what their reset waits for is durable.
+    pub resetting_extents: u32,
+    /// Objects and tombstones.
+    pub entries: u64,
+    /// How many runs the index has.
+    pub index_runs: usize,
+    /// Their size on disk, counting one copy.
+    pub index_bytes: u64,
+    /// The memory that the index takes now.
+    pub index_memory_bytes: u64,
+    /// Bytes that have been handed in and are not yet durable: a measure of backlog.
+    pub queued_bytes: u64,
+    /// Whether a checkpoint is under way.
+    pub checkpointing: bool,
+    /// Whether reclamation is in the middle of an extent.
+    pub moving: bool,
+
+    /// Reads, writes, flushes and resets.
+    pub io: IoStats,
+    /// Bytes of bodies appended to the log.
+    pub put_bytes: u64,
+    /// Bytes copied by reclamation.
+    pub moved_bytes: u64,
+    /// Bytes verified by scrub.
+    pub scrubbed_bytes: u64,
+    /// Extents that reclamation set out to empty.
+    pub reclaimed_extents: u64,
+    /// Passes over the index for reclamation and scrub.
+    pub surveys: u64,
+    /// Checkpoints completed.
+    pub checkpoints: u64,
+    /// Merges of runs completed.
+    pub merges: u64,
+    /// Merges given up for lack of room.
+    pub abandoned_merges: u64,
+    /// Reads that failed or did not verify. On a healthy disk there are none.
+    pub rereads: u64,
+    /// Puts refused because the disk was full.
+    pub refused_puts: u64,
+    /// Times that writers waited for room which reclamation alone could not make.
+    pub stalls: u64,
+    /// Times that no remedy helped, and writes that had been admitted were refused after all.
+    pub refused_after_admission: u64,
+}

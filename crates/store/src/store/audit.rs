@@ -1,0 +1,98 @@
+//! Recounting the store's books from its index, while it runs.
+
+use std::collections::BTreeSet;
+
+use super::operation::Reply;
+use super::walks::Job;
+use super::{Outcome, Store};
+use crate::entry::{Entry, Tally};
+use crate::extent::{ExtentId, Role};
+use crate::scheduler::Dependency;
+use crate::{Geometry, codec};
+
+pub struct Audit {
+    /// For each extent, the bytes that the index points at.
+    live_bytes: Vec<u64>,
+    tally: Tally,
+    reply: Reply<Vec<String>>,
+}
+
+impl Audit {
+    pub fn count(
+        &mut self,
+        key: &[u8],
+        old: Option<&Entry>,
+        new: Option<&Entry>,
+        geometry: &Geometry,
+    ) {
+        for chunk in new.iter().flat_map(|entry| entry.chunks()) {
+            self.live_bytes[chunk.place.extent.0 as usize] += u64::from(chunk.footprint(geometry));
+        }
+        for chunk in old.iter().flat_map(|entry| entry.chunks()) {
+            self.live_bytes[chunk.place.extent.0 as usize] -= u64::from(chunk.footprint(geometry));
+        }
+        self.tally.count(key, old.map_or(0, codec::encoded_len), new.map_or(0, codec::encoded_len));
+    }
+}
+
+impl Store {
+    /// Lists what is wrong with the books, which should be nothing.
+    pub fn audit(&mut self) -> Outcome<Vec<String>> {
+        self.when_running(|store, reply| {
+            let live_bytes = vec![0; store.medium.geometry.extents() as usize];
+            store.walks.start(Job::Audit(Audit { live_bytes, tally: Tally::default(), reply }));
+        })
+    }
+
+    pub(super) fn end_audit(&mut self, audit: Audit) {
+        self.reset_empty_extents();
+        let geometry = &self.medium.geometry;
+        let mut held_bytes = vec![0; geometry.extents() as usize];
+        for chunk in self.holds.chunks() {
+            held_bytes[chunk.place.extent.0 as usize] += u64::from(chunk.footprint(geometry));
+        }
+        let log: BTreeSet<_> =
+            self.log.filled().iter().copied().chain(self.log.extents()).collect();
+        let survivors: BTreeSet<_> = self.reclaim.survivor_extents().collect();
+        let runs: BTreeSet<ExtentId> =
+            self.index.runs.iter().flat_map(|run| run.extents.clone()).collect();
+
+        let mut problems = Vec::new();
+        for ((id, extent), (live, held)) in
+            self.medium.extents.iter().zip(audit.live_bytes.into_iter().zip(held_bytes))
+        {
+            let role = extent.role;
+            let checks = [
+                (
+                    live + held == 0 || matches!(role, Role::Log | Role::Survivors | Role::Sealed),
+                    "is pointed into",
+                ),
+                (live == extent.usage.live_bytes, "has its live bytes miscounted"),
+                (held == extent.held_bytes, "has its held bytes miscounted"),
+                (
+                    role != Role::Sealed || live + held > 0 || extent.pins > 0,
+                    "is empty and not being reset",
+                ),
+                (log.contains(&id) == (role == Role::Log), "is not where the log thinks"),
+                (
+                    survivors.contains(&id) == (role == Role::Survivors),
+                    "is not where reclamation thinks",
+                ),
+                (!runs.contains(&id) || role == Role::Index, "holds a run"),
+            ];
+            for (_, problem) in checks.into_iter().filter(|(sound, _)| !sound) {
+                problems.push(format!(
+                    "extent {} {problem}: {live} live, {held} held, {extent:?}",
+                    id.0
+                ));
+            }
+        }
+        if audit.tally != self.index.tally {
+            problems.push(format!(
+                "the index has {:?}, and was thought to have {:?}",
+                audit.tally, self.index.tally
+            ));
+        }
+        self.answer(audit.reply, Ok(problems), Dependency::NONE);
+    }
+}

@@ -1,0 +1,220 @@
+//! Checkpoints, which bound what recovery replays. Opening and closing are checkpoints too.
+//!
+//! ```text
+//! the log so far ──┐
+//! the new run ─────┼─> first root area ─> second root area ─> resets of what the root replaced
+//! the manifest ────┘
+//! ```
+
+use std::collections::BTreeSet;
+
+use cairn_disk::Priority;
+
+use super::operation::Reply;
+use super::walks::Job;
+use super::{Outcome, Output, Phase, Store};
+use crate::extent::{ExtentId, Role};
+use crate::index::{Mirrored, RunBuilder};
+use crate::root::{self, Manifest, Root};
+use crate::scheduler::Dependency;
+use crate::{Edge, Error, Label, Opened, codec};
+
+struct Checkpoint {
+    /// The state at the cut, all but the runs.
+    manifest: Manifest,
+    /// The log up to the cut.
+    logged: Dependency,
+    builder: RunBuilder,
+    /// A promise of the root, durable in both areas.
+    rooted: Dependency,
+    root_written: bool,
+    replies: Vec<Reply<()>>,
+}
+
+pub struct Checkpoints {
+    running: Option<Checkpoint>,
+    /// Set if another should follow, with those who wait for it.
+    next: Option<Vec<Reply<()>>>,
+    /// What must be durable before the first begins.
+    settled: Dependency,
+    label: Label,
+    openings: u64,
+    generation: u64,
+    completed: u64,
+    closer: Option<Reply<u64>>,
+}
+
+impl Checkpoints {
+    pub fn new(opened: &Opened, generation: u64, settled: Dependency) -> Self {
+        let (label, openings) = (opened.label, opened.openings);
+        Self {
+            running: None,
+            next: None,
+            settled,
+            label,
+            openings,
+            generation,
+            completed: 0,
+            closer: None,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Until a root with this opening's salt is durable, nothing may be appended to the log.
+    pub fn has_opened(&self) -> bool {
+        self.completed > 0
+    }
+
+    pub fn request(&mut self) -> &mut Vec<Reply<()>> {
+        self.next.get_or_insert_default()
+    }
+
+    pub fn builder(&mut self) -> &mut RunBuilder {
+        &mut self.running.as_mut().expect("a checkpoint outlives its walk").builder
+    }
+
+    pub fn abandon(&mut self) {
+        (self.running, self.next, self.closer) = (None, None, None);
+    }
+}
+
+impl Store {
+    pub fn checkpoint(&mut self) -> Outcome<()> {
+        self.when_running(|store, reply| store.checkpoints.request().push(reply))
+    }
+
+    /// Finishes the writes that have been submitted, and stops. Gives the final flush count.
+    pub fn close(&mut self) -> Outcome<u64> {
+        self.when_running(|store, reply| {
+            store.phase = Phase::Draining;
+            store.checkpoints.closer = Some(reply);
+        })
+    }
+
+    /// Returns whether a checkpoint began or ended.
+    pub(super) fn advance_checkpoint(&mut self) -> bool {
+        if self.checkpoints.is_running() {
+            self.write_root();
+            return self.end_checkpoint();
+        }
+        let due = self.checkpoints.next.is_some()
+            || self.index.memtable.bytes() >= self.config.memtable_bytes
+            || self.log.grown_bytes() >= self.config.checkpoint_bytes;
+        match self.phase {
+            Phase::Draining if !self.queues.has_writes() => {
+                self.phase = Phase::Closing;
+                self.stop_housekeeping();
+            }
+            Phase::Running | Phase::Draining if due => {}
+            Phase::Closing if self.medium.scheduler.is_idle() => {
+                if let Some(closer) = self.checkpoints.closer.take() {
+                    let flush_count = self.log.durable_through();
+                    self.outputs.push_back(Output::Answer(Box::new(move || {
+                        drop(closer.send(Ok(flush_count)))
+                    })));
+                    self.outputs.push_back(Output::Stopped(Error::Closed));
+                }
+                return false;
+            }
+            _ => return false,
+        }
+        let settled = self.medium.scheduler.is_durable(self.checkpoints.settled);
+        settled.then(|| self.begin_checkpoint()).is_some()
+    }
+
+    fn begin_checkpoint(&mut self) {
+        let (log, filled) = self.log.cut(&mut self.medium);
+        let rooted = self.medium.scheduler.promise();
+        for extent in filled {
+            self.medium.extents.seal(extent, rooted);
+        }
+        let manifest = Manifest {
+            openings: self.checkpoints.openings,
+            closed: self.phase == Phase::Closing,
+            log,
+            survivors: self.reclaim.logged_survivors,
+            tally: self.index.tally,
+            usages: self.medium.extents.iter().map(|(_, extent)| extent.usage).collect(),
+            runs: Vec::new(),
+        };
+        self.index.frozen = Some(std::mem::take(&mut self.index.memtable));
+        self.checkpoints.running = Some(Checkpoint {
+            manifest,
+            logged: self.log.dependency(),
+            builder: RunBuilder::new(self.index.next_run_id(), self.config.leaf_bytes),
+            rooted,
+            root_written: false,
+            replies: self.checkpoints.next.take().unwrap_or_default(),
+        });
+        self.walks.start(Job::Checkpoint);
+    }
+
+    /// Writes what there is of the run and, once that is all of it, the manifest and the root.
+    /// Gives up, to be called again, if there is no free extent.
+    fn write_root(&mut self) -> Option<()> {
+        let Self { checkpoints, medium, index, index_stream, .. } = self;
+        let checkpoint = checkpoints.running.as_mut().filter(|running| !running.root_written)?;
+        checkpoint.builder.store(index_stream, medium, &mut index.cache, 0)?;
+        checkpoint.builder.finished.then_some(())?;
+
+        let new_run = Some(&checkpoint.builder.run).filter(|run| !run.leaves.is_empty());
+        let runs: Vec<_> = new_run.into_iter().chain(index.runs.iter().map(|run| &**run)).collect();
+        checkpoint.manifest.runs = runs.iter().map(|run| run.directory.clone()).collect();
+        let manifest: Vec<Mirrored> = codec::encode(&checkpoint.manifest)
+            .chunks(medium.geometry.piece_bytes() as usize)
+            .map(|piece| index_stream.append(medium, piece, 0))
+            .collect::<Option<_>>()?;
+        let named = runs.iter().flat_map(|run| run.extents.iter().copied());
+        let named: BTreeSet<ExtentId> = named
+            .chain(manifest.iter().map(|piece| piece.place.extent))
+            .chain(self.merges.extents_in_use())
+            .collect();
+
+        let written = index_stream.write_out(medium);
+        let scheduler = &mut medium.scheduler;
+        let written = scheduler.and(written, self.merges.abandoned_writes);
+        let written = scheduler.edge(Edge::RunBeforeRoot, written);
+        let ready = scheduler.and(written, scheduler.edge(Edge::LogBeforeRoot, checkpoint.logged));
+
+        checkpoints.generation += 1;
+        let (label, geometry, generation) =
+            (checkpoints.label, medium.geometry, checkpoints.generation);
+        let area = Root { label, geometry, generation, manifest }.encode_area();
+        let [first, second] = root::area_offsets(geometry.disk_bytes);
+        let first = scheduler.write(first, area.clone(), Priority::Background, ready);
+        let after = if scheduler.keeps(Edge::RootBeforeRoot) { first } else { ready };
+        let second = scheduler.write(second, area, Priority::Background, after);
+        scheduler.keep(checkpoint.rooted, &[first, second]);
+        scheduler.want(checkpoint.rooted);
+        checkpoint.root_written = true;
+
+        let after = scheduler.edge(Edge::RootBeforeReset, checkpoint.rooted);
+        let unnamed =
+            medium.extents.iter().filter(|(id, e)| e.role == Role::Index && !named.contains(id));
+        for extent in unnamed.map(|(id, _)| id).collect::<Vec<_>>() {
+            medium.extents.begin_reset(extent);
+            medium.scheduler.reset(extent, &[after]);
+        }
+        self.merges.retired = false;
+        Some(())
+    }
+
+    fn end_checkpoint(&mut self) -> bool {
+        let scheduler = &self.medium.scheduler;
+        let done = self.checkpoints.running.take_if(|running| scheduler.is_durable(running.rooted));
+        let Some(Checkpoint { builder, replies, .. }) = done else { return false };
+        let grew = !builder.run.leaves.is_empty();
+        self.index.install(builder.run, &[]);
+        self.index.frozen = None;
+        self.checkpoints.completed += 1;
+        self.stats.checkpoints += 1;
+        self.review_index(grew);
+        for reply in replies {
+            self.answer(reply, Ok(()), Dependency::NONE);
+        }
+        true
+    }
+}

@@ -1,0 +1,186 @@
+//! Chunks that are needed although the index may not say so: those of uploads not yet committed,
+//! and those of objects that were replaced while somebody was reading them.
+//!
+//! A hold keeps bytes alive, but does not keep them in place. Reclamation moves held chunks like
+//! any others and tells the hold, so a slow client cannot stop an extent from being reset.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use crate::chunk::Chunk;
+use crate::entry::{Chunks, Entry};
+use crate::medium::Medium;
+use crate::{Block, Key};
+
+/// Names an upload or a reader.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct HoldId(u64);
+
+#[derive(Default)]
+pub struct Upload {
+    /// As announced.
+    pub size_bytes: u64,
+    pub received_bytes: u64,
+    /// Received, and not in the log yet.
+    pub buffer: VecDeque<Block>,
+    pub buffer_bytes: u64,
+    pub chunks: Chunks,
+    /// The room promised to what is not in the log yet. `None` until the upload is admitted.
+    pub reserved_bytes: Option<u64>,
+    /// What it added to [`Holds::committed_bytes`].
+    pub committed_bytes: u64,
+    /// Its last chunk, with the metadata, is in the log.
+    pub complete: bool,
+    /// Reclamation found that one of its chunks had rotted.
+    pub damaged: bool,
+}
+
+/// One version of one object, shared by all who are reading it.
+pub struct Snapshot {
+    pub key: Key,
+    pub entry: Entry,
+    readers: u32,
+    /// The index has moved on, so its chunks are held in its own name.
+    orphaned: bool,
+}
+
+#[derive(Default)]
+pub struct Holds {
+    uploads: FxHashMap<HoldId, Upload>,
+    /// Each reader's snapshot, once it has one. A snapshot has the id of its first reader.
+    readers: FxHashMap<HoldId, Option<HoldId>>,
+    snapshots: FxHashMap<HoldId, Snapshot>,
+    /// The snapshots that the index still agrees with.
+    current: FxHashMap<Key, HoldId>,
+    next_id: u64,
+    /// The sum of the uploads' reservations.
+    pub reserved_bytes: u64,
+    /// What commits have brought that wait for their turn in the log.
+    pub committed_bytes: u64,
+}
+
+impl Holds {
+    pub fn new_upload(&mut self, size_bytes: u64) -> HoldId {
+        let id = self.next_id();
+        self.uploads.insert(id, Upload { size_bytes, ..Upload::default() });
+        id
+    }
+
+    pub fn new_reader(&mut self) -> HoldId {
+        let id = self.next_id();
+        self.readers.insert(id, None);
+        id
+    }
+
+    pub fn upload(&mut self, id: HoldId) -> Option<&mut Upload> {
+        self.uploads.get_mut(&id)
+    }
+
+    pub fn snapshot(&self, reader: HoldId) -> Option<&Snapshot> {
+        self.snapshots.get(self.readers.get(&reader)?.as_ref()?)
+    }
+
+    /// Gives `reader`, unless it has gone, the entry that the index now has for `key`.
+    pub fn open(&mut self, reader: HoldId, key: &Key, entry: Entry) {
+        let Some(slot) = self.readers.get_mut(&reader) else { return };
+        let id = *self.current.entry(key.clone()).or_insert(reader);
+        *slot = Some(id);
+        let new = || Snapshot { key: key.clone(), entry, readers: 0, orphaned: false };
+        self.snapshots.entry(id).or_insert_with(new).readers += 1;
+    }
+
+    /// Follows a change to the index. Readers follow their object when it is moved or found
+    /// damaged. When it is replaced, even by a mended copy, they keep the chunks that they have.
+    pub fn entry_changed(&mut self, key: &[u8], new: Option<&Entry>, medium: &mut Medium) {
+        let Some(snapshot) = self.current.get(key).and_then(|id| self.snapshots.get_mut(id)) else {
+            return;
+        };
+        let stamps =
+            |entry: &Entry| entry.chunks().iter().map(|chunk| chunk.stamp).collect::<Vec<_>>();
+        let old = &snapshot.entry;
+        match new.filter(|new| new.version == old.version && stamps(new) == stamps(old)) {
+            Some(new) => snapshot.entry = new.clone(),
+            None => {
+                snapshot.orphaned = true;
+                snapshot.entry.chunks().iter().for_each(|chunk| hold(chunk, medium));
+                self.current.remove(key);
+            }
+        }
+    }
+
+    /// Notes that `chunk` of an upload is in the log.
+    pub fn add_chunk(&mut self, id: HoldId, chunk: Chunk, medium: &mut Medium) {
+        let Some(upload) = self.uploads.get_mut(&id) else { return };
+        let reserved = upload.reserved_bytes.get_or_insert(0);
+        let spent = u64::from(chunk.footprint(&medium.geometry)).min(*reserved);
+        *reserved -= spent;
+        self.reserved_bytes -= spent;
+        upload.chunks.push(chunk);
+        hold(&chunk, medium);
+    }
+
+    pub fn release(&mut self, id: HoldId, medium: &mut Medium) {
+        if let Some(upload) = self.uploads.remove(&id) {
+            self.reserved_bytes -= upload.reserved_bytes.unwrap_or(0);
+            self.committed_bytes -= upload.committed_bytes;
+            upload.chunks.iter().for_each(|chunk| unhold(chunk, medium));
+        }
+        let Some(Some(id)) = self.readers.remove(&id) else { return };
+        let snapshot = self.snapshots.get_mut(&id).expect("a snapshot outlives its readers");
+        snapshot.readers -= 1;
+        if snapshot.readers == 0 {
+            if snapshot.orphaned {
+                snapshot.entry.chunks().iter().for_each(|chunk| unhold(chunk, medium));
+            } else {
+                self.current.remove(&snapshot.key);
+            }
+            self.snapshots.remove(&id);
+        }
+    }
+
+    /// Every chunk that is held, once for each hold.
+    pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        let orphans = self.snapshots.values().filter(|snapshot| snapshot.orphaned);
+        let uploaded = self.uploads.values().flat_map(|upload| &upload.chunks);
+        uploaded.chain(orphans.flat_map(|snapshot| snapshot.entry.chunks()))
+    }
+
+    /// Points the holds at the new place of each chunk that `moved` knows, and says was intact.
+    pub fn relocate(
+        &mut self,
+        moved: impl Fn(&Chunk) -> Option<(Chunk, bool)>,
+        medium: &mut Medium,
+    ) {
+        let mut follow = |chunks: &mut Chunks| {
+            let mut intact = true;
+            for chunk in chunks {
+                let Some((new, was_intact)) = moved(chunk) else { continue };
+                hold(&new, medium);
+                unhold(&std::mem::replace(chunk, new), medium);
+                intact &= was_intact;
+            }
+            intact
+        };
+        for upload in self.uploads.values_mut() {
+            upload.damaged |= !follow(&mut upload.chunks);
+        }
+        let orphans = self.snapshots.values_mut().filter(|snapshot| snapshot.orphaned);
+        for object in orphans.filter_map(|snapshot| snapshot.entry.object.as_mut()) {
+            follow(&mut object.chunks);
+        }
+    }
+
+    fn next_id(&mut self) -> HoldId {
+        self.next_id += 1;
+        HoldId(self.next_id)
+    }
+}
+
+fn hold(chunk: &Chunk, medium: &mut Medium) {
+    medium.extents.hold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
+}
+
+fn unhold(chunk: &Chunk, medium: &mut Medium) {
+    medium.extents.unhold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
+}

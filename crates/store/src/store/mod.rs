@@ -1,0 +1,297 @@
+//! The store of one disk, as a state machine.
+//!
+//! It takes requests and I/O completions, and gives out I/O and answers. It has no thread, clock
+//! or randomness of its own, so whoever drives it chooses the interleaving, and can replay it.
+//!
+//! A write takes effect in memory when its record joins the log, in one step with no I/O. Nobody
+//! is told of it, writer or reader, until that record is durable. As the log survives a crash by
+//! prefix, so does the history of the store.
+
+mod audit;
+mod checkpoint;
+mod holds;
+mod merge;
+mod operation;
+mod read;
+mod reclaim;
+mod scrub;
+mod space;
+mod survey;
+mod sweep;
+mod walks;
+mod write;
+
+use std::collections::VecDeque;
+
+use cairn_disk::{Completion, Io, Priority};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use self::checkpoint::Checkpoints;
+pub use self::holds::HoldId;
+use self::holds::Holds;
+use self::merge::Merges;
+pub use self::operation::{Answer, Outcome};
+use self::operation::{Operation, Queues};
+use self::read::ObjectRead;
+use self::reclaim::Reclaim;
+use self::scrub::Scrub;
+use self::sweep::Purpose;
+use self::walks::{WalkId, Walks};
+use crate::chunk::Sectors;
+use crate::index::{Index, IndexStream, Load, Loaded};
+use crate::log::{Log, Position};
+use crate::medium::Medium;
+use crate::recovery::Recovered;
+use crate::scheduler::{Dependency, Notice, Scheduler};
+use crate::{Config, Edge, Error, Event, Stats};
+
+/// Whom a read is for.
+pub enum Reading {
+    Object(ObjectRead),
+    Leaves(Load, Loader),
+    Sweep(Purpose),
+    IndexScrub,
+}
+
+/// Who missed a leaf.
+pub enum Loader {
+    Operation(Operation),
+    Walk(WalkId),
+}
+
+/// What the store has for the world, beside I/O.
+pub enum Output {
+    Answer(Answer),
+    Event(Event),
+    /// The store is over, and must be dropped. Whatever it has not answered gets this error.
+    Stopped(Error),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    /// Takes no new requests, and finishes the writes that it has.
+    Draining,
+    /// Writes its last checkpoint.
+    Closing,
+    /// Part of the index is lost. It can no longer tell what is live, so it only reads.
+    Crippled,
+}
+
+pub struct Store {
+    config: Config,
+    phase: Phase,
+    medium: Medium,
+    log: Log,
+    index: Index,
+    index_stream: IndexStream,
+    holds: Holds,
+    queues: Queues,
+    walks: Walks,
+    checkpoints: Checkpoints,
+    merges: Merges,
+    reclaim: Reclaim,
+    scrub: Scrub,
+    /// The records so far are to be vouched for even if no other batch comes.
+    vouch_due: bool,
+    /// The next request for room is granted whatever the reserves. See `relieve_stall`.
+    last_resort: bool,
+    stamps: Xoshiro256PlusPlus,
+    outputs: VecDeque<Output>,
+    stats: Stats,
+}
+
+impl Store {
+    /// A store that may take requests once the outcome, its first checkpoint, has come.
+    pub fn new(recovered: Recovered, config: Config, seed: u64) -> (Self, Outcome<()>) {
+        let Recovered { opened, geometry, extents, runs, memtable, tally, .. } = recovered;
+        let config = config.fitted_to(&geometry);
+        let mut scheduler = Scheduler::new(config.window_bytes, config.omit);
+
+        // What recovery read may be only in a cache that the last process left behind.
+        let mut settled = scheduler.inherited();
+        for (offset, area) in recovered.root_repairs {
+            settled = scheduler.write(offset, area, Priority::Foreground, settled);
+        }
+        let settled = scheduler.edge(Edge::RecoveryBeforeWrite, settled);
+        scheduler.want(settled);
+
+        let mut stamps = Xoshiro256PlusPlus::seed_from_u64(seed ^ opened.openings.rotate_right(16));
+        let position = Position { salt: stamps.random(), ..recovered.log };
+        let mut store = Self {
+            phase: Phase::Running,
+            medium: Medium { geometry, extents, scheduler },
+            log: Log::new(position, recovered.replayed, &config),
+            index: Index::new(runs, memtable, tally, config.index_cache_bytes),
+            index_stream: recovered.index_stream,
+            holds: Holds::default(),
+            queues: Queues::default(),
+            walks: Walks::default(),
+            checkpoints: Checkpoints::new(&opened, recovered.generation, settled),
+            merges: Merges::new(recovered.index_worn),
+            reclaim: Reclaim::new(recovered.survivors),
+            scrub: Scrub::default(),
+            vouch_due: false,
+            last_resort: false,
+            stamps,
+            outputs: VecDeque::new(),
+            stats: Stats::default(),
+            config,
+        };
+        store.warm_index();
+        let ready = store.checkpoint();
+        (store, ready)
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion) {
+        self.medium.scheduler.handle_completion(completion);
+        self.advance();
+    }
+
+    /// Marks the passing of about a second.
+    pub fn handle_tick(&mut self) {
+        self.vouch_due = true;
+        self.reclaim.tick();
+        self.advance();
+    }
+
+    pub fn poll_io(&mut self) -> Option<Io> {
+        self.medium.scheduler.poll_io()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Why a new request would not be served, if it would not.
+    pub fn refusal(&self) -> Option<Error> {
+        match self.phase {
+            Phase::Running => None,
+            Phase::Draining | Phase::Closing => Some(Error::Closed),
+            Phase::Crippled => Some(Error::Unknown),
+        }
+    }
+
+    pub fn stats(&self) -> Stats {
+        let Medium { extents, scheduler, .. } = &self.medium;
+        Stats {
+            flush_count: self.log.durable_through(),
+            capacity_bytes: self.capacity_bytes(),
+            used_bytes: self.used_bytes(),
+            live_bytes: extents.live_bytes,
+            free_extents: extents.free_count(),
+            resetting_extents: extents.resetting,
+            entries: self.index.tally.entries,
+            index_runs: self.index.runs.len(),
+            index_bytes: self.index.runs.iter().map(|run| run.bytes).sum(),
+            index_memory_bytes: self.index.memory_bytes(),
+            queued_bytes: scheduler.pending_bytes() + self.holds.committed_bytes,
+            checkpointing: self.checkpoints.is_running(),
+            moving: self.reclaim.is_moving(),
+            io: scheduler.stats,
+            ..self.stats
+        }
+    }
+
+    /// Does whatever has become possible, until nothing more is.
+    fn advance(&mut self) {
+        loop {
+            self.log.settle(&self.medium);
+            while let Some(notice) = self.medium.scheduler.poll_notice() {
+                self.handle_notice(notice);
+            }
+            let progressed = self.keep_house();
+            self.log.commit(&mut self.medium);
+            if !progressed && !self.medium.scheduler.has_notices() && !self.relieve_stall() {
+                break;
+            }
+        }
+    }
+
+    /// One round of everything that waits for something. Returns whether another may do more.
+    fn keep_house(&mut self) -> bool {
+        let mut progressed = self.advance_checkpoint();
+        if matches!(self.phase, Phase::Running | Phase::Draining) && self.checkpoints.has_opened() {
+            progressed |= self.advance_merges();
+            progressed |= self.advance_reclaim();
+            self.advance_scrub();
+            progressed |= self.resume_waiting();
+            self.reset_empty_extents();
+        }
+        self.release_barriers();
+        self.schedule_walks();
+        progressed
+    }
+
+    fn handle_notice(&mut self, notice: Notice<Answer, (crate::extent::Place, Reading)>) {
+        match notice {
+            Notice::Answer(answer) => self.outputs.push_back(Output::Answer(answer)),
+            Notice::Reset(extent) => self.medium.extents.end_reset(extent),
+            Notice::Resumed => self.step_walks(),
+            Notice::Read((start, reading), result) => {
+                let sectors = result.ok().map(|bytes| Sectors { start, bytes });
+                match reading {
+                    Reading::Object(read) => self.handle_object_read(read, sectors),
+                    Reading::Leaves(load, loader) => self.handle_leaves(load, loader, sectors),
+                    Reading::Sweep(purpose) => self.handle_sweep_read(purpose, sectors),
+                    Reading::IndexScrub => self.handle_index_scrub(sectors),
+                }
+            }
+            Notice::Failed(error) => {
+                self.outputs.push_back(Output::Event(Event::Failed(Error::Failed(error.clone()))));
+                self.outputs.push_back(Output::Stopped(Error::Failed(error)));
+            }
+        }
+    }
+
+    fn load_leaves(&mut self, load: Load, loader: Loader) {
+        let priority = match loader {
+            Loader::Operation(_) => Priority::Foreground,
+            Loader::Walk(_) => self.housekeeping_priority(),
+        };
+        let span = load.span(&self.medium.geometry);
+        self.medium.read(span, priority, Dependency::NONE, Reading::Leaves(load, loader));
+    }
+
+    fn handle_leaves(&mut self, load: Load, mut loader: Loader, sectors: Option<Sectors>) {
+        let pocket = match &mut loader {
+            Loader::Operation(operation) => &mut operation.pocket,
+            Loader::Walk(walk) => match self.walks.pocket(*walk) {
+                Some(pocket) => pocket,
+                None => return,
+            },
+        };
+        let loaded = self.index.handle_load(load, sectors.as_ref(), pocket, &self.medium.geometry);
+        match (loaded, loader) {
+            (Loaded::Done, Loader::Operation(operation)) => self.resume(operation),
+            (Loaded::Done, Loader::Walk(walk)) => self.walks.wake(walk),
+            (Loaded::Again(load), loader) => {
+                self.stats.rereads += 1;
+                self.merges.rewrite_all();
+                self.load_leaves(load, loader);
+            }
+            (Loaded::Lost, loader) => {
+                if let Loader::Operation(operation) = loader {
+                    self.refuse(operation, Error::Unknown);
+                }
+                self.cripple();
+            }
+        }
+    }
+
+    fn cripple(&mut self) {
+        if std::mem::replace(&mut self.phase, Phase::Crippled) != Phase::Crippled {
+            self.stop_housekeeping();
+            self.checkpoints.abandon();
+            self.refuse_waiting(&Error::Unknown);
+            self.outputs.push_back(Output::Event(Event::Failed(Error::Unknown)));
+        }
+    }
+
+    fn stop_housekeeping(&mut self) {
+        self.walks.clear();
+        self.merges.clear();
+        self.scrub = Scrub::default();
+    }
+}

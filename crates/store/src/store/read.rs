@@ -1,0 +1,246 @@
+//! Gets and scans. Nothing is shown before it is durable, and no byte before it is verified.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+
+use super::operation::{Halt, Kind, Reply};
+use super::space::Need;
+use super::{HoldId, Outcome, Output, Phase, Reading, Store};
+use crate::chunk::{Chunk, Sectors, Slot};
+use crate::entry::Entry;
+use crate::index::{Layers, Stop};
+use crate::probe::ATTEMPTS;
+use crate::scheduler::Dependency;
+use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, Span, Stat, Version};
+
+/// The most that one read brings, not counting checksums.
+const READ_BYTES: u32 = 1 << 20;
+/// Reading through a gap this short is cheaper than a second read.
+const GAP_BYTES: u32 = 128 << 10;
+/// The most entries that one page goes through.
+const PAGE_ENTRIES: usize = 4096;
+
+/// The reading of one [`Span`].
+pub struct ObjectRead {
+    reader: HoldId,
+    /// What is still to be read.
+    span: Span,
+    piece: Piece,
+    /// What the read in flight covers.
+    parts: Vec<Part>,
+    failures: u8,
+    reply: Reply<Piece>,
+}
+
+/// A block, and the stamp of its chunk.
+struct Part {
+    slot: Slot,
+    stamp: u32,
+    /// Where in the body it starts, or `None` for the metadata.
+    offset: Option<u64>,
+}
+
+impl Store {
+    pub fn stat(&mut self, key: Key) -> Outcome<Option<Stat>> {
+        self.request(Kind::Read, move |store, pocket| {
+            let found = store.index.get(&key, pocket)?;
+            let stat = found.entry.map(|entry| entry.stat(&store.medium.geometry));
+            Ok(store.show(stat, found.dependency))
+        })
+    }
+
+    /// A new reader, and what it has to read.
+    pub fn open(&mut self, key: Key) -> (HoldId, Outcome<Option<Stat>>) {
+        let reader = self.holds.new_reader();
+        let outcome = self.request(Kind::Read, move |store, pocket| {
+            let found = store.index.get(&key, pocket)?;
+            let stat = found.entry.as_ref().map(|entry| entry.stat(&store.medium.geometry));
+            if let Some(entry) = found.entry {
+                store.holds.open(reader, &key, entry);
+            }
+            Ok(store.show(stat, found.dependency))
+        });
+        (reader, outcome)
+    }
+
+    pub fn scan(&mut self, start: Key, end: Option<Key>, limit: usize) -> Outcome<Page> {
+        self.request(Kind::Read, move |store, pocket| {
+            let (mut entries, mut from) = (Vec::new(), start.to_vec());
+            let (mut visited, mut newest, mut past_end) = (0, Dependency::NONE, false);
+            let stop =
+                store.index.walk(Layers::All, &mut from, pocket, |key, value, dependency| {
+                    past_end = end.as_ref().is_some_and(|end| key >= &end[..]);
+                    if past_end {
+                        return ControlFlow::Break(());
+                    }
+                    let stat = Entry::decode(value).map(|entry| entry.stat(&store.medium.geometry));
+                    entries.extend(stat.map(|stat| (Bytes::copy_from_slice(key), stat)));
+                    // A batch is durable only with all before it, so the newest stands for the rest.
+                    (visited, newest) = (visited + 1, newest.max(dependency));
+                    let full = entries.len() >= limit || visited == PAGE_ENTRIES;
+                    if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                });
+            let next = match stop {
+                // A page is one moment's view, so it ends where it would have had to wait.
+                Stop::Missed(miss) if visited == 0 => return Err(miss.into()),
+                Stop::Missed(_) | Stop::Paused => (!past_end).then(|| from.into()),
+                Stop::End => None,
+            };
+            Ok(store.show(Page { entries, next }, newest))
+        })
+    }
+
+    pub fn read(&mut self, reader: HoldId, span: Span) -> Outcome<Piece> {
+        if matches!(self.phase, Phase::Draining | Phase::Closing) {
+            return Outcome::Now(Err(Error::Closed));
+        }
+        let (reply, outcome) = Outcome::later();
+        let piece = Piece { offset: span.range.start, ..Piece::default() };
+        self.read_on(ObjectRead { reader, span, piece, parts: Vec::new(), failures: 0, reply });
+        if self.medium.scheduler.has_notices() {
+            self.advance();
+        }
+        outcome
+    }
+
+    fn show<T>(&self, answer: T, after: Dependency) -> (T, Dependency) {
+        (answer, self.medium.scheduler.edge(Edge::BatchBeforeSight, after))
+    }
+
+    /// Issues the next read, from wherever the chunks are now, or answers if there is none.
+    fn read_on(&mut self, mut read: ObjectRead) {
+        let Some(snapshot) = self.holds.snapshot(read.reader) else {
+            return self.answer(read.reply, Err(Error::Closed), Dependency::NONE);
+        };
+        let entry = &snapshot.entry;
+        if entry.is_damaged() && entry.chunks().is_empty() {
+            return self.answer(read.reply, Err(Error::Damaged(entry.version)), Dependency::NONE);
+        }
+        read.parts = plan(entry.chunks(), &read.span, &self.medium.geometry);
+        let (Some(first), Some(last)) = (read.parts.first(), read.parts.last()) else {
+            if read.span.metadata {
+                read.piece.metadata = Some(Bytes::new());
+            }
+            return self.answer(read.reply, Ok(read.piece), Dependency::NONE);
+        };
+        let (span, priority) = ((first.slot.place, last.slot.end()), read.span.priority);
+        self.medium.read(span, priority, Dependency::NONE, Reading::Object(read));
+    }
+
+    pub(super) fn handle_object_read(&mut self, mut read: ObjectRead, sectors: Option<Sectors>) {
+        let verify =
+            |part: &Part| sectors.as_ref().and_then(|s| part.slot.verify(s)).ok_or(part.stamp);
+        match read.parts.iter().map(verify).collect::<Result<Vec<_>, _>>() {
+            Ok(blocks) => {
+                for (part, block) in read.parts.iter().zip(blocks) {
+                    match part.offset {
+                        None => {
+                            (read.span.metadata, read.piece.metadata) =
+                                (false, Some(block.bytes().clone()))
+                        }
+                        Some(offset) if read.piece.blocks.is_empty() => {
+                            (read.piece.offset, read.span.range) = (offset, 0..0);
+                            read.piece.blocks.push(block);
+                        }
+                        Some(_) => read.piece.blocks.push(block),
+                    }
+                }
+                read.failures = 0;
+            }
+            Err(stamp) if read.failures + 1 == ATTEMPTS => {
+                if let Some(snapshot) = self.holds.snapshot(read.reader) {
+                    let (key, version) = (snapshot.key.clone(), snapshot.entry.version);
+                    return self.condemn(key, version, stamp, Some(read.reply));
+                }
+            }
+            Err(_) => {
+                read.failures += 1;
+                self.stats.rereads += 1;
+            }
+        }
+        self.read_on(read);
+    }
+
+    /// Records that the chunk with `stamp` has lost bytes, if the entry of `key` still has it. The
+    /// reader is told only then, or the repair that it asks for would be taken for a duplicate.
+    pub(super) fn condemn(
+        &mut self,
+        key: Key,
+        version: Version,
+        stamp: u32,
+        reader: Option<Reply<Piece>>,
+    ) {
+        let mut reader = reader.map(|reply| Condolence(Some(reply), version));
+        if self.refusal().is_some() {
+            return;
+        }
+        self.start(Kind::Write, move |store, pocket| {
+            let found = store.index.get(&key, pocket)?.entry;
+            let has_chunk = |entry: &Entry| entry.chunks().iter().any(|chunk| chunk.stamp == stamp);
+            if let Some(old) = found.filter(|entry| entry.version == version && has_chunk(entry)) {
+                store.mark_damaged(&key, &old)?;
+            }
+            drop(reader.take());
+            Ok(((), store.index.dependency_of(&key)))
+        });
+    }
+
+    fn mark_damaged(&mut self, key: &Key, old: &Entry) -> Result<(), Halt> {
+        if !old.is_damaged() {
+            self.need(Need::Record)?;
+            self.update(key, Some(old), Some(&old.clone().into_damaged()));
+        }
+        self.outputs
+            .push_back(Output::Event(Event::Damaged { key: key.clone(), version: old.version }));
+        Ok(())
+    }
+}
+
+/// Tells a reader that its bytes are lost when it is dropped, however the recording of that ends.
+struct Condolence(Option<Reply<Piece>>, Version);
+
+impl Drop for Condolence {
+    fn drop(&mut self) {
+        if let Some(reply) = self.0.take() {
+            drop(reply.send(Err(Error::Damaged(self.1))));
+        }
+    }
+}
+
+/// The blocks that the next disk read for `span` should cover, in the order that they lie in.
+fn plan(chunks: &[Chunk], span: &Span, geometry: &Geometry) -> Vec<Part> {
+    let follows = |parts: &[Part], next: &Slot| {
+        parts.last().is_none_or(|last| {
+            (last.slot.end()..last.slot.end().plus(GAP_BYTES)).contains(&next.place)
+        })
+    };
+    let mut parts: Vec<Part> = Vec::new();
+    let mut offset = 0;
+    'body: for chunk in chunks.iter().filter(|_| !span.range.is_empty()) {
+        if offset + u64::from(chunk.body_bytes) <= span.range.start {
+            offset += u64::from(chunk.body_bytes);
+            continue;
+        }
+        for slot in chunk.body(geometry) {
+            let enough =
+                parts.first().is_some_and(|first| first.slot.place.plus(READ_BYTES) <= slot.place);
+            if offset >= span.range.end || enough || !follows(&parts, &slot) {
+                break 'body;
+            }
+            if offset + u64::from(slot.bytes) > span.range.start {
+                parts.push(Part { slot, stamp: chunk.stamp, offset: Some(offset) });
+            }
+            offset += u64::from(slot.bytes);
+        }
+    }
+    if let Some(last) = chunks.last().filter(|_| span.metadata)
+        && let Some(slot) = last.metadata(geometry)
+    {
+        if !follows(&parts, &slot) {
+            parts.clear();
+        }
+        parts.push(Part { slot, stamp: last.stamp, offset: None });
+    }
+    parts
+}

@@ -1,0 +1,317 @@
+//! Reclamation: moving what is live out of an extent, so that it can be reset.
+//!
+//! ```text
+//! read ─> write to a survivors' extent ─> durable ─> index updates ─> vouched for ─> reset
+//! ```
+//!
+//! Survivors are kept apart from new data, as what has lived this long is likely to live longer.
+//! An extent is reset when its count of needed bytes reaches zero, and for no other reason: if a
+//! sweep ever missed a chunk, the result would be an extent that stays, not one that goes.
+
+use std::collections::VecDeque;
+
+use cairn_disk::Buffer;
+
+use super::space::Need;
+use super::sweep::{Purpose, Sweeper, Swept};
+use super::{Output, Store};
+use crate::chunk::Chunk;
+use crate::entry::Entry;
+use crate::extent::{Extent, ExtentId, Place, Role};
+use crate::log::Record;
+use crate::scheduler::Dependency;
+use crate::{Edge, Event, Key, Policy};
+
+/// How many stretches may be written and not yet in the index.
+const MOVES_IN_FLIGHT: usize = 8;
+
+/// Chunks that were copied together, and whose owners do not know yet.
+struct Move {
+    /// From where, to where, and whether it was intact. In the order of the first.
+    chunks: Vec<(Chunk, Chunk, bool)>,
+    /// How many of them no entry points at any more.
+    done: usize,
+    /// Where the next survivors go.
+    end: Place,
+    written: Dependency,
+}
+
+impl Move {
+    fn moved(&self, chunk: &Chunk) -> Option<(Chunk, bool)> {
+        let nth = self.chunks.binary_search_by_key(chunk, |moved| moved.0).ok()?;
+        Some((self.chunks[nth].1, self.chunks[nth].2))
+    }
+}
+
+#[derive(Default)]
+pub struct Reclaim {
+    pub sweeper: Sweeper,
+    /// How many more extents to take from this survey before making a fresh choice.
+    victims_left: usize,
+    moves: VecDeque<Move>,
+    /// Where the next survivors go.
+    survivors: Option<Place>,
+    /// The same, as far as the log knows.
+    pub logged_survivors: Option<Place>,
+    /// No chunk has been put since the last tick.
+    quiet: bool,
+    /// Nor in the tick before, so the disk has time to build up slack.
+    idle: bool,
+    /// One extent is to be reclaimed, needed or not.
+    forced: bool,
+    /// Nothing was worth reclaiming, after this many checkpoints and released bytes.
+    barren_at: Option<(u64, u64)>,
+}
+
+impl Reclaim {
+    pub fn new(survivors: Option<Place>) -> Self {
+        Self { survivors, logged_survivors: survivors, ..Self::default() }
+    }
+
+    pub fn tick(&mut self) {
+        self.idle = std::mem::replace(&mut self.quiet, true);
+    }
+
+    pub fn disturb(&mut self) {
+        (self.quiet, self.idle) = (false, false);
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.sweeper.is_busy()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.sweeper.at.is_some() || !self.moves.is_empty()
+    }
+
+    pub fn survivor_extents(&self) -> impl Iterator<Item = ExtentId> {
+        let places = self.moves.iter().map(|moved| moved.end).chain(self.survivors);
+        places.chain(self.logged_survivors).map(|place| place.extent)
+    }
+}
+
+impl Store {
+    /// Reclaims one extent, if any has garbage enough.
+    pub fn reclaim(&mut self) {
+        self.reclaim.forced = true;
+        self.advance();
+    }
+
+    /// Returns whether it got anywhere.
+    pub(super) fn advance_reclaim(&mut self) -> bool {
+        let mut progressed = false;
+        while self.apply_move() {
+            progressed = true;
+        }
+        while !self.reclaim.sweeper.is_busy() && self.sweep_for_reclaim() {
+            progressed = true;
+        }
+        // While the sweep goes on, its writes can wait for somebody else's flush.
+        if let Some(last) = self.reclaim.moves.back().filter(|_| !self.reclaim.sweeper.is_busy()) {
+            self.medium.scheduler.want(last.written);
+        }
+        progressed
+    }
+
+    /// Schedules the reset of every extent that has become empty.
+    pub(super) fn reset_empty_extents(&mut self) {
+        let mind_holds = self.medium.scheduler.keeps(Edge::HoldBeforeReset);
+        while let Some(extent) = self.medium.extents.poll_empty(mind_holds) {
+            self.reclaim.sweeper.forget(extent);
+            self.scrub.sweeper.forget(extent);
+            let released = self.log.vouched(&mut self.medium);
+            let (extents, scheduler) = (&mut self.medium.extents, &mut self.medium.scheduler);
+            let released = scheduler.edge(Edge::IndexBeforeReset, released);
+            let passed =
+                scheduler.edge(Edge::CheckpointBeforeReset, extents[extent].replayed_until);
+            extents.begin_reset(extent);
+            scheduler.reset(extent, &[released, passed]);
+        }
+        // Otherwise resets ride on whatever batch comes next.
+        let extents = &self.medium.extents;
+        if self.vouch_due || (extents.resetting > 0 && extents.free_count() < self.low_water()) {
+            self.vouch_due &= !self.log.vouch(&mut self.medium);
+        }
+    }
+
+    /// Takes one step, and returns whether there was one to take.
+    fn sweep_for_reclaim(&mut self) -> bool {
+        let Reclaim { sweeper, moves, .. } = &self.reclaim;
+        if !sweeper.stretch.is_empty() {
+            return self.write_survivors();
+        } else if moves.len() >= MOVES_IN_FLIGHT {
+            return false;
+        } else if sweeper.at.is_some() {
+            self.sweep_on(Purpose::Reclaim);
+            return true;
+        } else if !self.wants_victim() {
+            return false;
+        }
+        match self.rank(self.reclaim.sweeper.unswept.iter().copied()).first() {
+            Some(&victim) if self.reclaim.victims_left > 0 => {
+                self.reclaim.victims_left -= 1;
+                self.reclaim.forced = false;
+                self.stats.reclaimed_extents += 1;
+                self.begin_sweep(Purpose::Reclaim, victim);
+                true
+            }
+            // The moves in flight need the survey that they came from.
+            _ => self.reclaim.moves.is_empty() && self.survey_victims(),
+        }
+    }
+
+    fn wants_victim(&self) -> bool {
+        let (extents, geometry) = (&self.medium.extents, &self.medium.geometry);
+        let mut target = self.low_water();
+        if self.reclaim.idle {
+            let needed = (self.used_bytes() / u64::from(geometry.extent_bytes))
+                .min(geometry.extents().into());
+            target = target
+                .max((geometry.extents() - needed as u32) / 3)
+                .min(target + geometry.extents() / 8);
+        }
+        self.reclaim.forced || extents.free_count() + extents.resetting < target
+    }
+
+    /// With so little room, only the extent that is quickest to empty will do.
+    fn is_desperate(&self) -> bool {
+        let extents = &self.medium.extents;
+        extents.free_count() + extents.resetting < self.floor(Need::Record)
+    }
+
+    fn survey_victims(&mut self) -> bool {
+        let state = (self.stats.checkpoints, self.medium.extents.released_bytes);
+        let barren = self.reclaim.barren_at == Some(state);
+        let victims =
+            if barren { Vec::new() } else { self.rank(self.medium.extents.iter().map(|e| e.0)) };
+        if victims.is_empty() {
+            self.reclaim.sweeper = Sweeper::default();
+            (self.reclaim.barren_at, self.reclaim.forced) = (Some(state), false);
+            return false;
+        }
+        self.begin_survey(Purpose::Reclaim, victims);
+        // By the time the better half is done, others may have overtaken the rest.
+        self.reclaim.victims_left = self.reclaim.sweeper.unswept.len().div_ceil(2);
+        true
+    }
+
+    /// Those of `extents` whose emptying would gain room, best first.
+    fn rank(&self, extents: impl Iterator<Item = ExtentId>) -> Vec<ExtentId> {
+        let (table, geometry) = (&self.medium.extents, &self.medium.geometry);
+        let policy = if self.is_desperate() { Policy::Greedy } else { self.config.policy };
+        let score = |extent: &Extent| {
+            let live = extent.needed_bytes() as f64 / f64::from(geometry.extent_bytes);
+            let age = (table.clock - extent.usage.born + 1) as f64;
+            match policy {
+                Policy::Greedy => 1.0 - live,
+                Policy::CostBenefit => (1.0 - live) * age / (1.0 + live),
+            }
+        };
+        let gains =
+            |extent: &Extent| (1..geometry.packed_bytes().into()).contains(&extent.needed_bytes());
+        let sealed = extents.filter(|&id| table[id].role == Role::Sealed && gains(&table[id]));
+        let mut ranked: Vec<_> = sealed.map(|id| (score(&table[id]), id)).collect();
+        ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
+        ranked.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Writes as much of the stretch that was read as fits in the survivors' extent, or takes a
+    /// new one. Returns whether there was room for either.
+    fn write_survivors(&mut self) -> bool {
+        let geometry = self.medium.geometry;
+        let start = self.reclaim.survivors;
+        let mut end = start.map_or(geometry.extent_bytes, |start| start.offset);
+        let fitting = self.reclaim.sweeper.stretch.iter().take_while(|swept| {
+            end += swept.chunk.footprint(&geometry);
+            end <= geometry.extent_bytes
+        });
+        let (count, bytes) =
+            fitting.fold((0, 0), |(n, sum), swept| (n + 1, sum + swept.chunk.footprint(&geometry)));
+        let Some(start) = start.filter(|_| count > 0) else {
+            let room = self.has_room(Need::Survivors);
+            let extent = room.then(|| self.medium.extents.allocate(Role::Survivors)).flatten();
+            self.reclaim.survivors = extent.map(Place::start_of).or(start);
+            return extent.is_some();
+        };
+
+        let padded = geometry.round_up(bytes);
+        let mut buffer = Buffer::with_capacity(padded as usize);
+        let mut chunks = Vec::with_capacity(count);
+        for Swept { chunk, bytes, intact, .. } in self.reclaim.sweeper.stretch.drain(..count) {
+            let offset = buffer.len();
+            chunks.push((chunk, Chunk { place: start.plus(offset as u32), ..chunk }, intact));
+            // Even a damaged chunk moves as it is: its other blocks may be the last copy.
+            buffer.extend_from_slice(&bytes.unwrap_or_default());
+            buffer.resize(offset + chunk.footprint(&geometry) as usize);
+        }
+        buffer.resize(padded as usize);
+        let written = self.medium.write(
+            start,
+            buffer.freeze(),
+            self.housekeeping_priority(),
+            Dependency::NONE,
+        );
+        let earlier = self.reclaim.moves.back().map_or(Dependency::NONE, |moved| moved.written);
+        let written = self.medium.scheduler.and(earlier, written);
+        self.reclaim.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
+        self.reclaim.survivors = Some(start.plus(padded));
+        self.stats.moved_bytes += u64::from(bytes);
+        true
+    }
+
+    /// Points the owners of the oldest move's chunks at their copies, if those are durable. The
+    /// owners are whoever points at the old place *now*, so a move never undoes a later write.
+    /// Returns whether the move is over.
+    fn apply_move(&mut self) -> bool {
+        let scheduler = &self.medium.scheduler;
+        let landed = |moved: &Move| {
+            scheduler.is_durable(scheduler.edge(Edge::MoveBeforeIndex, moved.written))
+        };
+        if !self.reclaim.moves.front().is_some_and(landed) || !self.has_room(Need::Move) {
+            return false;
+        }
+        let Some(mut moved) = self.reclaim.moves.pop_front() else { return false };
+        if self.reclaim.logged_survivors != Some(moved.end) {
+            self.log.append_record(&mut self.medium, &Record::Survivors(moved.end));
+            let before = self.reclaim.logged_survivors.replace(moved.end);
+            if let Some(before) = before.filter(|before| before.extent != moved.end.extent) {
+                self.medium.extents.seal(before.extent, Dependency::NONE);
+            }
+        }
+        if self.medium.extents.held_bytes > 0 {
+            self.holds.relocate(|chunk| moved.moved(chunk), &mut self.medium);
+        }
+        while let Some(&(chunk, ..)) = moved.chunks.get(moved.done) {
+            let owner =
+                self.reclaim.sweeper.survey.as_ref().and_then(|s| s.owners_of(chunk).next());
+            match owner.map(|(key, entry)| (key.clone(), entry.clone())) {
+                None => moved.done += 1,
+                Some((key, entry)) if self.has_room(Need::Move) => {
+                    self.repoint(key, &entry, &moved)
+                }
+                Some(_) => {
+                    self.reclaim.moves.push_front(moved);
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    fn repoint(&mut self, key: Key, old: &Entry, moved: &Move) {
+        let (mut new, mut intact) = (old.clone(), true);
+        for chunk in new.object.iter_mut().flat_map(|object| &mut object.chunks) {
+            if let Some((copy, copy_intact)) = moved.moved(chunk) {
+                (*chunk, intact) = (copy, intact && copy_intact);
+            }
+        }
+        if !intact {
+            new = new.into_damaged();
+            self.outputs.push_back(Output::Event(Event::Damaged {
+                key: key.clone(),
+                version: old.version,
+            }));
+        }
+        self.update(&key, Some(old), Some(&new));
+    }
+}

@@ -1,0 +1,181 @@
+//! Who may use how much of the disk, so that it never fills up in a way that it cannot undo.
+//!
+//! There are two limits. *Admission* compares what is stored with what reclamation can be sure to
+//! fit, and refuses a put outright. *Room* compares the free extents with what those who free
+//! extents need, and only makes an admitted write wait for them. The closer a writer's work is to
+//! freeing room, the deeper it may dip: chunks least, then records, moves, merges, checkpoints.
+
+use cairn_disk::Priority;
+
+use super::operation::Halt;
+use super::{HoldId, Output, Phase, Store};
+use crate::chunk::CHECKSUM_BYTES;
+use crate::index::half_bytes;
+use crate::{Error, Event};
+
+/// Extents that never count towards capacity: three for the log, one for survivors, four for the
+/// index's rounding, five between the levels of [`Need`], and two for reclamation to start early.
+const RESERVED_EXTENTS: u32 = 15;
+
+/// A byte of the index is stored twice, needs as much again while it is merged, and has overhead.
+const INDEX_WEIGHT: u64 = 5;
+
+/// With this many runs, lookups are slow enough that writers should wait for merges.
+const MOST_RUNS: usize = 32;
+
+/// What somebody is about to append. Each may take at most one extent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// The record of a chunk's move.
+    Move,
+    /// An extent for survivors.
+    Survivors,
+    /// The record of a client's write.
+    Record,
+    /// A client's bytes.
+    Chunk,
+}
+
+impl Need {
+    pub const ALL: [Self; 4] = [Self::Move, Self::Survivors, Self::Record, Self::Chunk];
+
+    fn spare_extents(self) -> u32 {
+        match self {
+            Self::Move => 0,
+            Self::Survivors => 1,
+            Self::Record => 3,
+            Self::Chunk => 4,
+        }
+    }
+}
+
+impl Store {
+    pub(super) fn capacity_bytes(&self) -> u64 {
+        let geometry = &self.medium.geometry;
+        let extents = geometry.extents() - RESERVED_EXTENTS - self.slack_extents();
+        u64::from(extents) * u64::from(geometry.packed_bytes()) / 100 * 99
+    }
+
+    pub(super) fn used_bytes(&self) -> u64 {
+        let chunks = self.medium.extents.live_bytes + self.medium.extents.held_bytes;
+        chunks + self.holds.reserved_bytes + INDEX_WEIGHT * self.index.tally.bytes
+    }
+
+    /// Reserves room for an upload and `extra_bytes` of key and metadata, unless it has it already.
+    pub(super) fn admit(&mut self, upload: HoldId, extra_bytes: usize) -> Result<(), Error> {
+        let geometry = self.medium.geometry;
+        let (capacity_bytes, used_bytes) = (self.capacity_bytes(), self.used_bytes());
+        let state = self.upload(upload)?;
+        if state.reserved_bytes.is_some() {
+            return Ok(());
+        }
+        let chunks = state.size_bytes.div_ceil(geometry.chunk_bytes().into()) + 1;
+        if chunks > geometry.most_chunks() as u64 {
+            return Err(Error::TooLarge);
+        }
+        let blocks = state.size_bytes.div_ceil(geometry.block_bytes.into()) + 1;
+        let entry_bytes = INDEX_WEIGHT * (64 + 16 * chunks) + extra_bytes as u64;
+        let bytes = state.size_bytes + blocks * u64::from(CHECKSUM_BYTES) + entry_bytes;
+        if bytes > capacity_bytes {
+            return Err(Error::TooLarge);
+        } else if used_bytes + bytes > capacity_bytes {
+            self.stats.refused_puts += 1;
+            return Err(Error::Full);
+        }
+        state.reserved_bytes = Some(bytes);
+        self.holds.reserved_bytes += bytes;
+        Ok(())
+    }
+
+    /// Tombstones for keys that are not here may go a little beyond the capacity.
+    pub(super) fn has_room_for_entry(&self) -> bool {
+        self.used_bytes() < self.capacity_bytes() + u64::from(self.medium.geometry.extent_bytes)
+    }
+
+    pub(super) fn need(&mut self, need: Need) -> Result<(), Halt> {
+        match self.phase {
+            Phase::Crippled => Err(Error::Unknown.into()),
+            _ if self.has_room(need) || std::mem::take(&mut self.last_resort) => Ok(()),
+            _ => Err(Halt::Cramped(need)),
+        }
+    }
+
+    pub(super) fn has_room(&self, need: Need) -> bool {
+        let Self { config, index, log, medium, .. } = self;
+        let checkpoints_keep_up = index.memtable.bytes() < 2 * config.memtable_bytes
+            && log.grown_bytes() < 2 * config.checkpoint_bytes;
+        let pace_is_right = match need {
+            Need::Move | Need::Survivors => checkpoints_keep_up,
+            Need::Record => checkpoints_keep_up && index.runs.len() < MOST_RUNS,
+            Need::Chunk => checkpoints_keep_up && medium.scheduler.has_window(),
+        };
+        pace_is_right && medium.extents.free_count() > self.floor(need)
+    }
+
+    /// The free extents that `need` must leave alone.
+    pub(super) fn floor(&self, need: Need) -> u32 {
+        let merge = self.index_extents_for(self.index.tally.bytes);
+        self.checkpoint_extents()
+            + merge.saturating_sub(self.merges.extents())
+            + need.spare_extents()
+    }
+
+    /// The free extents that reclamation keeps ready even when the disk is busy.
+    pub(super) fn low_water(&self) -> u32 {
+        self.floor(Need::Chunk) + 2 + self.slack_extents()
+    }
+
+    /// What writing out the updates so far may take.
+    pub(super) fn checkpoint_extents(&self) -> u32 {
+        let manifest_bytes = 8 * u64::from(self.medium.geometry.extents());
+        self.index_extents_for(self.index.unwritten_bytes() + manifest_bytes)
+    }
+
+    pub(super) fn index_extents_for(&self, bytes: u64) -> u32 {
+        let extents = (bytes + bytes / 4).div_ceil(half_bytes(&self.medium.geometry).into());
+        extents.clamp(1, self.medium.geometry.extents().into()) as u32
+    }
+
+    /// Housekeeping is a client's work too, once a client is waiting for the room that it makes.
+    pub(super) fn housekeeping_priority(&self) -> Priority {
+        let short = self.medium.extents.free_count() <= self.floor(Need::Chunk);
+        if short { Priority::Foreground } else { Priority::Background }
+    }
+
+    /// A larger disk takes longer to survey, and so starts reclaiming sooner.
+    fn slack_extents(&self) -> u32 {
+        self.medium.geometry.extents() / 256
+    }
+
+    /// If somebody waits for room and nothing under way will bring any, tries the next remedy,
+    /// down to refusing them. So nothing ever hangs. Returns whether it did anything.
+    pub(super) fn relieve_stall(&mut self) -> bool {
+        let waiting = self.queues.is_cramped() || self.checkpoints.is_running();
+        if !waiting
+            || self.medium.scheduler.is_busy()
+            || self.walks.any()
+            || self.reclaim.is_reading()
+        {
+            return false;
+        }
+        if self.checkpoints.is_running() {
+            self.outputs.push_back(Output::Event(Event::Failed(Error::Full)));
+            self.outputs.push_back(Output::Stopped(Error::Full));
+            return false;
+        }
+        self.stats.stalls += 1;
+        if !self.log.filled().is_empty() || self.index.unwritten_bytes() > 0 || self.merges.retired
+        {
+            self.checkpoints.request();
+        } else if !self.merges.merge_all_if_loose() {
+            // Only a delete can still help, so it may have what a merge was being saved for.
+            self.last_resort = self.medium.extents.free_count() > self.checkpoint_extents() + 1;
+            if !(self.last_resort && self.resume_first(Need::Record)) {
+                self.stats.refused_after_admission += 1;
+                self.refuse_waiting(&Error::Full);
+            }
+            self.last_resort = false;
+        }
+        true
+    }
+}

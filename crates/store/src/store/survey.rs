@@ -1,0 +1,66 @@
+//! Who points into a few chosen extents: a reverse index, made when it is needed.
+//!
+//! Chunks do not say whose they are. One pass over the index finds the owners for many extents at
+//! once, and every later update keeps the result exact. So the index alone decides what is live:
+//! no rot in an extent can hide a chunk, and any number of entries can share one.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Key;
+use crate::chunk::Chunk;
+use crate::entry::Entry;
+use crate::extent::{ExtentId, Place};
+
+#[derive(Default)]
+pub struct Survey {
+    extents: FxHashSet<ExtentId>,
+    /// The entries that have a chunk in one of them.
+    entries: FxHashMap<Key, Entry>,
+    /// Those chunks in disk order, each with an owner.
+    owners: BTreeSet<(Chunk, Key)>,
+}
+
+impl Survey {
+    pub fn of(extents: impl IntoIterator<Item = ExtentId>) -> Self {
+        Self { extents: extents.into_iter().collect(), ..Self::default() }
+    }
+
+    /// Notes that this is now the entry of `key`.
+    pub fn note(&mut self, key: &[u8], entry: Option<&Entry>) {
+        let Self { extents, entries, owners } = self;
+        let surveyed = |chunk: &&Chunk| extents.contains(&chunk.place.extent);
+        if let Some((key, old)) = entries.remove_entry(key) {
+            for chunk in old.chunks().iter().filter(surveyed) {
+                owners.remove(&(*chunk, key.clone()));
+            }
+        }
+        if let Some(entry) = entry.filter(|entry| entry.chunks().iter().any(|c| surveyed(&c))) {
+            let key = Key::copy_from_slice(key);
+            owners
+                .extend(entry.chunks().iter().filter(surveyed).map(|chunk| (*chunk, key.clone())));
+            entries.insert(key, entry.clone());
+        }
+    }
+
+    /// Stops following an extent that is empty, before it is used again.
+    pub fn forget(&mut self, extent: ExtentId) {
+        self.extents.remove(&extent);
+    }
+
+    /// The chunks from `place` to the end of its extent, in order, once for each owner.
+    pub fn chunks_from(&self, place: Place) -> impl Iterator<Item = Chunk> {
+        let least = Chunk { place, body_bytes: 0, trailer_bytes: 0, stamp: 0 };
+        let chunks = self.owners.range((least, Key::new())..).map(|(chunk, _)| *chunk);
+        chunks.take_while(move |chunk| chunk.place.extent == place.extent)
+    }
+
+    /// The entries that point at `chunk`.
+    pub fn owners_of(&self, chunk: Chunk) -> impl Iterator<Item = (&Key, &Entry)> {
+        let owners = self.owners.range((chunk, Key::new())..);
+        owners
+            .take_while(move |(owned, _)| *owned == chunk)
+            .map(|(_, key)| (key, &self.entries[key]))
+    }
+}

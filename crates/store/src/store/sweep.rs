@@ -1,0 +1,178 @@
+//! Reading the live chunks of surveyed extents in disk order, and verifying them. Reclamation and
+//! scrub both do this, and differ in what they do next.
+
+use bytes::Bytes;
+use cairn_disk::Priority;
+
+use super::survey::Survey;
+use super::walks::Job;
+use super::{Reading, Store};
+use crate::Geometry;
+use crate::chunk::{Chunk, Sectors};
+use crate::entry::Entry;
+use crate::extent::{ExtentId, Place, Role};
+use crate::probe::ATTEMPTS;
+
+/// A survey takes on no more extents once it expects this many entries, as they stay in memory.
+const SURVEY_ENTRIES: u64 = 128 * 1024;
+/// Nor more than this share of the disk.
+const SURVEY_SHARE: u32 = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Reclaim,
+    Scrub,
+}
+
+/// A chunk, and the best that could be read of it.
+pub struct Swept {
+    pub chunk: Chunk,
+    /// `None` if no read succeeded.
+    pub bytes: Option<Bytes>,
+    pub intact: bool,
+    /// Reads of this chunk alone.
+    attempts: u8,
+}
+
+impl Swept {
+    fn take_from(&mut self, sectors: &Sectors, geometry: &Geometry) {
+        self.bytes = sectors.slice(self.chunk.place, self.chunk.footprint(geometry));
+        self.intact = self.chunk.slots(geometry).all(|slot| slot.verify(sectors).is_some());
+    }
+}
+
+#[derive(Default)]
+pub struct Sweeper {
+    pub survey: Option<Survey>,
+    surveying: bool,
+    /// Surveyed extents that have not been swept.
+    pub unswept: Vec<ExtentId>,
+    /// Where the sweep goes on. Its extent is pinned.
+    pub at: Option<Place>,
+    /// The chunks of the current stretch. They are for the taking when no read is in flight.
+    pub stretch: Vec<Swept>,
+    reading: Option<std::ops::Range<usize>>,
+}
+
+impl Sweeper {
+    pub fn note(&mut self, key: &[u8], entry: Option<&Entry>) {
+        if let Some(survey) = &mut self.survey {
+            survey.note(key, entry);
+        }
+    }
+
+    pub fn forget(&mut self, extent: ExtentId) {
+        self.unswept.retain(|&other| other != extent);
+        if let Some(survey) = &mut self.survey {
+            survey.forget(extent);
+        }
+    }
+
+    pub fn end_survey(&mut self) {
+        self.surveying = false;
+    }
+
+    /// Whether it waits for the index or the disk.
+    pub fn is_busy(&self) -> bool {
+        self.surveying || self.reading.is_some()
+    }
+}
+
+impl Store {
+    pub(super) fn sweeper(&mut self, purpose: Purpose) -> &mut Sweeper {
+        match purpose {
+            Purpose::Reclaim => &mut self.reclaim.sweeper,
+            Purpose::Scrub => &mut self.scrub.sweeper,
+        }
+    }
+
+    /// Surveys as many of `extents`, from the first on, as is worth one pass over the index.
+    pub(super) fn begin_survey(&mut self, purpose: Purpose, mut extents: Vec<ExtentId>) {
+        let table = &self.medium.extents;
+        let bytes_per_entry = table.live_bytes / self.index.tally.entries.max(1);
+        let mut bytes = 0;
+        let fitting = extents.iter().take_while(|&&extent| {
+            bytes += table[extent].usage.live_bytes;
+            bytes <= SURVEY_ENTRIES.saturating_mul(bytes_per_entry)
+        });
+        let most = (self.medium.geometry.extents() / SURVEY_SHARE) as usize;
+        let count = fitting.count().clamp(1, most);
+        extents.truncate(count);
+
+        let survey = Some(Survey::of(extents.iter().copied()));
+        *self.sweeper(purpose) =
+            Sweeper { survey, surveying: true, unswept: extents, ..Sweeper::default() };
+        self.walks.start(Job::Survey(purpose));
+        self.stats.surveys += 1;
+    }
+
+    pub(super) fn begin_sweep(&mut self, purpose: Purpose, extent: ExtentId) {
+        self.medium.extents.pin(extent);
+        let sweeper = self.sweeper(purpose);
+        sweeper.unswept.retain(|&other| other != extent);
+        sweeper.at = Some(Place::start_of(extent));
+    }
+
+    /// Reads the next stretch of the extent being swept, or ends the sweep if there is none.
+    pub(super) fn sweep_on(&mut self, purpose: Purpose) {
+        let Some(at) = self.sweeper(purpose).at.take() else { return };
+        let geometry = self.medium.geometry;
+        let mut chunks = Vec::new();
+        if self.medium.extents[at.extent].held_bytes > 0 && purpose == Purpose::Reclaim {
+            let ahead = at..Place { offset: geometry.extent_bytes, ..at };
+            chunks.extend(self.holds.chunks().filter(|chunk| ahead.contains(&chunk.place)));
+        }
+        let sweeper = self.sweeper(purpose);
+        let indexed = || sweeper.survey.iter().flat_map(|survey| survey.chunks_from(at));
+        let Some(first) = indexed().take(1).chain(chunks.iter().copied()).min() else {
+            return self.medium.extents.unpin(at.extent);
+        };
+        let limit = first.place.plus(geometry.sweep_bytes());
+        chunks.extend(indexed().take_while(|chunk| chunk.place < limit));
+        chunks.sort_unstable();
+        chunks.dedup();
+        chunks.truncate(chunks.iter().take_while(|chunk| chunk.end(&geometry) <= limit).count());
+
+        sweeper.at = chunks.last().map(|last| last.place.plus(1));
+        let unread = |chunk| Swept { chunk, bytes: None, intact: false, attempts: 0 };
+        sweeper.stretch = chunks.into_iter().map(unread).collect();
+        let all = 0..sweeper.stretch.len();
+        self.read_stretch(purpose, all);
+    }
+
+    pub(super) fn handle_sweep_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {
+        let geometry = self.medium.geometry;
+        let sweeper = self.sweeper(purpose);
+        let Some(read) = sweeper.reading.take() else { return };
+        if let Some(sectors) = &sectors {
+            sweeper.stretch[read].iter_mut().for_each(|swept| swept.take_from(sectors, &geometry));
+        }
+        // A fault that passes must not cost a chunk, and one bad sector must not cost its neighbours.
+        let doubtful =
+            sweeper.stretch.iter().position(|swept| !swept.intact && swept.attempts < ATTEMPTS);
+        if let Some(nth) = doubtful {
+            sweeper.stretch[nth].attempts += 1;
+            self.stats.rereads += 1;
+            self.read_stretch(purpose, nth..nth + 1);
+        }
+    }
+
+    fn read_stretch(&mut self, purpose: Purpose, which: std::ops::Range<usize>) {
+        let geometry = self.medium.geometry;
+        let sweeper = self.sweeper(purpose);
+        let chunks = sweeper.stretch[which.clone()].iter().map(|swept| swept.chunk);
+        let start = sweeper.stretch[which.start].chunk.place;
+        let end = chunks.map(|chunk| chunk.end(&geometry)).max().unwrap_or(start);
+        sweeper.reading = Some(which);
+
+        // Chunks that are still in the log may be on their way to the disk.
+        let extent = &self.medium.extents[start.extent];
+        let after =
+            if extent.role == Role::Log { self.log.dependency() } else { extent.replayed_until };
+        let priority = match purpose {
+            Purpose::Reclaim => self.housekeeping_priority(),
+            Purpose::Scrub => Priority::Background,
+        };
+        self.medium.read((start, end), priority, after, Reading::Sweep(purpose));
+    }
+}

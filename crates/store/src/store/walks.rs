@@ -1,0 +1,214 @@
+//! Background work that goes through the index, a slice at a time.
+//!
+//! Between slices the store yields, so a pass over millions of entries delays no request by more
+//! than one slice.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use super::audit::Audit;
+use super::operation::Reply;
+use super::sweep::Purpose;
+use super::{Loader, Outcome, Store};
+use crate::entry::Entry;
+use crate::index::{Layers, Load, Pocket, Stop};
+use crate::scheduler::Dependency;
+use crate::{Geometry, Observer};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WalkId(u64);
+
+/// What a walk is for.
+pub enum Job {
+    /// Fills the cache after opening.
+    Warm,
+    /// Shows an observer what is there. It is also told of changes behind the walk.
+    Observe(Box<dyn Observer>, Reply<()>),
+    /// Recounts everything, likewise.
+    Audit(Audit),
+    Survey(Purpose),
+    Checkpoint,
+    /// Feeds the merge that has this walk's id.
+    Merge,
+}
+
+struct Walk {
+    job: Job,
+    /// Everything before this key has been visited.
+    from: Vec<u8>,
+    pocket: Pocket,
+    loading: bool,
+}
+
+#[derive(Default)]
+pub struct Walks {
+    walks: BTreeMap<WalkId, Walk>,
+    next_id: u64,
+    yielding: bool,
+    /// The observer, once it has seen the whole index.
+    observer: Option<Box<dyn Observer>>,
+}
+
+impl Walks {
+    pub fn start(&mut self, job: Job) -> WalkId {
+        self.next_id += 1;
+        let walk = Walk { job, from: Vec::new(), pocket: Pocket::default(), loading: false };
+        self.walks.insert(WalkId(self.next_id), walk);
+        WalkId(self.next_id)
+    }
+
+    pub fn any(&self) -> bool {
+        !self.walks.is_empty()
+    }
+
+    pub fn cancel(&mut self, id: WalkId) {
+        self.walks.remove(&id);
+    }
+
+    pub fn clear(&mut self) {
+        self.walks.clear();
+    }
+
+    pub fn pocket(&mut self, id: WalkId) -> Option<&mut Pocket> {
+        self.walks.get_mut(&id).map(|walk| &mut walk.pocket)
+    }
+
+    pub fn wake(&mut self, id: WalkId) {
+        self.walks.entry(id).and_modify(|walk| walk.loading = false);
+    }
+
+    /// Tells those who have already passed `key`.
+    pub fn entry_changed(
+        &mut self,
+        key: &[u8],
+        old: Option<&Entry>,
+        new: Option<&Entry>,
+        geometry: &Geometry,
+    ) {
+        if let Some(observer) = &mut self.observer {
+            tell(observer, key, old, new, geometry);
+        }
+        for walk in self.walks.values_mut().filter(|walk| key < &walk.from[..]) {
+            match &mut walk.job {
+                Job::Observe(observer, _) => tell(observer, key, old, new, geometry),
+                Job::Audit(audit) => audit.count(key, old, new, geometry),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn tell(
+    observer: &mut Box<dyn Observer>,
+    key: &[u8],
+    old: Option<&Entry>,
+    new: Option<&Entry>,
+    geometry: &Geometry,
+) {
+    let seen = |entry: &Entry| (entry.version, entry.is_damaged());
+    if old.map(seen) != new.map(seen) {
+        let [old, new] = [old, new].map(|entry| entry.map(|entry| entry.stat(geometry)));
+        observer.changed(key, old.as_ref(), new.as_ref());
+    }
+}
+
+impl Store {
+    pub fn observe(&mut self, observer: Box<dyn Observer>) -> Outcome<()> {
+        self.when_running(|store, reply| {
+            store.walks.observer = None;
+            store.walks.walks.retain(|_, walk| !matches!(walk.job, Job::Observe(..)));
+            store.walks.start(Job::Observe(observer, reply));
+        })
+    }
+
+    pub(super) fn warm_index(&mut self) {
+        if !self.index.runs.is_empty() {
+            self.walks.start(Job::Warm);
+        }
+    }
+
+    pub(super) fn schedule_walks(&mut self) {
+        if !self.walks.yielding && self.walks.walks.values().any(|walk| !walk.loading) {
+            self.walks.yielding = true;
+            self.medium.scheduler.yield_now();
+        }
+    }
+
+    /// Gives each walk that is not waiting for a leaf one slice.
+    pub(super) fn step_walks(&mut self) {
+        self.walks.yielding = false;
+        let ready = self.walks.walks.iter().filter(|(_, walk)| !walk.loading);
+        for id in ready.map(|(id, _)| *id).collect::<Vec<_>>() {
+            let Some(mut walk) = self.walks.walks.remove(&id) else { continue };
+            match self.walk_slice(id, &mut walk) {
+                Stop::End => self.end_walk(id, walk.job),
+                stop => {
+                    walk.loading = matches!(stop, Stop::Missed(_));
+                    self.walks.walks.insert(id, walk);
+                    if let Stop::Missed(miss) = stop {
+                        self.load_leaves(Load::new(miss), Loader::Walk(id));
+                    }
+                }
+            }
+        }
+    }
+
+    fn walk_slice(&mut self, id: WalkId, Walk { job, from, pocket, .. }: &mut Walk) -> Stop {
+        let Self { index, config, medium, .. } = self;
+        let geometry = &medium.geometry;
+        let mut slice = |layers: Layers, visit: &mut dyn FnMut(&[u8], &[u8])| {
+            let mut left = config.slice_entries;
+            index.walk(layers, from, pocket, |key, value, _| {
+                visit(key, value);
+                left -= 1;
+                if left == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })
+        };
+        match job {
+            Job::Warm if !index.cache_has_room() => Stop::End,
+            Job::Warm => slice(Layers::All, &mut |_, _| {}),
+            Job::Observe(observer, _) => slice(Layers::All, &mut |key, value| {
+                tell(observer, key, None, Entry::decode(value).as_ref(), geometry);
+            }),
+            Job::Audit(audit) => slice(Layers::All, &mut |key, value| {
+                audit.count(key, None, Entry::decode(value).as_ref(), geometry);
+            }),
+            Job::Survey(purpose) => {
+                let sweeper = match purpose {
+                    Purpose::Reclaim => &mut self.reclaim.sweeper,
+                    Purpose::Scrub => &mut self.scrub.sweeper,
+                };
+                slice(Layers::All, &mut |key, value| {
+                    sweeper.note(key, Entry::decode(value).as_ref())
+                })
+            }
+            Job::Checkpoint => {
+                let builder = self.checkpoints.builder();
+                slice(Layers::Frozen, &mut |key, value| builder.push(key, value))
+            }
+            Job::Merge => {
+                let merge = self.merges.get(id);
+                slice(Layers::Runs(&merge.inputs), &mut |key, value| {
+                    // The mark of a forgotten key can go once there is nothing older under it.
+                    if !(value.is_empty() && merge.is_bottom) {
+                        merge.builder.push(key, value);
+                    }
+                })
+            }
+        }
+    }
+
+    fn end_walk(&mut self, id: WalkId, job: Job) {
+        match job {
+            Job::Warm => {}
+            Job::Observe(observer, reply) => {
+                self.walks.observer = Some(observer);
+                self.answer(reply, Ok(()), Dependency::NONE);
+            }
+            Job::Audit(audit) => self.end_audit(audit),
+            Job::Survey(purpose) => self.sweeper(purpose).end_survey(),
+            Job::Checkpoint => self.checkpoints.builder().finish(),
+            Job::Merge => self.merges.get(id).builder.finish(),
+        }
+    }
+}

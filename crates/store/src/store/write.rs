@@ -1,0 +1,307 @@
+//! Puts, links and deletes: chunks into the log, and then the record that makes them count.
+
+use std::cmp::Ordering;
+
+use smallvec::SmallVec;
+
+use super::holds::Upload;
+use super::operation::{Attempt, Halt, Kind};
+use super::space::Need;
+use super::{HoldId, Outcome, Store};
+use crate::entry::{Chunks, Entry, Object};
+use crate::extent::ExtentId;
+use crate::index::{Found, Pocket};
+use crate::log::Record;
+use crate::scheduler::Dependency;
+use crate::{Block, Edge, Error, Header, Key, MAX_KEY_BYTES, Version, Written, codec};
+
+/// An upload gathers this much before it writes, so that it can be read back in long stretches
+/// however many others are being written beside it.
+const GATHER_BYTES: u32 = 1 << 20;
+
+impl Store {
+    pub fn new_upload(&mut self, size_bytes: u64) -> HoldId {
+        self.holds.new_upload(size_bytes)
+    }
+
+    pub fn release(&mut self, hold: HoldId) {
+        let held_bytes = self.medium.extents.held_bytes;
+        self.holds.release(hold, &mut self.medium);
+        if self.medium.extents.held_bytes != held_bytes {
+            self.advance();
+        }
+    }
+
+    pub fn reserve(&mut self, upload: HoldId) -> Outcome<()> {
+        self.request(Kind::Write, move |store, _| Ok((store.admit(upload, 0)?, Dependency::NONE)))
+    }
+
+    pub fn append(&mut self, upload: HoldId, blocks: Vec<Block>) -> Outcome<()> {
+        self.receive(upload, blocks);
+        let gather_bytes = GATHER_BYTES.min(self.medium.geometry.batch_bytes());
+        let mut gathered = false;
+        self.request(Kind::Write, move |store, _| {
+            let state = store.upload(upload)?;
+            if state.received_bytes > state.size_bytes {
+                return Err(Error::WrongLength.into());
+            }
+            gathered |= state.buffer_bytes > gather_bytes.into();
+            if gathered {
+                store.write_all_but_last_chunk(upload)?;
+            }
+            Ok(((), Dependency::NONE))
+        })
+    }
+
+    /// Ends an upload. The object's body is those of `parts`, and then the upload's own.
+    pub fn commit(
+        &mut self,
+        upload: HoldId,
+        last_blocks: Vec<Block>,
+        header: Header,
+        parts: Vec<(Key, Version)>,
+    ) -> Outcome<Written> {
+        self.receive(upload, last_blocks);
+        if let Some(state) = self.holds.upload(upload) {
+            state.committed_bytes = state.buffer_bytes;
+            self.holds.committed_bytes += state.committed_bytes;
+        }
+        self.request(Kind::Commit(upload), move |store, pocket| {
+            store.try_commit(upload, &header, &parts, pocket)
+        })
+    }
+
+    fn try_commit(
+        &mut self,
+        upload: HoldId,
+        header: &Header,
+        parts: &[(Key, Version)],
+        pocket: &Pocket,
+    ) -> Attempt<Written> {
+        let Header { key, version, attributes, metadata } = header;
+        let geometry = self.medium.geometry;
+        let state = self.upload(upload)?;
+        if state.received_bytes != state.size_bytes {
+            return Err(Error::WrongLength.into());
+        } else if state.damaged {
+            return Err(Error::Damaged(*version).into());
+        } else if metadata.len() > geometry.metadata_bytes() {
+            return Err(Error::TooLarge.into());
+        }
+        let found = self.look_up(key, pocket)?;
+        if let Some(superseded) = self.superseded(&found, *version) {
+            return superseded;
+        }
+        let mut chunks = self.chunks_of_parts(parts, pocket)?;
+        self.admit(upload, key.len() + metadata.len())?;
+
+        // A link needs metadata of its own even if it is empty, or the last part's would show.
+        let metadata = (!metadata.is_empty() || !parts.is_empty()).then(|| metadata.clone());
+        self.write_last_chunks(upload, metadata.map(Block::new))?;
+        chunks.extend_from_slice(&self.upload(upload)?.chunks);
+        if chunks.len() > geometry.most_chunks() {
+            return Err(Error::TooLarge.into());
+        }
+        self.need(Need::Record)?;
+        let object = Some(Object { attributes: *attributes, damage: None, chunks });
+        Ok(self.write(key, &found, Some(Entry { version: *version, object }), Written::Applied))
+    }
+
+    /// Writes an entry that has no chunks: a tombstone, or an object whose bytes are lost.
+    pub fn put_entry(&mut self, key: Key, entry: Entry) -> Outcome<Written> {
+        self.request(Kind::Write, move |store, pocket| {
+            let found = store.look_up(&key, pocket)?;
+            // A loss is on record whether or not the bytes of what supersedes it are intact.
+            let known = found.entry.as_ref().filter(|old| old.version >= entry.version);
+            if let Some(old) = known.filter(|_| entry.is_damaged()) {
+                return Ok(store.acknowledge(Written::Superseded(old.version), found.dependency));
+            } else if let Some(superseded) = store.superseded(&found, entry.version) {
+                return superseded;
+            } else if found.entry.is_none() && !store.has_room_for_entry() {
+                return Err(Error::Full.into());
+            }
+            store.need(Need::Record)?;
+            Ok(store.write(&key, &found, Some(entry.clone()), Written::Applied))
+        })
+    }
+
+    pub fn forget(&mut self, key: Key, version: Version) -> Outcome<bool> {
+        self.request(Kind::Write, move |store, pocket| {
+            let found = store.look_up(&key, pocket)?;
+            if found.entry.as_ref().is_none_or(|entry| entry.version != version) {
+                return Ok(store.acknowledge(false, found.dependency));
+            }
+            store.need(Need::Record)?;
+            Ok(store.write(&key, &found, None, true))
+        })
+    }
+
+    /// Whether a write of `version` needs nothing more than a flush. Never reads the disk.
+    pub fn has_accepted(&self, key: &[u8], version: Version) -> bool {
+        let entry = self.index.get(key, &Pocket::default()).ok().and_then(|found| found.entry);
+        entry.is_some_and(|entry| entry.version >= version && !entry.is_damaged())
+    }
+
+    /// Replaces the entry of `key`, which is `old`. Every change to the index comes through here,
+    /// with room for its record. Returns the record's dependency.
+    pub(super) fn update(
+        &mut self,
+        key: &[u8],
+        old: Option<&Entry>,
+        new: Option<&Entry>,
+    ) -> Dependency {
+        let geometry = self.medium.geometry;
+        let value = Entry::encode(new);
+        let old_value_bytes = old.map_or(0, codec::encoded_len);
+        let mut released = SmallVec::<[(ExtentId, u32); 2]>::new();
+        for chunk in old.iter().flat_map(|old| old.chunks()) {
+            let (extent, bytes) = (chunk.place.extent, chunk.footprint(&geometry));
+            match released.last_mut() {
+                Some(last) if last.0 == extent && last.1 < geometry.extent_bytes => last.1 += bytes,
+                _ => released.push((extent, bytes)),
+            }
+        }
+
+        self.holds.entry_changed(key, new, &mut self.medium);
+        for chunk in new.iter().flat_map(|new| new.chunks()) {
+            self.medium.extents.add_live(chunk.place.extent, chunk.footprint(&geometry).into());
+        }
+        for &(extent, bytes) in &released {
+            self.medium.extents.remove_live(extent, bytes.into());
+        }
+        self.index.tally.count(key, old_value_bytes, value.len());
+        self.reclaim.sweeper.note(key, new);
+        self.scrub.sweeper.note(key, new);
+        self.walks.entry_changed(key, old, new, &geometry);
+
+        let old_value_bytes = old_value_bytes as u32;
+        let record = Record::Update { key, value: &value, old_value_bytes, released };
+        let logged = self.log.append_record(&mut self.medium, &record);
+        // A move changes nothing that a reader could see, so gives it nothing more to wait for.
+        let seen = |entry: &Entry| (entry.version, entry.is_damaged());
+        let shown =
+            if old.map(seen) == new.map(seen) { self.index.dependency_of(key) } else { logged };
+        self.index.memtable.insert(key, value, shown);
+        logged
+    }
+
+    fn write<T>(
+        &mut self,
+        key: &[u8],
+        found: &Found,
+        new: Option<Entry>,
+        answer: T,
+    ) -> (T, Dependency) {
+        let logged = self.update(key, found.entry.as_ref(), new.as_ref());
+        self.acknowledge(answer, logged)
+    }
+
+    fn acknowledge<T>(&self, answer: T, after: Dependency) -> (T, Dependency) {
+        (answer, self.medium.scheduler.edge(Edge::BatchBeforeAcknowledgement, after))
+    }
+
+    fn look_up(&self, key: &[u8], pocket: &Pocket) -> Result<Found, Halt> {
+        if key.len() > MAX_KEY_BYTES {
+            return Err(Error::TooLarge.into());
+        }
+        Ok(self.index.get(key, pocket)?)
+    }
+
+    /// The answer to a write of `version`, if what was found makes the write needless.
+    fn superseded(&self, found: &Found, version: Version) -> Option<Attempt<Written>> {
+        let old = found.entry.as_ref()?;
+        match (old.version.cmp(&version), old.is_damaged()) {
+            (Ordering::Less, _) | (Ordering::Equal, true) => None,
+            (Ordering::Greater, true) => Some(Err(Error::Damaged(old.version).into())),
+            (_, false) => {
+                Some(Ok(self.acknowledge(Written::Superseded(old.version), found.dependency)))
+            }
+        }
+    }
+
+    fn chunks_of_parts(&self, parts: &[(Key, Version)], pocket: &Pocket) -> Result<Chunks, Halt> {
+        let mut chunks = Chunks::new();
+        for (nth, (key, version)) in parts.iter().enumerate() {
+            let entry = self.index.get(key, pocket)?.entry;
+            let part = entry.filter(|entry| entry.version == *version && !entry.is_damaged());
+            let object = part.and_then(|part| part.object).ok_or(Error::MissingPart(nth))?;
+            chunks.extend(object.chunks.into_iter().filter(|chunk| chunk.body_bytes > 0));
+            if chunks.len() > self.medium.geometry.most_chunks() {
+                return Err(Error::TooLarge.into());
+            }
+        }
+        Ok(chunks)
+    }
+
+    pub(super) fn upload(&mut self, upload: HoldId) -> Result<&mut Upload, Error> {
+        self.holds.upload(upload).ok_or(Error::Closed)
+    }
+
+    fn receive(&mut self, upload: HoldId, blocks: Vec<Block>) {
+        let block_bytes = self.medium.geometry.block_bytes as usize;
+        let Some(upload) = self.holds.upload(upload) else { return };
+        for block in blocks.into_iter().filter(|block| !block.bytes().is_empty()) {
+            upload.received_bytes += block.bytes().len() as u64;
+            if upload.received_bytes > upload.size_bytes {
+                return;
+            }
+            upload.buffer_bytes += block.bytes().len() as u64;
+            if block.bytes().len() <= block_bytes {
+                upload.buffer.push_back(block);
+            } else {
+                upload.buffer.extend(Block::split_at_most(block.bytes().clone(), block_bytes));
+            }
+        }
+    }
+
+    /// How many blocks the upload's next chunk would have, and their bytes.
+    fn next_chunk(&mut self, upload: HoldId) -> Result<(usize, u32), Error> {
+        let geometry = self.medium.geometry;
+        let (mut blocks, mut bytes) = (0, 0);
+        for block in &self.upload(upload)?.buffer {
+            (blocks, bytes) = (blocks + 1, bytes + block.bytes().len() as u32);
+            if bytes == geometry.chunk_bytes() || !bytes.is_multiple_of(geometry.block_bytes) {
+                break;
+            }
+        }
+        Ok((blocks, bytes))
+    }
+
+    /// The last chunk is kept back so that the metadata can lie next to it.
+    fn write_all_but_last_chunk(&mut self, upload: HoldId) -> Result<(), Halt> {
+        while self.next_chunk(upload)?.0 < self.upload(upload)?.buffer.len() {
+            self.write_chunk(upload, None)?;
+        }
+        Ok(())
+    }
+
+    fn write_last_chunks(&mut self, upload: HoldId, metadata: Option<Block>) -> Result<(), Halt> {
+        self.write_all_but_last_chunk(upload)?;
+        let metadata_bytes = metadata.as_ref().map_or(0, |metadata| metadata.bytes().len() as u32);
+        if self.next_chunk(upload)?.1 + metadata_bytes > self.medium.geometry.chunk_bytes() {
+            self.write_chunk(upload, None)?;
+        }
+        let state = self.upload(upload)?;
+        if !state.complete && (metadata.is_some() || !state.buffer.is_empty()) {
+            self.write_chunk(upload, metadata)?;
+            self.upload(upload)?.complete = true;
+        }
+        Ok(())
+    }
+
+    fn write_chunk(&mut self, upload: HoldId, metadata: Option<Block>) -> Result<(), Halt> {
+        self.need(Need::Chunk)?;
+        let (blocks, bytes) = self.next_chunk(upload)?;
+        let state = self.holds.upload(upload).ok_or(Error::Closed)?;
+        if state.chunks.len() == self.medium.geometry.most_chunks() {
+            return Err(Error::TooLarge.into());
+        }
+        state.buffer_bytes -= u64::from(bytes);
+        let (body, stamp) = (state.buffer.drain(..blocks), rand::Rng::random(&mut self.stamps));
+        let chunk = self.log.append_chunk(&mut self.medium, body, bytes, metadata, stamp);
+        self.holds.add_chunk(upload, chunk, &mut self.medium);
+        self.stats.put_bytes += u64::from(bytes);
+        self.reclaim.disturb();
+        Ok(())
+    }
+}
