@@ -69,7 +69,7 @@ impl Etcd {
     }
 
     /// etcd keeps every old value until it is told otherwise, and stops at its quota. A thousand
-    /// nodes that report every second would fill the default of 2 GB within hours.
+    /// nodes that report every second would fill the default of 2 GB in about an hour.
     async fn drop_history(&self, revision: i64) {
         let Some(keep) = self.keep_history else { return };
         let now = Sighting { revision, at: Instant::now() };
