@@ -1,9 +1,34 @@
 //! Replicas, the coordinator that makes three of them one register, and their upkeep.
+//!
+//! A put goes `coordinator/put` → `coordinator/commit` → `replica/write`, and a get
+//! `coordinator/get` → `coordinator/inquiry` → `replica/read`. `docs/replication.md` says why each
+//! step is there.
 
 mod api;
+mod backoff;
+mod budget;
+mod cache;
 mod config;
+mod coordinator;
+mod counters;
 mod env;
+mod follower;
+mod health;
+pub mod key;
+mod message;
+mod node;
+mod replica;
+mod route;
+mod upkeep;
 
 pub use api::*;
 pub use config::Config;
+pub use coordinator::{Body, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
+pub use follower::ProposeError;
+pub use node::Node;
+pub use replica::Replica;
+pub use upkeep::{
+    Archive, DiskReport, DiskSpec, DiskState, Format, Host, NodeReport, Operation, OperationError,
+    Setup, StartError, Upkeep, found,
+};
