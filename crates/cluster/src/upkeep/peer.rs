@@ -18,6 +18,8 @@ pub(crate) enum Question {
     /// Reach `epoch` of the map, finish what was accepted before, and say where the disk differs
     /// from these digests of whole partitions. Gives [`Answer::Differing`].
     Compare { disk: DiskId, epoch: Epoch, partition_count: u32, roots: Vec<(PartitionId, Digest)> },
+    /// The entries in these slices that were written lately. Gives [`Answer::Entries`].
+    ListRecent { disk: DiskId, partition_count: u32, slices: Vec<(PartitionId, Slices)> },
     /// The entries in these slices, from a key on. Gives [`Answer::Entries`].
     List { disk: DiskId, partition_count: u32, slices: Vec<(PartitionId, Slices)>, from: Key },
     /// Gives [`Answer::Report`].
@@ -46,7 +48,7 @@ pub(crate) enum Answer {
 impl Question {
     /// Whether it, or its answer, may be large.
     pub fn is_bulky(&self) -> bool {
-        matches!(self, Self::Compare { .. } | Self::List { .. })
+        matches!(self, Self::Compare { .. } | Self::ListRecent { .. } | Self::List { .. })
     }
 }
 
@@ -60,6 +62,10 @@ impl Host {
                     return Err(Refusal::Unreachable);
                 }
                 self.compare(&*serving(disk)?, partition_count, roots).await.map(Answer::Differing)
+            }
+            Question::ListRecent { disk, partition_count, slices } => {
+                let entries = self.list_recent(&*serving(disk)?, partition_count, slices).await?;
+                Ok(Answer::Entries(entries, None))
             }
             Question::List { disk, partition_count, slices, from } => {
                 let (entries, next) =

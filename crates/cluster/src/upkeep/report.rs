@@ -1,7 +1,5 @@
 //! What a node says about itself, and whether the cluster is whole.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use cairn_map::{DiskId, Epoch, NodeId, registry};
 use futures::StreamExt;
@@ -75,8 +73,7 @@ impl Host {
     pub async fn troubles(&self) -> Vec<String> {
         let runtime = &self.node.env.runtime;
         let holds_data = |disk: &&cairn_map::Disk| !disk.partitions.is_empty() && !disk.is_gone();
-        let nodes: BTreeSet<_> =
-            self.node.map().disks().filter(holds_data).map(|it| it.node).collect();
+        let nodes: Vec<_> = self.node.map().nodes().map(|node| node.id).collect();
         let ask = |node| async move { (node, self.ask_briefly(node, Question::Report).await) };
         let answers: Vec<_> =
             futures::stream::iter(nodes).map(ask).buffered(NODES_AT_ONCE).collect().await;
@@ -89,7 +86,9 @@ impl Host {
         for (id, answer) in answers {
             let Some(node) = map.node(id) else { continue };
             let Some(Answer::Report(report)) = answer else {
-                troubles.push(format!("node {} does not answer; check it", node.name));
+                if map.disks_of(id).any(|disk| holds_data(&disk)) {
+                    troubles.push(format!("node {} does not answer; check it", node.name));
+                }
                 continue;
             };
             for disk in map.disks_of(id).filter(holds_data) {

@@ -12,7 +12,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::recent::Recent;
 use crate::key::Parsed;
+use crate::replica::is_damaged;
 
 /// 2 KiB for each partition. A missed write costs the listing of a 256th of its partition.
 const SLICES: usize = 256;
@@ -32,7 +34,7 @@ impl Slices {
         *self == Self::default()
     }
 
-    pub(super) fn cover(&self, key: &[u8]) -> bool {
+    fn cover(&self, key: &[u8]) -> bool {
         let slice = slice_of(xxh3_64(key));
         self.0[slice / 64] & 1 << (slice % 64) != 0
     }
@@ -56,9 +58,17 @@ pub(in crate::upkeep) struct Digests(tokio::sync::Mutex<Option<Arc<Table>>>);
 /// The digests for one number of partitions.
 pub(super) struct Table {
     pub partitioner: Partitioner,
-    partitions: Mutex<FxHashMap<PartitionId, Box<Summary>>>,
+    tally: Mutex<Tally>,
+}
+
+#[derive(Default)]
+struct Tally {
+    partitions: FxHashMap<PartitionId, Box<Summary>>,
+    /// Whether the store has shown all that it held before, so that what comes now is news.
+    walked: bool,
     /// Objects that were damaged before this opening. The store reports only what it finds anew.
-    damaged: Mutex<Option<Vec<Key>>>,
+    damaged: Vec<Key>,
+    recent: Recent,
 }
 
 struct Summary {
@@ -83,14 +93,14 @@ impl Digests {
             return Ok(table.clone());
         }
         *current = None;
-        let table = Arc::new(Table {
-            partitioner: map.partitioner(),
-            partitions: Mutex::default(),
-            damaged: Mutex::new(Some(Vec::new())),
-        });
-        store.observe(Box::new(Tally(table.clone()))).await?;
-        let found = table.damaged.lock().take();
-        found.into_iter().flatten().for_each(damaged);
+        let table = Arc::new(Table { partitioner: map.partitioner(), tally: Mutex::default() });
+        store.observe(Box::new(Watcher(table.clone()))).await?;
+        let found = {
+            let mut tally = table.tally.lock();
+            tally.walked = true;
+            std::mem::take(&mut tally.damaged)
+        };
+        found.into_iter().for_each(damaged);
         Ok(current.insert(table).clone())
     }
 }
@@ -106,35 +116,50 @@ impl Table {
     }
 
     pub fn slices(&self, partition: PartitionId) -> Vec<Digest> {
-        let partitions = self.partitions.lock();
+        let partitions = &self.tally.lock().partitions;
         partitions.get(&partition).map_or([Digest(0); SLICES], |summary| summary.slices).to_vec()
     }
 
     pub fn root(&self, partition: PartitionId) -> Digest {
-        let partitions = self.partitions.lock();
+        let partitions = &self.tally.lock().partitions;
         let slices = partitions.get(&partition).into_iter().flat_map(|summary| &summary.slices);
         Digest(slices.fold(0, |sum, digest| sum.wrapping_add(digest.0)))
     }
 
+    pub fn recent(&self) -> Recent {
+        self.tally.lock().recent.clone()
+    }
+
+    /// A test for whether a key lies in one of `slices`.
+    pub fn filter(&self, slices: Vec<(PartitionId, Slices)>) -> impl Fn(&[u8]) -> bool {
+        let slices: FxHashMap<_, _> = slices.into_iter().collect();
+        move |key| {
+            let slices = self.partition_of(key).and_then(|partition| slices.get(&partition));
+            slices.is_some_and(|slices| slices.cover(key))
+        }
+    }
+
     pub fn has_entries(&self, partition: PartitionId) -> bool {
-        self.partitions.lock().contains_key(&partition)
+        self.tally.lock().partitions.contains_key(&partition)
     }
 
     pub fn has_tombstones(&self, partition: PartitionId) -> bool {
-        self.partitions.lock().get(&partition).is_some_and(|summary| summary.tombstones > 0)
+        self.tally.lock().partitions.get(&partition).is_some_and(|summary| summary.tombstones > 0)
     }
 }
 
-struct Tally(Arc<Table>);
+struct Watcher(Arc<Table>);
 
-impl Observer for Tally {
+impl Observer for Watcher {
     fn changed(&mut self, key: &[u8], old: Option<&Stat>, new: Option<&Stat>) {
         let Some(partition) = self.0.partition_of(key) else { return };
-        if new.is_some_and(crate::replica::is_damaged) {
-            self.0.damaged.lock().iter_mut().for_each(|keys| keys.push(Key::copy_from_slice(key)));
-        }
         let key_hash = xxh3_64(key);
-        let mut partitions = self.0.partitions.lock();
+        let Tally { partitions, walked, damaged, recent } = &mut *self.0.tally.lock();
+        match new {
+            Some(_) if *walked => recent.note(key),
+            Some(new) if is_damaged(new) => damaged.push(Key::copy_from_slice(key)),
+            _ => {}
+        }
         let summary = partitions.entry(partition).or_insert_with(|| {
             Box::new(Summary { slices: [Digest(0); SLICES], entries: 0, tombstones: 0 })
         });

@@ -14,6 +14,7 @@
 mod digests;
 mod forget;
 mod pull;
+mod recent;
 mod round;
 mod seal;
 mod source;

@@ -9,14 +9,14 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 
 use super::digests::{Slices, Table};
-use super::source::yield_now;
+use super::source::{PAGE_ENTRIES, yield_now};
 use crate::key::Parsed;
 use crate::message::Refusal;
 use crate::upkeep::disk::ServingDisk;
 use crate::upkeep::{Answer, Host, Question};
 
 /// Writes in flight make digests differ for a moment. A slice that agrees once is done.
-const COMPARISONS: usize = 3;
+const COMPARISONS: usize = 4;
 /// So many keys are gathered, and then read in the order in which they lie on the source.
 const SORTED_KEYS: usize = 64 * 1024;
 /// Each copy waits for a flush, so small objects need many at once.
@@ -40,54 +40,76 @@ pub(super) type Shortfalls = BTreeMap<PartitionId, Refusal>;
 impl Pull<'_> {
     /// `None` if the source could not be compared.
     pub async fn run(&self, partitions: &[PartitionId]) -> Option<Shortfalls> {
-        let slices = self.differences(partitions).await?;
-        let shortfalls = Mutex::new(Shortfalls::new());
-        let mut from = (!slices.is_empty()).then(Key::new);
-        let mut newer = Vec::new();
-        while let Some(start) = from {
-            let (disk, partition_count) = (self.source, self.table.count());
-            let list =
-                Question::List { disk, partition_count, slices: slices.clone(), from: start };
-            let Answer::Entries(entries, next) = self.ask(list).await? else { return None };
-            for (key, theirs) in entries {
-                if self.lacks(&key, &theirs).await? {
-                    newer.push((key, theirs));
-                }
-            }
-            from = next;
-            if from.is_none() || newer.len() >= SORTED_KEYS {
+        let (disk, partition_count) = (self.source, self.table.count());
+        let everything = partitions.iter().map(|&id| (id, Slices::ALL)).collect();
+        let mut slices = self.differences(everything).await?;
+
+        if slices.iter().any(|(id, _)| self.table.has_entries(*id)) {
+            let list = Question::ListRecent { disk, partition_count, slices: slices.clone() };
+            let mut newer = Vec::new();
+            self.gather(list, &mut newer).await?;
+            // Whatever fails here leaves its slice different, and is tried again below.
+            self.copy_all(newer, &Mutex::default()).await;
+            slices = self.differences(slices).await?;
+        }
+
+        let (mut newer, shortfalls) = (Vec::new(), Mutex::default());
+        let mut next = (!slices.is_empty()).then(Key::new);
+        while let Some(from) = next {
+            tracing::debug!(path = "index-pass", "listing {disk} from {from:?}");
+            let list = Question::List { disk, partition_count, slices: slices.clone(), from };
+            next = self.gather(list, &mut newer).await?;
+            if next.is_none() || newer.len() >= SORTED_KEYS {
                 self.copy_all(std::mem::take(&mut newer), &shortfalls).await;
+            }
+        }
+        Some(shortfalls.into_inner())
+    }
+
+    /// Adds to `newer` those of the listed entries that this disk lacks, and says where the
+    /// listing goes on.
+    async fn gather(&self, list: Question, newer: &mut Vec<(Key, Stat)>) -> Option<Option<Key>> {
+        let Answer::Entries(entries, next) = self.ask(list).await? else { return None };
+        for page in entries.chunks(PAGE_ENTRIES) {
+            for (key, theirs) in page {
+                if self.lacks(key, theirs).await? {
+                    newer.push((key.clone(), *theirs));
+                }
             }
             yield_now().await;
         }
-        Some(shortfalls.into_inner())
+        Some(next)
     }
 
     async fn ask(&self, question: Question) -> Option<Answer> {
         self.host.ask(self.map.seated(self.source).node, question).await
     }
 
-    async fn differences(&self, partitions: &[PartitionId]) -> Option<Vec<(PartitionId, Slices)>> {
-        let mut left: BTreeMap<_, _> = partitions.iter().map(|&id| (id, Slices::ALL)).collect();
+    /// Those of the slices `left` whose digests never agree with the source's.
+    async fn differences(
+        &self,
+        mut left: Vec<(PartitionId, Slices)>,
+    ) -> Option<Vec<(PartitionId, Slices)>> {
         for _ in 0..COMPARISONS {
+            if left.is_empty() {
+                break;
+            }
             let compare = Question::Compare {
                 disk: self.source,
                 epoch: self.map.epoch(),
                 partition_count: self.table.count(),
-                roots: left.keys().map(|&id| (id, self.table.root(id))).collect(),
+                roots: left.iter().map(|&(id, _)| (id, self.table.root(id))).collect(),
             };
             let Answer::Differing(differing) = self.ask(compare).await? else { return None };
-            let narrowed = differing.into_iter().filter_map(|(id, theirs)| {
-                let mut slices = *left.get(&id)?;
-                slices.narrow(&self.table.slices(id), &theirs);
-                (!slices.is_empty()).then_some((id, slices))
+            let differing: BTreeMap<_, _> = differing.into_iter().collect();
+            left.retain_mut(|(id, slices)| {
+                differing.get(id).is_some_and(|theirs| {
+                    slices.narrow(&self.table.slices(*id), theirs);
+                    !slices.is_empty()
+                })
             });
-            left = narrowed.collect();
-            if left.is_empty() {
-                break;
-            }
         }
-        Some(left.into_iter().collect())
+        Some(left)
     }
 
     async fn lacks(&self, key: &Key, theirs: &Stat) -> Option<bool> {

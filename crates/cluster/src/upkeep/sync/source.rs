@@ -1,6 +1,6 @@
 //! A peer's side of a round.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_map::PartitionId;
@@ -48,6 +48,26 @@ impl Host {
         Ok(differing.map(|(partition, _)| (partition, table.slices(partition))).collect())
     }
 
+    /// The entries in `slices` that were written lately.
+    pub(in crate::upkeep) async fn list_recent(
+        &self,
+        disk: &ServingDisk,
+        partition_count: u32,
+        slices: Vec<(PartitionId, Slices)>,
+    ) -> Result<Vec<(Key, Stat)>, Refusal> {
+        let table = self.table_of(disk, partition_count).await?;
+        let (recent, wanted) = (table.recent(), table.filter(slices));
+        let keys: BTreeSet<_> = recent.keys().filter(|key| wanted(key)).collect();
+        let mut entries = Vec::with_capacity(keys.len());
+        for key in keys.into_iter().map(Key::copy_from_slice) {
+            entries.extend(disk.replica.store.stat(key.clone()).await?.map(|stat| (key, stat)));
+            if entries.len() % PAGE_ENTRIES == 0 {
+                yield_now().await;
+            }
+        }
+        Ok(entries)
+    }
+
     /// The next stretch of one pass over the index, which serves all the partitions asked for.
     pub(in crate::upkeep) async fn list(
         &self,
@@ -57,11 +77,7 @@ impl Host {
         from: Key,
     ) -> Result<(Vec<(Key, Stat)>, Option<Key>), Refusal> {
         let table = self.table_of(disk, partition_count).await?;
-        let slices: BTreeMap<_, _> = slices.into_iter().collect();
-        let wanted = |key: &[u8]| {
-            let slices = table.partition_of(key).and_then(|partition| slices.get(&partition));
-            slices.is_some_and(|slices| slices.cover(key))
-        };
+        let wanted = table.filter(slices);
         let (mut entries, mut key_bytes, mut next) = (Vec::new(), 0, Some(from));
         for _ in 0..PAGES_PER_CALL {
             let Some(from) = next.take_if(|_| key_bytes < KEY_BYTES_PER_CALL) else { break };
