@@ -9,11 +9,11 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_map::DiskId;
+use cairn_map::{DiskId, Presence, REPLICAS};
 use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 use parking_lot::Mutex;
 
-use super::{Replica, Visit, holds};
+use super::{Replica, Visit, holds, is_damaged};
 use crate::coordinator::Body;
 use crate::health::Cost;
 use crate::message::{Op, Refusal, Reply, Response};
@@ -105,6 +105,47 @@ impl Node {
             }
         }
         Err(Refusal::Unreachable)
+    }
+
+    /// Records at `replica` that `key` has the version that it has at `from`, with its bytes lost.
+    /// Otherwise one rotten object would keep a round from ever finishing.
+    ///
+    /// For a disk that is joining, all the others must answer that they have no good copy, since
+    /// the one that it replaces will forget its own.
+    pub(crate) async fn copy_loss(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        key: &Key,
+        from: DiskId,
+    ) -> Result<(), Refusal> {
+        let route = self.route(key)?;
+        let seat_of = |disk| route.seat_of(disk).ok_or(Refusal::Unreachable);
+        let own = seat_of(replica.disk)?;
+        let stat_at =
+            async |seat| match self.ask_once(&route, seat, Op::Stat { key: key.clone() }).await? {
+                Reply::Stat(stat) => Ok(stat),
+                _ => Err(Refusal::Unreachable),
+            };
+        let lost = stat_at(seat_of(from)?).await?.filter(is_damaged);
+        let Some(Stat { version, object: Some(object) }) = lost else {
+            return Err(Refusal::Missing);
+        };
+        if own == REPLICAS {
+            for seat in
+                route.seats().filter(|&seat| route.disks[seat].presence != Presence::GivenUp)
+            {
+                if holds(stat_at(seat).await?, version) {
+                    return Err(Refusal::Missing);
+                }
+            }
+        }
+        tracing::error!(path = "loss-copied", "no replica has a good copy of {key:?}");
+        let attributes = object.attributes;
+        let header = Header { key: key.clone(), version, attributes, metadata: Bytes::new() };
+        let visit = Visit { node: self, replica, from: self.id, target: route.target(own) };
+        visit.admit(key, |_| replica.store.put_lost(header, object.size_bytes)).await?.await?;
+        self.report_damage(replica.disk, key.clone());
+        Ok(())
     }
 
     /// Gives `replica` an intact `version` of `key`, or a higher one, from whichever peer has it.

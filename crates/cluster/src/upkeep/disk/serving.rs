@@ -20,8 +20,8 @@ pub(in crate::upkeep) struct ServingDisk {
     pub opened_at: Epoch,
     pub digests: Digests,
     pub scrub_now: Notify,
-    /// For each lane of rounds, what kept its last one from finishing, if an operator can help.
-    pub hindrances: Mutex<[Option<String>; 2]>,
+    /// For each lane of rounds, whether its last one ran out of room.
+    pub lacks_room: Mutex<[bool; 2]>,
     stamp: Stamp,
 }
 
@@ -60,7 +60,8 @@ impl ServingDisk {
     }
 
     pub fn problem(&self) -> Option<String> {
-        self.hindrances.lock().iter().flatten().next().map(|it| format!("{} {it}", self.id()))
+        let problem = "has no room for what it must copy; add disks or delete objects";
+        self.lacks_room.lock().contains(&true).then(|| format!("{} {problem}", self.id()))
     }
 
     /// Why this opening is over, if `map` says that it is.
@@ -80,7 +81,7 @@ impl Host {
             opened_at,
             digests: Digests::default(),
             scrub_now: Notify::new(),
-            hindrances: Mutex::default(),
+            lacks_room: Mutex::default(),
             stamp,
         });
         self.serving.lock().insert(id, disk.clone());

@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 
 use super::digests::{Slices, Table};
 use super::source::{PAGE_ENTRIES, yield_now};
-use crate::key::Parsed;
+use crate::key;
 use crate::message::Refusal;
+use crate::replica::counts;
 use crate::upkeep::disk::ServingDisk;
 use crate::upkeep::{Answer, Host, Question};
 
@@ -114,16 +115,12 @@ impl Pull<'_> {
 
     async fn lacks(&self, key: &Key, theirs: &Stat) -> Option<bool> {
         let floor = self.map.partition(self.table.partition_of(key)?)?.floor;
-        if !crate::replica::counts(theirs, floor) || self.is_garbage(key) {
+        let removed = |bucket| self.host.node.map().removed_buckets().contains(&bucket);
+        if !counts(theirs, floor) || key::bucket_of(key).is_some_and(removed) {
             return Some(false);
         }
         let ours = self.disk.replica.store.stat(key.clone()).await.ok()?;
         Some(ours.is_none_or(|ours| ours.version < theirs.version))
-    }
-
-    fn is_garbage(&self, key: &[u8]) -> bool {
-        Parsed::of(key)
-            .is_none_or(|key| self.host.node.map().removed_buckets().contains(&key.bucket))
     }
 
     /// Tombstones go first, as they make room.
@@ -136,7 +133,7 @@ impl Pull<'_> {
                 return;
             }
             if let Err(refusal) = self.copy(partition, &key, &stat).await
-                && !self.is_garbage(&key)
+                && self.lacks(&key, &stat).await != Some(false)
             {
                 tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
                 shortfalls.lock().insert(partition, refusal);
@@ -159,6 +156,9 @@ impl Pull<'_> {
         replica.pace.admit(node, size_bytes.min(node.config.window_bytes)).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
         let _memory = self.host.copy_kib.acquire_many(held_kib).await;
-        node.copy(replica, key, self.source, Priority::Background).await
+        match node.copy(replica, key, self.source, Priority::Background).await {
+            Err(Refusal::Damaged) => node.copy_loss(replica, key, self.source).await,
+            outcome => outcome,
+        }
     }
 }

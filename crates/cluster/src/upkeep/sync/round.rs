@@ -55,7 +55,7 @@ impl Host {
             let (epoch, openings) = (map.epoch(), rounds.latest_opening(&map));
             if rounds.errands(&map, |_| true).is_empty() {
                 drop(map);
-                disk.hindrances.lock()[lane as usize] = None;
+                disk.lacks_room.lock()[lane as usize] = false;
                 backoff = self.upkeep.backoff();
                 self.follower().after(epoch).await;
                 // Lets a burst of changes pass, and bounds what a busy map costs an idle disk.
@@ -108,7 +108,8 @@ impl Rounds<'_> {
                 failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
             }
         }
-        self.disk.hindrances.lock()[self.lane as usize] = failures.values().find_map(hindrance);
+        let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
+        self.disk.lacks_room.lock()[self.lane as usize] = no_room;
 
         let proved = |Errand { partition, mut sources }| {
             sources.retain(|source| !failures.contains_key(&(partition, *source)));
@@ -213,18 +214,6 @@ impl Rounds<'_> {
     fn latest_opening(&self, map: &Map) -> Option<Epoch> {
         let partitions = map.partitions_of(map.disk(self.disk.id())?);
         partitions.flat_map(|(_, it)| it.seats).map(|seat| map.seated(seat).opened_at).max()
-    }
-}
-
-fn hindrance(refusal: &Refusal) -> Option<String> {
-    match refusal {
-        Refusal::Full | Refusal::TooLarge => {
-            Some("has no room for what it must copy; add disks or delete objects".into())
-        }
-        Refusal::Damaged => {
-            Some("needs an object of which no peer has a good copy; put or delete it again".into())
-        }
-        _ => None,
     }
 }
 
