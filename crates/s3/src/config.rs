@@ -1,0 +1,87 @@
+//! The front door's settings.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The front door's settings: the `[s3]` table of a node's configuration.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The region that requests must be signed for.
+    pub region: String,
+    /// If set, a request to the host `BUCKET.DOMAIN` names its bucket that way.
+    pub domain: Option<String>,
+    /// Whether presigned URLs may use Signature Version 2, as the AWS CLI 1 and boto3 do unless
+    /// told otherwise. Nothing else may ever use it.
+    pub presigned_v2: bool,
+    /// Connections beyond this many wait in the listener's backlog.
+    pub max_connections: u32,
+    /// For bodies that are being read and checked. Requests beyond it are answered `SlowDown`.
+    pub upload_memory_mib: u32,
+    /// How long a client may stop sending or receiving in the middle of a body.
+    pub stall_timeout_s: u32,
+    /// How long a connection may take to bring the head of its next request.
+    pub idle_timeout_s: u32,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            region: "us-east-1".into(),
+            domain: None,
+            presigned_v2: true,
+            max_connections: 8192,
+            upload_memory_mib: 1024,
+            stall_timeout_s: 20,
+            idle_timeout_s: 60,
+        }
+    }
+}
+
+/// A setting has a value that cannot work.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("the setting s3.{setting} must be {expected}")]
+pub struct ConfigError {
+    setting: &'static str,
+    expected: &'static str,
+}
+
+impl Config {
+    /// Finds the first setting that cannot work.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let require = |holds: bool, setting, expected| {
+            holds.then_some(()).ok_or(ConfigError { setting, expected })
+        };
+        let is_label = |text: &str| {
+            !text.is_empty() && text.bytes().all(|b| matches!(b, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+        };
+        let is_domain = self.domain.as_ref().is_none_or(|name| name.split('.').all(is_label));
+        require(is_label(&self.region), "region", "lower-case letters, digits and hyphens")?;
+        require(is_domain, "domain", "a lower-case host name without a port")?;
+        require(self.max_connections > 0, "max_connections", "at least 1")?;
+        require(self.upload_memory_mib >= 8, "upload_memory_mib", "at least 8")?;
+        require((1..=86_400).contains(&self.stall_timeout_s), "stall_timeout_s", "1 to 86400")?;
+        require((1..=86_400).contains(&self.idle_timeout_s), "idle_timeout_s", "1 to 86400")
+    }
+
+    pub(crate) fn stall_timeout(&self) -> Duration {
+        Duration::from_secs(self.stall_timeout_s.into())
+    }
+
+    pub(crate) fn idle_timeout(&self) -> Duration {
+        Duration::from_secs(self.idle_timeout_s.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_setting_is_named() {
+        assert_eq!(Config::default().validate(), Ok(()));
+        let config = Config { domain: Some("s3.example.com:9000".into()), ..Config::default() };
+        assert!(config.validate().unwrap_err().to_string().contains("s3.domain"));
+    }
+}

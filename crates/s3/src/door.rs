@@ -1,0 +1,110 @@
+//! One request, from its head to the head of its answer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use cairn_cluster::Node;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONNECTION, CONTENT_RANGE, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::{Request, StatusCode};
+use s3s::header::X_AMZ_BUCKET_REGION;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{HttpResponse, S3Error};
+
+use crate::budget::Budget;
+use crate::guard::{Guard, Head, Submission};
+use crate::metrics::Metrics;
+use crate::operations::Operations;
+use crate::{Config, text};
+
+const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
+
+/// Takes requests through the guard to `s3s`, and names and counts them.
+pub struct Door {
+    guard: Guard,
+    service: S3Service,
+    metrics: Arc<Metrics>,
+    /// Starts anywhere, so that ids from different nodes and runs differ.
+    next_request_id: AtomicU64,
+}
+
+impl Door {
+    /// A door to `node`.
+    pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
+        let budget = Budget::new(config.upload_memory_mib);
+        let guard = Guard::new(node.clone(), config.clone(), budget.clone());
+        let operations =
+            Operations { node, config: config.clone(), budget, metrics: metrics.clone() };
+        let service = S3ServiceBuilder::new(operations).build();
+        Self { guard, service, metrics, next_request_id: AtomicU64::new(rand::random()) }
+    }
+
+    /// Answers a request.
+    pub async fn answer(&self, request: Request<Incoming>) -> HttpResponse {
+        let began = Instant::now();
+        let id = format!("{:016X}", self.next_request_id.fetch_add(1, Ordering::Relaxed));
+        let (parts, body) = request.into_parts();
+        let has_body = !body.is_end_stream();
+        let uri = parts.uri.clone();
+        let head = self.guard.read_head(parts);
+        let operation = head.as_ref().ok().and_then(|head| head.operation);
+
+        let (mut response, read_all) = match head {
+            Ok(head) => self.pass(head, body).await,
+            Err(error) => (refusal(error), false),
+        };
+
+        let status = response.status();
+        if status.is_client_error() || status.is_server_error() {
+            let xml = annotate_error(&mut response, &id);
+            // Not the query, which may hold a signature.
+            let (operation, path) = (operation.map(|it| it.name), uri.path());
+            if status == StatusCode::INTERNAL_SERVER_ERROR {
+                tracing::warn!(operation, path, xml, "an S3 request failed");
+            } else {
+                tracing::debug!(operation, path, xml, "an S3 request was refused");
+            }
+        } else if response.headers().contains_key(CONTENT_RANGE) {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+        }
+        if has_body && !read_all {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response.headers_mut().insert(REQUEST_ID, text::header_value(id));
+        self.metrics.answered(operation, status, began.elapsed());
+        response
+    }
+
+    /// The answer, and whether the request's body was read to its end.
+    async fn pass(&self, head: Head, body: Incoming) -> (HttpResponse, bool) {
+        let request = match self.guard.admit(head, body).await {
+            Ok(request) => request,
+            Err(error) => return (refusal(error), false),
+        };
+        let submission = request.extensions().get::<Submission>().cloned();
+        let response = self.service.call(request).await.unwrap_or_else(|error| {
+            refusal(s3s::s3_error!(InternalError, "cannot write the answer: {error:?}"))
+        });
+        (response, submission.is_none_or(|submission| submission.is_read()))
+    }
+}
+
+fn refusal(error: S3Error) -> HttpResponse {
+    error.to_http_response().expect("an error can be written into memory")
+}
+
+/// Adds to an error's XML what `s3s` leaves out, and returns it: the request's id, and the right
+/// region, which is how clients that guessed wrong find it.
+fn annotate_error(response: &mut HttpResponse, request_id: &str) -> String {
+    let written = response.body_mut().take_bytes().unwrap_or_default();
+    let written = String::from_utf8_lossy(&written);
+    let mut xml = written.strip_suffix("</Error>").unwrap_or(&written).to_owned();
+    if let Some(region) = text::header(response.headers(), X_AMZ_BUCKET_REGION) {
+        xml += &format!("<Region>{region}</Region>");
+    }
+    xml += &format!("<RequestId>{request_id}</RequestId></Error>");
+    *response.body_mut() = xml.clone().into();
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    xml
+}

@@ -1,0 +1,273 @@
+//! What stands in front of `s3s`.
+//!
+//! `s3s` never sees a signature or a raw body. It would hold each `aws-chunked` chunk whole, and
+//! to stream a signed one we need the signing key, which it keeps to itself. So the guard
+//! authenticates, decides whether the request can be honoured in full, and passes on a plain one.
+
+mod operation;
+mod query;
+mod sigv2;
+mod sigv4;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use cairn_cluster::Node;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, RANGE};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Request};
+use s3s::dto::Range;
+use s3s::header::{X_AMZ_CHECKSUM_CRC32, X_AMZ_DECODED_CONTENT_LENGTH};
+use s3s::{Body, HttpRequest, S3Error, S3Result, s3_error};
+use time::OffsetDateTime;
+use tokio::sync::{Mutex, MutexGuard};
+
+use self::operation::{Input, Target};
+pub use self::operation::{OPERATIONS, Operation};
+use self::query::Query;
+pub use self::sigv4::Chain;
+use crate::budget::Budget;
+use crate::metadata::StoredHeaders;
+use crate::payload::{Payload, Verifier};
+use crate::{Config, text};
+
+/// How far a client's clock may be from ours.
+const MAX_SKEW_S: i64 = 15 * 60;
+
+/// How long a presigned URL may last.
+const MAX_VALIDITY_S: i64 = 7 * 24 * 60 * 60;
+
+/// Room for 10,000 parts with their checksums, or for 1,000 of the longest keys.
+const MAX_XML_BYTES: u64 = 4 << 20;
+
+/// Admits requests, or refuses them before they have any effect.
+pub struct Guard {
+    node: Arc<Node>,
+    config: Config,
+    budget: Budget,
+    signing_keys: sigv4::SigningKeys,
+}
+
+/// The head of a request that has not been admitted yet.
+pub struct Head {
+    parts: Parts,
+    query: Query,
+    /// The bucket, if it is the host that names it.
+    host_bucket: Option<String>,
+    target: Target,
+    /// What it is for, if that is built.
+    pub operation: Option<&'static Operation>,
+}
+
+impl Head {
+    /// The path with the bucket in it, still percent-encoded.
+    fn full_path(&self) -> Cow<'_, str> {
+        let path = self.parts.uri.path();
+        self.host_bucket.as_ref().map_or(path.into(), |bucket| format!("/{bucket}{path}").into())
+    }
+}
+
+/// What a request brings to be stored. It goes round `s3s`, in the request's extensions.
+#[derive(Clone)]
+pub struct Submission(Arc<Mutex<Contents>>);
+
+/// The inside of a [`Submission`].
+pub struct Contents {
+    pub headers: StoredHeaders,
+    payload: Option<Payload>,
+}
+
+impl Contents {
+    /// The body, for an operation that takes one.
+    pub fn payload(&mut self) -> &mut Payload {
+        self.payload.as_mut().expect("the guard and s3s agree on the operation")
+    }
+}
+
+impl Submission {
+    /// For the operation, which is the only one to use it while it runs.
+    pub fn open(&self) -> MutexGuard<'_, Contents> {
+        self.0.try_lock().expect("a request has one operation")
+    }
+
+    /// Whether nothing of the body is left on the connection.
+    pub fn is_read(&self) -> bool {
+        self.open().payload.as_ref().is_none_or(Payload::is_read)
+    }
+}
+
+impl Guard {
+    /// A guard that looks access keys up through `node`.
+    pub fn new(node: Arc<Node>, config: Config, budget: Budget) -> Self {
+        Self { node, config, budget, signing_keys: sigv4::SigningKeys::default() }
+    }
+
+    /// Works out what a request is for.
+    pub fn read_head(&self, parts: Parts) -> S3Result<Head> {
+        let query = Query::parse(parts.uri.query().unwrap_or_default())?;
+        let host_bucket = self.bucket_in_host(&parts.headers).map(str::to_owned);
+        let path = parts.uri.path().strip_prefix('/').ok_or_else(|| s3_error!(InvalidURI))?;
+        let (bucket, key) = match &host_bucket {
+            Some(bucket) => (bucket.as_str(), path),
+            None => path.split_once('/').unwrap_or((path, "")),
+        };
+        let target = match (bucket, key) {
+            // `s3s` decodes before it splits, and would take `bucket%2Fkey` for an object.
+            _ if bucket.contains('%') => return Err(s3_error!(InvalidBucketName)),
+            ("", "") => Target::Service,
+            (_, "") => Target::Bucket,
+            _ => Target::Object,
+        };
+        let operation = Operation::find(&parts.method, target, &query, &parts.headers);
+        Ok(Head { parts, query, host_bucket, target, operation })
+    }
+
+    fn bucket_in_host<'a>(&self, headers: &'a HeaderMap) -> Option<&'a str> {
+        let domain = self.config.domain.as_ref()?;
+        let host = text::header(headers, HOST)?.split(':').next()?;
+        let bucket = host.strip_suffix(domain)?.strip_suffix('.')?;
+        s3s::path::check_bucket_name(bucket).then_some(bucket)
+    }
+
+    /// Turns a request into one that is safe to give to `s3s`.
+    pub async fn admit(&self, mut head: Head, body: Incoming) -> S3Result<HttpRequest> {
+        let chain = self.authenticate(&mut head).await?;
+        if head.query.changed || head.host_bucket.is_some() {
+            let uri = format!("{}?{}", head.full_path(), head.query.canonical());
+            head.parts.uri = uri.parse().map_err(|_| s3_error!(InvalidURI))?;
+        }
+        let Head { mut parts, query, target, .. } = head;
+        let headers = &mut parts.headers;
+
+        // Once more, because the URL may have carried `x-amz-copy-source`.
+        let operation = Operation::find(&parts.method, target, &query, headers)
+            .ok_or_else(|| s3_error!(NotImplemented, "this operation is not implemented"))?;
+        operation.check(&query, headers)?;
+        check_range(headers)?;
+        let stored = operation.stores_headers.then(|| StoredHeaders::take(headers)).transpose()?;
+        // `s3s` takes any POST of form data for a browser's upload, and holds all of it.
+        headers.remove(CONTENT_TYPE);
+
+        let (body, payload) = self.read_body(operation.input, headers, body, chain).await?;
+        if stored.is_some() || payload.is_some() {
+            let contents = Contents { headers: stored.unwrap_or_default(), payload };
+            parts.extensions.insert(Submission(Arc::new(Mutex::new(contents))));
+        }
+        Ok(Request::from_parts(parts, body))
+    }
+
+    /// Checks the signature, and removes it.
+    async fn authenticate(&self, head: &mut Head) -> S3Result<Option<Chain>> {
+        let now_s = OffsetDateTime::now_utc().unix_timestamp();
+        let in_header = head.parts.headers.contains_key(AUTHORIZATION);
+        let v4_signature = head.query.take(sigv4::SIGNATURE);
+        let has_v2_signature = head.query.get(sigv2::SIGNATURE).is_some();
+        let claim = match (in_header, &v4_signature, has_v2_signature) {
+            (true, None, false) => sigv4::Claim::in_header(&head.parts)?,
+            (false, Some(signature), false) => {
+                sigv4::Claim::in_query(&head.parts, &head.query, signature)?
+            }
+            (false, None, true) => return self.authenticate_v2(head, now_s).await.map(|()| None),
+            (false, None, false) => return Err(s3_error!(AccessDenied, "sign the request")),
+            _ => return Err(s3_error!(InvalidArgument, "sign the request in only one way")),
+        };
+        claim.check(&self.config.region, now_s)?;
+        let secret = self.secret(claim.access_key).await?;
+        let chain = claim.verify(&head.query, &secret, &self.signing_keys)?;
+
+        head.parts.headers.remove(AUTHORIZATION);
+        if v4_signature.is_some() {
+            for name in sigv4::PARAMETERS {
+                head.query.take(name);
+            }
+            // The JavaScript SDK presigns the checksum of a body that it has not seen: of none.
+            if head.query.get(X_AMZ_CHECKSUM_CRC32.as_str()) == Some("AAAAAA==") {
+                head.query.take(X_AMZ_CHECKSUM_CRC32.as_str());
+            }
+        }
+        head.query.restore_headers(&mut head.parts.headers)?;
+        Ok(chain)
+    }
+
+    async fn authenticate_v2(&self, head: &mut Head, now_s: i64) -> S3Result<()> {
+        if !self.config.presigned_v2 || head.target != Target::Object {
+            return Err(s3_error!(InvalidRequest, "presign with Signature Version 4"));
+        }
+        let claim = sigv2::Claim::take(&mut head.query, now_s)?;
+        head.query.restore_headers(&mut head.parts.headers)?;
+        let secret = self.secret(&claim.access_key).await?;
+        claim.verify(&head.parts, &head.full_path(), &head.query, &secret)
+    }
+
+    async fn secret(&self, access_key: &str) -> S3Result<String> {
+        let secret = self.node.secret_key(access_key).await.map_err(crate::error::from_cluster)?;
+        secret.ok_or_else(|| s3_error!(InvalidAccessKeyId, "the access key does not exist"))
+    }
+
+    /// The body for `s3s`, which is verified XML or nothing; and the payload for the operation.
+    async fn read_body(
+        &self,
+        input: Input,
+        headers: &mut HeaderMap,
+        body: Incoming,
+        chain: Option<Chain>,
+    ) -> S3Result<(Body, Option<Payload>)> {
+        let stall_timeout = self.config.stall_timeout();
+        match input {
+            Input::Nothing | Input::Source if body.size_hint().lower() > 0 => {
+                Err(s3_error!(UnexpectedContent, "this operation takes no body"))
+            }
+            Input::Nothing | Input::Source => Ok((Body::empty(), None)),
+            Input::Payload => {
+                let length =
+                    body.size_hint().exact().filter(|_| headers.contains_key(CONTENT_LENGTH));
+                let verifier =
+                    Verifier::for_request(headers, length, chain)?.with_checksum(headers)?;
+                let memory = self.budget.reserve_window(verifier.size_bytes())?;
+                Ok((
+                    Body::empty(),
+                    Some(Payload::of_request(body, verifier, memory, stall_timeout)),
+                ))
+            }
+            Input::Xml | Input::PartList => {
+                let mut verifier = Verifier::for_request(headers, body.size_hint().exact(), chain)?;
+                if input == Input::Xml {
+                    verifier = verifier.with_checksum(headers)?;
+                }
+                if verifier.size_bytes() > MAX_XML_BYTES {
+                    return Err(s3_error!(MaxMessageLengthExceeded, "the XML is too long"));
+                }
+                let memory = self.budget.reserve(verifier.size_bytes())?;
+                let xml =
+                    Payload::of_request(body, verifier, memory, stall_timeout).collect().await?;
+                // `s3s` skips these, and so would delete `a` for the key `a<![CDATA[b]]>`.
+                if xml.windows(9).any(|window| window == b"<![CDATA[") {
+                    return Err(s3_error!(
+                        NotImplemented,
+                        "CDATA is not implemented; escape instead"
+                    ));
+                }
+                headers.remove(X_AMZ_DECODED_CONTENT_LENGTH);
+                Ok((xml.into(), None))
+            }
+        }
+    }
+}
+
+fn check_range(headers: &HeaderMap) -> S3Result<()> {
+    match headers.get(RANGE).map(|value| value.to_str().unwrap_or_default()) {
+        Some(range) if range.contains(',') => {
+            Err(s3_error!(NotImplemented, "ask for one range at a time"))
+        }
+        Some(range) if Range::parse(range).is_err() => Err(s3_error!(
+            InvalidRange,
+            "write the range like bytes=0-99, bytes=100- or bytes=-100"
+        )),
+        _ => Ok(()),
+    }
+}
+
+fn wrong_signature() -> S3Error {
+    s3_error!(SignatureDoesNotMatch, "the signature is wrong; check the secret key")
+}

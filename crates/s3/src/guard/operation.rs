@@ -1,0 +1,279 @@
+//! The operations that are built, and all that each understands.
+//!
+//! This is a list of what is allowed, because clients gain features faster than we do. `s3s`
+//! passes over what it does not know: to it `DELETE /bucket/key?acl` deletes the object, and
+//! `PUT /bucket/key?renameObject` empties it.
+
+use hyper::{HeaderMap, Method};
+use s3s::header::X_AMZ_COPY_SOURCE;
+use s3s::{S3Result, s3_error};
+
+use super::query::Query;
+use crate::checksum::Algorithm;
+use crate::metadata::USER_PREFIX;
+
+/// What a request's path names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Target {
+    Service,
+    Bucket,
+    Object,
+}
+
+/// Where an operation's input comes from, beside the request's head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Input {
+    Nothing,
+    /// A body that is stored.
+    Payload,
+    /// The object that `x-amz-copy-source` names.
+    Source,
+    /// A body of XML.
+    Xml,
+    /// A body of XML, whose checksum headers are not its own but those of the object it makes.
+    PartList,
+}
+
+/// One of S3's operations.
+#[derive(Debug)]
+pub struct Operation {
+    pub name: &'static str,
+    method: &'static str,
+    target: Target,
+    pub input: Input,
+    /// Whether the request brings an object's stored headers.
+    pub stores_headers: bool,
+    /// The query parameters that pick it out.
+    selectors: Names,
+    /// The other parameters that it understands.
+    parameters: Names,
+    /// The significant headers that it understands.
+    headers: Names,
+}
+
+type Names = &'static [&'static str];
+
+const fn on(target: Target, method: &'static str, name: &'static str) -> Operation {
+    let (input, stores_headers) = (Input::Nothing, false);
+    Operation {
+        name,
+        method,
+        target,
+        input,
+        stores_headers,
+        selectors: &[],
+        parameters: &[],
+        headers: &[],
+    }
+}
+
+const READ: Operation = Operation {
+    parameters: &[
+        "response-cache-control",
+        "response-content-disposition",
+        "response-content-encoding",
+        "response-content-language",
+        "response-content-type",
+        "response-expires",
+    ],
+    headers: &[
+        "if-match",
+        "if-modified-since",
+        "if-none-match",
+        "if-unmodified-since",
+        "x-cairn-read",
+    ],
+    ..on(Target::Object, "GET", "GetObject")
+};
+
+/// Headers that both kinds of copy understand.
+const SOURCE_HEADERS: Names = &[
+    "x-amz-copy-source",
+    "x-amz-copy-source-if-match",
+    "x-amz-copy-source-if-modified-since",
+    "x-amz-copy-source-if-none-match",
+    "x-amz-copy-source-if-unmodified-since",
+    "x-cairn-read",
+];
+
+/// A request is for the first of these that it matches.
+pub static OPERATIONS: [Operation; 21] = {
+    use Target::{Bucket, Object, Service};
+    [
+        Operation { selectors: &["tagging"], ..on(Object, "GET", "GetObjectTagging") },
+        Operation {
+            selectors: &["uploadId"],
+            parameters: &["max-parts", "part-number-marker"],
+            ..on(Object, "GET", "ListParts")
+        },
+        READ,
+        Operation { name: "HeadObject", method: "HEAD", ..READ },
+        Operation {
+            input: Input::Source,
+            selectors: &["partNumber", "uploadId"],
+            headers: &["x-amz-copy-source-range"],
+            ..on(Object, "PUT", "UploadPartCopy")
+        },
+        Operation {
+            input: Input::Payload,
+            selectors: &["partNumber", "uploadId"],
+            ..on(Object, "PUT", "UploadPart")
+        },
+        Operation {
+            input: Input::Source,
+            stores_headers: true,
+            // No object has tags or annotations, so whatever is asked for them holds.
+            headers: &[
+                "x-amz-checksum-algorithm",
+                "x-amz-metadata-directive",
+                "x-amz-object-annotation-directive",
+                "x-amz-tagging-directive",
+            ],
+            ..on(Object, "PUT", "CopyObject")
+        },
+        Operation { input: Input::Payload, stores_headers: true, ..on(Object, "PUT", "PutObject") },
+        Operation { selectors: &["uploadId"], ..on(Object, "DELETE", "AbortMultipartUpload") },
+        on(Object, "DELETE", "DeleteObject"),
+        Operation {
+            stores_headers: true,
+            selectors: &["uploads"],
+            headers: &["x-amz-checksum-algorithm", "x-amz-checksum-type"],
+            ..on(Object, "POST", "CreateMultipartUpload")
+        },
+        Operation {
+            input: Input::PartList,
+            selectors: &["uploadId"],
+            headers: &["x-amz-checksum-type", "x-amz-mp-object-size"],
+            ..on(Object, "POST", "CompleteMultipartUpload")
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["delete"],
+            ..on(Bucket, "POST", "DeleteObjects")
+        },
+        Operation { selectors: &["location"], ..on(Bucket, "GET", "GetBucketLocation") },
+        Operation {
+            selectors: &["uploads"],
+            parameters: &[
+                "delimiter",
+                "encoding-type",
+                "key-marker",
+                "max-uploads",
+                "prefix",
+                "upload-id-marker",
+            ],
+            headers: &["x-cairn-read"],
+            ..on(Bucket, "GET", "ListMultipartUploads")
+        },
+        Operation {
+            selectors: &["list-type"],
+            parameters: &[
+                "continuation-token",
+                "delimiter",
+                "encoding-type",
+                "fetch-owner",
+                "max-keys",
+                "prefix",
+                "start-after",
+            ],
+            headers: &["x-cairn-read"],
+            ..on(Bucket, "GET", "ListObjectsV2")
+        },
+        Operation {
+            parameters: &["delimiter", "encoding-type", "marker", "max-keys", "prefix"],
+            headers: &["x-cairn-read"],
+            ..on(Bucket, "GET", "ListObjects")
+        },
+        on(Bucket, "HEAD", "HeadBucket"),
+        Operation {
+            input: Input::Xml,
+            headers: &["x-cairn-grouping-depth"],
+            ..on(Bucket, "PUT", "CreateBucket")
+        },
+        on(Bucket, "DELETE", "DeleteBucket"),
+        Operation {
+            parameters: &["bucket-region", "continuation-token", "max-buckets", "prefix"],
+            ..on(Service, "GET", "ListBuckets")
+        },
+    ]
+};
+
+impl Operation {
+    /// The operation that a request is for, if it is built.
+    pub fn find(
+        method: &Method,
+        target: Target,
+        query: &Query,
+        headers: &HeaderMap,
+    ) -> Option<&'static Self> {
+        OPERATIONS.iter().find(|operation| {
+            operation.target == target
+                && operation.method == method
+                && operation.selectors.iter().all(|name| query.get(name).is_some())
+                && (operation.input != Input::Source || headers.contains_key(X_AMZ_COPY_SOURCE))
+        })
+    }
+
+    /// Refuses a request that asks for anything which this operation would not do.
+    pub fn check(&self, query: &Query, headers: &HeaderMap) -> S3Result<()> {
+        let parameter = query.iter().find(|(name, value)| !self.knows_parameter(name, value));
+        let header = || {
+            let mut all = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+            all.find(|(name, value)| !self.knows_header(name, value))
+        };
+        let unknown = match parameter {
+            Some((name, _)) => format!("parameter {}", name.escape_default()),
+            None => match header() {
+                Some((name, _)) => format!("header {name}"),
+                None => return Ok(()),
+            },
+        };
+        let name = self.name;
+        Err(s3_error!(
+            NotImplemented,
+            "the {unknown} is not implemented for {name}; nothing was done"
+        ))
+    }
+
+    fn knows_parameter(&self, name: &str, value: &str) -> bool {
+        match name {
+            // The one version that an object has where there is no versioning.
+            "versionId" => value == "null" && self.target == Target::Object,
+            "list-type" if value != "2" => false,
+            // S3 leaves names that start so to clients, for their logs.
+            _ if name.starts_with("x-") => true,
+            _ => self.selectors.contains(&name) || self.parameters.contains(&name),
+        }
+    }
+
+    fn knows_header(&self, name: &str, value: &[u8]) -> bool {
+        if !(is_extension(name) || name.starts_with("if-") || name == "content-range") {
+            return true;
+        }
+        let has_body = !matches!(self.input, Input::Nothing | Input::Source);
+        match name {
+            "x-amz-date" | "x-amz-content-sha256" => true,
+            // These only describe the client, and what it would like in an answer.
+            "x-amz-user-agent" | "x-amz-api-version" | "x-amz-te" | "x-amz-checksum-mode" => true,
+            "if-range" => matches!(self.method, "GET" | "HEAD"),
+            // These values ask for what always holds.
+            "x-amz-acl" => matches!(value, b"private" | b"bucket-owner-full-control"),
+            "x-amz-storage-class" => value == b"STANDARD",
+            "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
+            "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
+            "x-amz-sdk-checksum-algorithm" => true,
+            "x-amz-decoded-content-length" | "x-amz-trailer" => has_body,
+            _ if name.starts_with(USER_PREFIX) => self.stores_headers,
+            _ => {
+                self.headers.contains(&name)
+                    || (self.input == Input::Source && SOURCE_HEADERS.contains(&name))
+                    || (has_body && Algorithm::carried_by(name).is_some())
+            }
+        }
+    }
+}
+
+/// Whether a header is one of S3's or ours. Those change what a request does, so they must be signed.
+pub fn is_extension(header: &str) -> bool {
+    header.starts_with("x-amz-") || header.starts_with("x-cairn-")
+}

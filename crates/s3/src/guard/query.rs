@@ -1,0 +1,75 @@
+//! A request's query.
+
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
+use s3s::{S3Result, s3_error};
+
+use crate::text::encode_component;
+
+/// More than any operation takes, with room for headers that a presigned URL carries.
+const MAX_PARAMETERS: usize = 128;
+
+/// Decoded names and values. No name is there twice, so all who read it find the same value.
+#[derive(Debug, Default)]
+pub struct Query {
+    parameters: Vec<(String, String)>,
+    /// Whether it is no longer what the request's URI says.
+    pub changed: bool,
+}
+
+impl Query {
+    /// From the text after the question mark.
+    pub fn parse(text: &str) -> S3Result<Self> {
+        let mut query = Self::default();
+        for (name, value) in form_urlencoded::parse(text.as_bytes()).into_owned() {
+            if query.get(&name).is_some() || query.parameters.len() == MAX_PARAMETERS {
+                return Err(s3_error!(InvalidArgument, "the query repeats a name or is too long"));
+            }
+            query.parameters.push((name, value));
+        }
+        Ok(query)
+    }
+
+    /// The names and values, in the order sent.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.parameters.iter().map(|(name, value)| (name.as_str(), value.as_str()))
+    }
+
+    /// The value of `name`.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.iter().find_map(|(candidate, value)| (candidate == name).then_some(value))
+    }
+
+    /// Removes `name`, and returns its value.
+    pub fn take(&mut self, name: &str) -> Option<String> {
+        let index = self.parameters.iter().position(|(candidate, _)| candidate == name)?;
+        self.changed = true;
+        Some(self.parameters.remove(index).1)
+    }
+
+    /// Presigners put headers into the URL. This moves them back, where they are honoured or
+    /// refused like any other.
+    pub fn restore_headers(&mut self, headers: &mut HeaderMap) -> S3Result<()> {
+        let is_header = |(name, _): &mut (String, String)| {
+            name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"))
+                || ["content-md5", "content-type"].contains(&name.as_str())
+        };
+        for (name, value) in self.parameters.extract_if(.., is_header) {
+            let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value))
+            else {
+                return Err(s3_error!(InvalidArgument, "a header in the query is malformed"));
+            };
+            headers.insert(name, value);
+            self.changed = true;
+        }
+        Ok(())
+    }
+
+    /// Encoded and sorted, as Signature Version 4 signs it.
+    pub fn canonical(&self) -> String {
+        let mut encoded: Vec<_> =
+            self.iter().map(|(name, value)| [name, value].map(encode_component)).collect();
+        encoded.sort_unstable();
+        encoded.iter().map(|pair| pair.join("=")).collect::<Vec<_>>().join("&")
+    }
+}

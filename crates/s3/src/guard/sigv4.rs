@@ -1,0 +1,322 @@
+//! Signature Version 4, in a header or in a presigned URL.
+
+use std::sync::Arc;
+
+use hmac::{Hmac, Mac};
+use hyper::HeaderMap;
+use hyper::header::{AUTHORIZATION, HeaderValue};
+use hyper::http::request::Parts;
+use percent_encoding::percent_decode_str;
+use quick_cache::sync::Cache;
+use s3s::header::{X_AMZ_BUCKET_REGION, X_AMZ_CONTENT_SHA256, X_AMZ_DATE};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
+use sha2::{Digest, Sha256};
+use time::{Date, Month};
+
+use super::operation::is_extension;
+use super::query::Query;
+use super::{MAX_SKEW_S, MAX_VALIDITY_S, wrong_signature};
+use crate::text::{self, hex};
+
+const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+
+/// The parameter that makes a URL a presigned one, and the others that go with it.
+pub const SIGNATURE: &str = "X-Amz-Signature";
+pub const PARAMETERS: [&str; 5] =
+    ["X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-SignedHeaders"];
+
+/// A day's key for one credential, already run through HMAC's first block.
+type SigningKey = Hmac<Sha256>;
+
+/// Deriving a signing key takes four HMACs, more than all the rest of a signature.
+pub struct SigningKeys(Cache<String, Arc<(String, SigningKey)>>);
+
+impl Default for SigningKeys {
+    fn default() -> Self {
+        Self(Cache::new(4096))
+    }
+}
+
+/// What a request says about its signature. None of it is trusted yet.
+pub struct Claim<'a> {
+    request: &'a Parts,
+    /// The access key, a slash, and the scope.
+    credential: &'a str,
+    pub access_key: &'a str,
+    scope: &'a str,
+    timestamp: &'a str,
+    signed_headers: &'a str,
+    signature: &'a str,
+    payload_hash: &'a str,
+    /// How long a presigned URL lasts.
+    validity_s: Option<i64>,
+}
+
+impl<'a> Claim<'a> {
+    /// From the `Authorization` header.
+    pub fn in_header(request: &'a Parts) -> S3Result<Self> {
+        let header = |name| text::header(&request.headers, name);
+        let fields = header(AUTHORIZATION).and_then(|value| value.strip_prefix(ALGORITHM));
+        let fields = fields.ok_or_else(|| s3_error!(InvalidRequest, "sign with {ALGORITHM}"))?;
+        let field = |name| {
+            let value = fields.split(',').find_map(|field| field.trim_ascii().strip_prefix(name));
+            value.ok_or_else(|| s3_error!(AuthorizationHeaderMalformed, "it lacks {name}"))
+        };
+        let credential = field("Credential=")?;
+        let (access_key, scope) = credential.split_once('/').unwrap_or_default();
+        Ok(Self {
+            request,
+            credential,
+            access_key,
+            scope,
+            signed_headers: field("SignedHeaders=")?,
+            signature: field("Signature=")?,
+            timestamp: header(X_AMZ_DATE)
+                .ok_or_else(|| s3_error!(AccessDenied, "send the header x-amz-date"))?,
+            payload_hash: header(X_AMZ_CONTENT_SHA256)
+                .ok_or_else(|| s3_error!(InvalidRequest, "send the header x-amz-content-sha256"))?,
+            validity_s: None,
+        })
+    }
+
+    /// From a presigned URL, whose `signature` has been taken out of `query`.
+    pub fn in_query(request: &'a Parts, query: &'a Query, signature: &'a str) -> S3Result<Self> {
+        let [
+            Some(ALGORITHM),
+            Some(credential),
+            Some(timestamp),
+            Some(expires),
+            Some(signed_headers),
+        ] = PARAMETERS.map(|name| query.get(name))
+        else {
+            let names = PARAMETERS.join(", ");
+            return Err(s3_error!(AuthorizationQueryParametersError, "{ALGORITHM} needs {names}"));
+        };
+        let Ok(validity_s @ 0..=MAX_VALIDITY_S) = expires.parse() else {
+            return Err(s3_error!(
+                AuthorizationQueryParametersError,
+                "X-Amz-Expires must be at most a week, which is {MAX_VALIDITY_S} seconds"
+            ));
+        };
+        let (access_key, scope) = credential.split_once('/').unwrap_or_default();
+        Ok(Self {
+            request,
+            credential,
+            access_key,
+            scope,
+            timestamp,
+            signed_headers,
+            signature,
+            payload_hash: "UNSIGNED-PAYLOAD",
+            validity_s: Some(validity_s),
+        })
+    }
+
+    /// Checks all that can be checked without the secret.
+    pub fn check(&self, region: &str, now_s: i64) -> S3Result<()> {
+        let signed_s = parse_timestamp(self.timestamp)
+            .ok_or_else(|| s3_error!(AccessDenied, "write x-amz-date like 20300131T235959Z"))?;
+        let day = &self.timestamp[..8];
+        if !self.scope.split('/').eq([day, region, "s3", "aws4_request"]) {
+            return Err(self.wrong_scope(day, region));
+        }
+        match (self.validity_s, now_s - signed_s) {
+            (None, age_s) if age_s.abs() > MAX_SKEW_S => {
+                return Err(s3_error!(RequestTimeTooSkewed, "check the client's clock"));
+            }
+            (Some(validity_s), age_s) if !(-MAX_SKEW_S..=validity_s).contains(&age_s) => {
+                return Err(s3_error!(AccessDenied, "the URL has expired, or is not valid yet"));
+            }
+            _ => {}
+        }
+        // The payload's hash has a line of its own in what is signed.
+        let needs_signing =
+            |name: &&str| is_extension(name) && *name != X_AMZ_CONTENT_SHA256.as_str();
+        let present = self.request.headers.keys().map(|name| name.as_str());
+        let mut needed = present.filter(needs_signing).chain(["host"]);
+        match needed.find(|name| !self.signed_headers.split(';').any(|signed| signed == *name)) {
+            Some(name) => Err(s3_error!(AccessDenied, "the header {name} must be signed")),
+            None => Ok(()),
+        }
+    }
+
+    fn wrong_scope(&self, day: &str, region: &str) -> S3Error {
+        let code = match self.validity_s {
+            Some(_) => S3ErrorCode::AuthorizationQueryParametersError,
+            None => S3ErrorCode::AuthorizationHeaderMalformed,
+        };
+        let message = format!("the credential's scope must be {day}/{region}/s3/aws4_request");
+        let mut error = S3Error::with_message(code, message);
+        let header = (X_AMZ_BUCKET_REGION, text::header_value(region.into()));
+        error.set_headers(HeaderMap::from_iter([header]));
+        error
+    }
+
+    /// Checks the signature. If the body's chunks are signed too, returns what checks those.
+    pub fn verify(
+        &self,
+        query: &Query,
+        secret: &str,
+        keys: &SigningKeys,
+    ) -> S3Result<Option<Chain>> {
+        let key = self.signing_key(secret, keys);
+        let is_signed = |path: &str| {
+            let request_hash = self.hash_request(path, query);
+            let start = [ALGORITHM, self.timestamp, self.scope].map(str::as_bytes);
+            signs(&key, &start, &[&hex(&request_hash)], self.signature.as_bytes())
+        };
+        // Most clients sign the path as they send it; the rest, as S3 would encode it.
+        let path = self.request.uri.path();
+        let recoded =
+            || text::encode_path(&percent_decode_str(path).collect::<Vec<_>>()).into_owned();
+        let seed = is_signed(path).or_else(|| is_signed(&recoded())).ok_or_else(wrong_signature)?;
+        Ok(self.payload_hash.starts_with("STREAMING-AWS4-HMAC").then(|| Chain {
+            key,
+            timestamp: self.timestamp.into(),
+            scope: self.scope.into(),
+            previous: seed,
+        }))
+    }
+
+    fn signing_key(&self, secret: &str, keys: &SigningKeys) -> SigningKey {
+        if let Some(cached) = keys.0.get(self.credential).filter(|cached| cached.0 == secret) {
+            return cached.1.clone();
+        }
+        let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
+        let first = keyed(format!("AWS4{secret}").as_bytes());
+        let steps = self.scope.split('/');
+        let key =
+            steps.fold(first, |key, step| keyed(&key.chain_update(step).finalize().into_bytes()));
+        keys.0.insert(self.credential.into(), Arc::new((secret.into(), key.clone())));
+        key
+    }
+
+    /// The hash of the canonical request.
+    fn hash_request(&self, path: &str, query: &Query) -> [u8; 32] {
+        let mut hash = Sha256::new();
+        for line in [self.request.method.as_str(), path, &query.canonical()] {
+            hash.update(line);
+            hash.update("\n");
+        }
+        for name in self.signed_headers.split(';') {
+            hash.update(name);
+            hash.update(":");
+            for (index, value) in self.request.headers.get_all(name).iter().enumerate() {
+                hash.update(if index > 0 { "," } else { "" });
+                hash_words(&mut hash, value);
+            }
+            hash.update("\n");
+        }
+        for piece in ["\n", self.signed_headers, "\n", self.payload_hash] {
+            hash.update(piece);
+        }
+        hash.finalize().into()
+    }
+}
+
+/// A header's value is signed with each run of blanks as one space.
+fn hash_words(hash: &mut Sha256, value: &HeaderValue) {
+    let words = value.as_bytes().split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    for (index, word) in words.enumerate() {
+        hash.update(if index > 0 { " " } else { "" });
+        hash.update(word);
+    }
+}
+
+/// The signature, if `claimed` is that of the lines in `start` and `end`. Every Version 4
+/// signature is compared here, in constant time.
+fn signs(key: &SigningKey, start: &[&[u8]], end: &[&[u8]], claimed: &[u8]) -> Option<[u8; 32]> {
+    let claimed = text::parse_hex(claimed)?;
+    let mut mac = key.clone();
+    for (index, line) in start.iter().chain(end).enumerate() {
+        mac.update(if index > 0 { b"\n" } else { b"" });
+        mac.update(line);
+    }
+    mac.verify_slice(&claimed).is_ok().then_some(claimed)
+}
+
+/// Seconds since 1970, from the likes of `20300131T235959Z`.
+fn parse_timestamp(text: &str) -> Option<i64> {
+    if !(text.is_ascii() && text.len() == 16 && &text[8..9] == "T" && text.ends_with('Z')) {
+        return None;
+    }
+    let two_digits = |at: usize| text[at..at + 2].parse::<u8>().ok();
+    let month = Month::try_from(two_digits(4)?).ok()?;
+    let date = Date::from_calendar_date(text[..4].parse().ok()?, month, two_digits(6)?).ok()?;
+    let moment = date.with_hms(two_digits(9)?, two_digits(11)?, two_digits(13)?).ok()?;
+    Some(moment.assume_utc().unix_timestamp())
+}
+
+/// Checks the signatures inside an `aws-chunked` body, each of which covers the one before.
+pub struct Chain {
+    key: SigningKey,
+    timestamp: String,
+    scope: String,
+    previous: [u8; 32],
+}
+
+impl Chain {
+    /// Checks the signature of the next chunk, given the hash of its bytes.
+    pub fn verify_chunk(&mut self, hash: &[u8; 32], signature: &[u8]) -> S3Result<()> {
+        let no_headers = hex(&Sha256::digest([]).into());
+        self.verify("AWS4-HMAC-SHA256-PAYLOAD", &[&no_headers, &hex(hash)], signature)
+    }
+
+    /// Checks the signature of the trailer, given the hash of its lines.
+    pub fn verify_trailer(&mut self, hash: &[u8; 32], signature: &[u8]) -> S3Result<()> {
+        self.verify("AWS4-HMAC-SHA256-TRAILER", &[&hex(hash)], signature)
+    }
+
+    fn verify(&mut self, kind: &str, hashes: &[&[u8]], signature: &[u8]) -> S3Result<()> {
+        let previous = hex(&self.previous);
+        let start = [kind.as_bytes(), self.timestamp.as_bytes(), self.scope.as_bytes(), &previous];
+        self.previous = signs(&self.key, &start, hashes, signature).ok_or_else(wrong_signature)?;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::Request;
+
+    use super::*;
+
+    /// Amazon's worked example of a put in signed chunks, with a signed trailer.
+    #[test]
+    fn the_published_example_verifies_and_only_with_its_secret() {
+        let signed = "content-encoding;host;x-amz-content-sha256;x-amz-date;\
+                      x-amz-decoded-content-length;x-amz-storage-class;x-amz-trailer";
+        let authorization = format!(
+            "{ALGORITHM} Credential=example/20130524/us-east-1/s3/aws4_request,SignedHeaders={signed},\
+             Signature=106e2a8a18243abcf37539882f36619c00e2dfc72633413f02d3b74544bfeb8e"
+        );
+        let request = Request::put("/examplebucket/chunkObject.txt")
+            .header("authorization", authorization)
+            .header("content-encoding", "aws-chunked")
+            .header("host", "s3.amazonaws.com")
+            .header("x-amz-content-sha256", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER")
+            .header("x-amz-date", "20130524T000000Z")
+            .header("x-amz-decoded-content-length", "66560")
+            .header("x-amz-storage-class", "REDUCED_REDUNDANCY")
+            .header("x-amz-trailer", "x-amz-checksum-crc32c");
+        let (parts, ()) = request.body(()).unwrap().into_parts();
+        let (claim, keys) = (Claim::in_header(&parts).unwrap(), SigningKeys::default());
+        claim.check("us-east-1", 1_369_353_600).unwrap();
+
+        let secret = "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY";
+        let mut chain = claim.verify(&Query::default(), secret, &keys).unwrap().unwrap();
+        for (size_bytes, signature) in [
+            (65536, b"b474d8862b1487a5145d686f57f013e54db672cee1c953b3010fb58501ef5aa2"),
+            (1024, b"1c1344b170168f8e65b41376b44b20fe354e373826ccbbe2c1d40a8cae51e5c7"),
+            (0, b"2ca2aba2005185cf7159c6277faf83795951dd77a3a99e6e65d5c9f85863f992"),
+        ] {
+            chain.verify_chunk(&Sha256::digest(vec![b'a'; size_bytes]).into(), signature).unwrap();
+        }
+        let trailer = Sha256::digest("x-amz-checksum-crc32c:sOO8/Q==\n").into();
+        let signature = b"d81f82fc3505edab99d459891051a732e8730629a2e4a59689829ca17fe2e435";
+        chain.verify_trailer(&trailer, signature).unwrap();
+
+        // The signing key is cached by now, and must not outlive a change of the secret.
+        assert!(claim.verify(&Query::default(), "replaced", &keys).is_err());
+    }
+}

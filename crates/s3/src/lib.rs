@@ -1,0 +1,29 @@
+//! The S3 front door: HTTP on one side, a node's coordinator on the other.
+//!
+//! A request goes one way:
+//!
+//! 1. `server` accepts the connection, and `door` names and counts each request on it.
+//! 2. `guard` checks the signature, and refuses anything that would not be honoured in full.
+//! 3. `s3s` parses what is left into a typed input, and later writes the answer.
+//! 4. `operations` carries it out on the coordinator, reading any body through `payload`.
+//!
+//! **Invariant:** nothing is committed before its body has ended and every length, digest and
+//! signature has been checked. A commit needs the ETag, and only a finished payload gives one.
+//!
+//! This crate knows nothing of quorums or extents. `docs/s3.md` lists what is supported.
+
+mod budget;
+mod checksum;
+mod config;
+mod door;
+mod error;
+mod guard;
+mod metadata;
+mod metrics;
+mod operations;
+mod payload;
+mod server;
+mod text;
+
+pub use config::{Config, ConfigError};
+pub use server::Server;

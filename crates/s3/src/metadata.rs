@@ -1,0 +1,172 @@
+//! What the front door stores beside a body. To the cluster it is opaque.
+//!
+//! A record is one byte that names its format, then a `postcard` struct. An empty record means
+//! the default, so an object that has no headers and no checksum pays nothing.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use hyper::HeaderMap;
+use hyper::header::{self, Entry, HeaderName, HeaderValue};
+use s3s::{S3Error, S3Result, s3_error};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::{Checksum, Scheme};
+
+const FORMAT: u8 = 1;
+
+/// The standard headers that are stored with an object, and returned with it.
+pub const STANDARD_HEADERS: [HeaderName; 6] = [
+    header::CACHE_CONTROL,
+    header::CONTENT_DISPOSITION,
+    header::CONTENT_ENCODING,
+    header::CONTENT_LANGUAGE,
+    header::CONTENT_TYPE,
+    header::EXPIRES,
+];
+
+/// What the names of a user's own headers start with.
+pub const USER_PREFIX: &str = "x-amz-meta-";
+
+/// S3's limits on a user's own headers (less the prefix), and on all of them.
+const MAX_USER_BYTES: usize = 2 * 1024;
+const MAX_TOTAL_BYTES: usize = 8 * 1024;
+
+/// Beside an object.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ObjectRecord {
+    pub headers: StoredHeaders,
+    pub checksum: Option<Checksum>,
+    /// The upload that became this object, so that completing it again can succeed again.
+    pub upload: Option<u128>,
+}
+
+/// Beside an upload in progress.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UploadRecord {
+    pub headers: StoredHeaders,
+    pub scheme: Option<Scheme>,
+}
+
+/// Beside a part. It repeats the ETag, because a part may be replaced between two reads.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartRecord {
+    pub etag: [u8; 16],
+    pub size_bytes: u64,
+    pub checksum: Option<Checksum>,
+}
+
+/// The encoding that the three records share.
+pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
+    /// The bytes to store.
+    fn encode(&self) -> Bytes {
+        if *self == Self::default() {
+            return Bytes::new();
+        }
+        postcard::to_extend(self, vec![FORMAT]).expect("a vector has room").into()
+    }
+
+    /// Reads stored bytes.
+    fn decode(bytes: &[u8]) -> S3Result<Self> {
+        match bytes {
+            [] => Ok(Self::default()),
+            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map_err(|_| unreadable()),
+            _ => Err(unreadable()),
+        }
+    }
+}
+
+impl Record for ObjectRecord {}
+impl Record for UploadRecord {}
+impl Record for PartRecord {}
+
+fn unreadable() -> S3Error {
+    s3_error!(InternalError, "the object's metadata is of a newer format; upgrade this node")
+}
+
+/// Names and values, exactly as they were sent.
+#[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
+pub struct StoredHeaders(Vec<(Bytes, Bytes)>);
+
+impl StoredHeaders {
+    /// Moves them out of a request, so that `s3s` neither rewrites nor refuses them.
+    pub fn take(headers: &mut HeaderMap) -> S3Result<Self> {
+        let is_stored = |name: &&HeaderName| {
+            name.as_str().starts_with(USER_PREFIX) || STANDARD_HEADERS.contains(name)
+        };
+        let names: Vec<_> = headers.keys().filter(is_stored).cloned().collect();
+        let mut stored = Vec::with_capacity(names.len());
+        let (mut user_bytes, mut total_bytes) = (0, 0);
+        for name in names {
+            let Entry::Occupied(entry) = headers.entry(&name) else { continue };
+            let mut value = entry.iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b',');
+            entry.remove();
+            if name == header::CONTENT_ENCODING {
+                value = without_aws_chunked(&value).into_owned();
+                if value.is_empty() {
+                    continue;
+                }
+            }
+            let user_name = name.as_str().strip_prefix(USER_PREFIX);
+            user_bytes += user_name.map_or(0, |name| name.len() + value.len());
+            total_bytes += name.as_str().len() + value.len();
+            stored.push((Bytes::copy_from_slice(name.as_ref()), value.into()));
+        }
+        if user_bytes > MAX_USER_BYTES || total_bytes > MAX_TOTAL_BYTES {
+            return Err(s3_error!(
+                MetadataTooLarge,
+                "keep user metadata within {MAX_USER_BYTES} bytes, and all stored headers within \
+                 {MAX_TOTAL_BYTES}"
+            ));
+        }
+        Ok(Self(stored))
+    }
+
+    /// Adds them to a response.
+    pub fn add_to(self, headers: &mut HeaderMap) -> S3Result<()> {
+        for (name, value) in self.0 {
+            let name = HeaderName::from_bytes(&name).map_err(|_| unreadable())?;
+            headers.insert(name, HeaderValue::from_maybe_shared(value).map_err(|_| unreadable())?);
+        }
+        Ok(())
+    }
+}
+
+/// `aws-chunked` describes the request, not the object.
+fn without_aws_chunked(encodings: &[u8]) -> Cow<'_, [u8]> {
+    let is_framing = |name: &&[u8]| name.trim_ascii().eq_ignore_ascii_case(b"aws-chunked");
+    let all = encodings.split(|&byte| byte == b',');
+    if !all.clone().any(|name| is_framing(&name)) {
+        return encodings.into();
+    }
+    let others: Vec<_> = all.filter(|name| !is_framing(name)).map(<[u8]>::trim_ascii).collect();
+    others.join(&b',').into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checksum::Algorithm;
+
+    #[test]
+    fn the_first_format_stays_as_it_is() {
+        let mut headers = HeaderMap::new();
+        headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("aws-chunked, gzip"));
+        headers.insert(header::HOST, HeaderValue::from_static("not stored"));
+        let record = ObjectRecord {
+            headers: StoredHeaders::take(&mut headers).unwrap(),
+            checksum: Some(Checksum::parse(Algorithm::Crc32c, "AQIDBA==-7").unwrap()),
+            upload: Some(9),
+        };
+        let stored =
+            b"\x01\x01\x10content-encoding\x04gzip\x01\x01\x04\x01\x02\x03\x04\x07\x01\x09";
+        assert_eq!(record.encode(), stored[..]);
+        assert_eq!(ObjectRecord::decode(stored).unwrap(), record);
+    }
+
+    #[test]
+    fn a_newer_format_is_an_error_and_not_an_object_without_headers() {
+        assert!(ObjectRecord::decode(&[FORMAT + 1, 0, 0, 0]).is_err());
+    }
+}

@@ -1,0 +1,75 @@
+//! What the front door counts.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Registry, Unit};
+
+use crate::guard::{OPERATIONS, Operation};
+
+const STATUS_CLASSES: [&str; 4] = ["2xx", "3xx", "4xx", "5xx"];
+
+type Labels<const N: usize> = [(&'static str, &'static str); N];
+
+/// Handles on every series, looked up once so that a request hashes no labels.
+pub struct Metrics {
+    /// In the order of [`OPERATIONS`], and then one for requests that named none.
+    by_operation: Vec<Series>,
+    pub connections: Gauge,
+    pub received_bytes: Counter,
+    pub sent_bytes: Counter,
+}
+
+struct Series {
+    by_status: [Counter; STATUS_CLASSES.len()],
+    duration: Histogram,
+}
+
+impl Metrics {
+    /// Adds the series to `registry`.
+    pub fn register(registry: &mut Registry) -> Self {
+        let requests = Family::<Labels<2>, Counter>::default();
+        let durations = Family::<Labels<1>, Histogram>::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.000_25, 2.0, 17))
+        });
+        let names = OPERATIONS.iter().map(|operation| operation.name).chain(["Unknown"]);
+        let by_operation = names.map(|name| Series {
+            by_status: STATUS_CLASSES.map(|class| {
+                requests.get_or_create_owned(&[("operation", name), ("status", class)])
+            }),
+            duration: durations.get_or_create_owned(&[("operation", name)]),
+        });
+        let metrics = Self {
+            by_operation: by_operation.collect(),
+            connections: Gauge::default(),
+            received_bytes: Counter::default(),
+            sent_bytes: Counter::default(),
+        };
+        let registry = registry.sub_registry_with_prefix("s3");
+        registry.register("requests", "Requests answered", requests);
+        let help = "Time from the head of a request to the head of its answer";
+        registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
+        registry.register("connections", "Open connections", metrics.connections.clone());
+        let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());
+        registry.register_with_unit(
+            "received",
+            "Of objects and parts stored",
+            Unit::Bytes,
+            received,
+        );
+        registry.register_with_unit("sent", "Of objects handed to clients", Unit::Bytes, sent);
+        metrics
+    }
+
+    /// Counts one answer.
+    pub fn answered(&self, operation: Option<&Operation>, status: StatusCode, took: Duration) {
+        let index = operation.and_then(|operation| OPERATIONS.element_offset(operation));
+        let series = &self.by_operation[index.unwrap_or(OPERATIONS.len())];
+        series.by_status[usize::from(status.as_u16() / 100).clamp(2, 5) - 2].inc();
+        series.duration.observe(took.as_secs_f64());
+    }
+}

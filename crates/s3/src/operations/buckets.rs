@@ -1,0 +1,99 @@
+//! Buckets.
+
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use super::{Answer, Operations, owner};
+use crate::error::OrS3Error;
+use crate::text;
+
+/// The region that S3 names by leaving the name out.
+const UNNAMED_REGION: &str = "us-east-1";
+
+const MAX_BUCKETS_A_PAGE: i32 = 10_000;
+
+impl Operations {
+    pub(super) async fn create_bucket(
+        &self,
+        request: S3Request<CreateBucketInput>,
+    ) -> Answer<CreateBucketOutput> {
+        let CreateBucketInput { bucket, create_bucket_configuration, .. } = request.input;
+        let mut configuration = create_bucket_configuration.unwrap_or_default();
+        let (wanted, region) = (configuration.location_constraint.take(), &self.config.region);
+        if wanted.is_some_and(|wanted| ![region, ""].contains(&wanted.as_str())) {
+            return Err(s3_error!(InvalidLocationConstraint, "this cluster is in {region}"));
+        }
+        if configuration != CreateBucketConfiguration::default() {
+            return Err(s3_error!(NotImplemented, "only a LocationConstraint may be configured"));
+        }
+        let grouping_depth = text::header(&request.headers, "x-cairn-grouping-depth")
+            .map_or(Ok(0), str::parse)
+            .map_err(|_| s3_error!(InvalidArgument, "x-cairn-grouping-depth must be 0 to 255"))?;
+        self.node.create_bucket(&bucket, grouping_depth).await.or_s3_error()?;
+        Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{bucket}")) }))
+    }
+
+    pub(super) async fn head_bucket(
+        &self,
+        request: S3Request<HeadBucketInput>,
+    ) -> Answer<HeadBucketOutput> {
+        self.confirm_bucket(&request.input.bucket).await?;
+        let bucket_region = Some(self.config.region.clone());
+        Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
+    }
+
+    pub(super) async fn get_bucket_location(
+        &self,
+        request: S3Request<GetBucketLocationInput>,
+    ) -> Answer<GetBucketLocationOutput> {
+        self.confirm_bucket(&request.input.bucket).await?;
+        let region = &self.config.region;
+        let location_constraint = (region != UNNAMED_REGION).then(|| region.clone().into());
+        Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
+    }
+
+    /// Asks the registry. Requests for objects need not: the replicas notice a deleted bucket.
+    async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
+        let buckets = self.node.buckets().await.or_s3_error()?;
+        let exists = buckets.iter().any(|bucket| bucket.name == name);
+        exists.then_some(()).ok_or(cairn_cluster::Error::NoSuchBucket).or_s3_error()
+    }
+
+    pub(super) async fn list_buckets(
+        &self,
+        request: S3Request<ListBucketsInput>,
+    ) -> Answer<ListBucketsOutput> {
+        let ListBucketsInput { bucket_region, continuation_token, max_buckets, prefix } =
+            request.input;
+        let limit @ 1..=MAX_BUCKETS_A_PAGE = max_buckets.unwrap_or(MAX_BUCKETS_A_PAGE) else {
+            return Err(s3_error!(
+                InvalidArgument,
+                "max-buckets must be 1 to {MAX_BUCKETS_A_PAGE}"
+            ));
+        };
+        let region = &self.config.region;
+        let mut found = self.node.buckets().await.or_s3_error()?;
+        found.retain(|bucket| {
+            bucket.name.starts_with(prefix.as_deref().unwrap_or_default())
+                && continuation_token.as_deref().is_none_or(|after| *bucket.name > *after)
+                && bucket_region.as_ref().is_none_or(|wanted| wanted == region)
+        });
+        let limit = limit as usize;
+        let continuation_token = (found.len() > limit).then(|| found[limit - 1].name.clone());
+        let buckets = found.iter().take(limit).map(|bucket| Bucket {
+            name: Some(bucket.name.clone()),
+            creation_date: Some(text::timestamp(bucket.created_ms)),
+            bucket_region: Some(region.clone()),
+        });
+        let (buckets, owner) = (Some(buckets.collect()), Some(owner()));
+        Ok(S3Response::new(ListBucketsOutput { buckets, continuation_token, owner, prefix }))
+    }
+
+    pub(super) async fn delete_bucket(
+        &self,
+        request: S3Request<DeleteBucketInput>,
+    ) -> Answer<DeleteBucketOutput> {
+        self.node.delete_bucket(&request.input.bucket).await.or_s3_error()?;
+        Ok(S3Response::new(DeleteBucketOutput::default()))
+    }
+}

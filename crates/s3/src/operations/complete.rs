@@ -1,0 +1,185 @@
+//! Completing a multipart upload.
+
+use cairn_cluster::{ByteRange, Error, ObjectInfo};
+use hyper::HeaderMap;
+use s3s::crypto::{Checksum as _, Md5};
+use s3s::dto::{
+    ChecksumType, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart,
+};
+use s3s::header::X_AMZ_CHECKSUM_TYPE;
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+
+use super::uploads::{Upload, part_number};
+use super::{Answer, Operations};
+use crate::checksum::{self, Checksum, Scheme, checksum_fields};
+use crate::error::{OrS3Error, from_cluster};
+use crate::metadata::{ObjectRecord, PartRecord, Record};
+use crate::text;
+
+/// What the client says of the object that it wants made.
+struct Manifest {
+    parts: Vec<ListedPart>,
+    size_bytes: Option<i64>,
+    checksum: Option<Checksum>,
+    coverage: Option<String>,
+}
+
+struct ListedPart {
+    number: u16,
+    etag: [u8; 16],
+    checksums: Vec<Checksum>,
+}
+
+impl Operations {
+    pub(super) async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Answer<CompleteMultipartUploadOutput> {
+        let input = request.input;
+        let parts = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
+        let manifest = Manifest::read(parts, input.mpu_object_size, &request.headers)?;
+        let upload = self.upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let (info, checksum) = match self.assemble(&upload, &manifest).await {
+            Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
+                self.assembled_before(&upload, &manifest).await?.ok_or(error)?
+            }
+            outcome => outcome?,
+        };
+        let mut output = CompleteMultipartUploadOutput {
+            location: Some(format!(
+                "/{}/{}",
+                input.bucket,
+                text::encode_path(input.key.as_bytes())
+            )),
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            e_tag: Some(text::etag(&info.attributes)),
+            checksum_type: checksum
+                .as_ref()
+                .map(|it| ChecksumType::from_static(it.coverage().name())),
+            ..Default::default()
+        };
+        checksum::fill(checksum_fields!(output), checksum.as_ref());
+        Ok(S3Response::new(output))
+    }
+
+    async fn assemble(
+        &self,
+        upload: &Upload<'_>,
+        manifest: &Manifest,
+    ) -> S3Result<(ObjectInfo, Option<Checksum>)> {
+        let begun = upload.record().await?;
+        let scheme = manifest.scheme(begun.scheme)?;
+        let mut checksum = None;
+        if scheme.is_some() || manifest.says_more_than_etags() {
+            let numbers = manifest.parts.iter().map(|part| part.number).collect();
+            checksum = manifest.check(&upload.part_records(numbers).await?, scheme)?;
+        }
+        let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(upload.id.0) };
+        let parts: Vec<_> = manifest.parts.iter().map(|part| (part.number, part.etag)).collect();
+        let (bucket, etag) = (&upload.bucket, manifest.etag());
+        let info =
+            self.node.complete_upload(bucket, upload.key, upload.id, &parts, etag, record.encode());
+        Ok((info.await.or_s3_error()?, record.checksum))
+    }
+
+    /// A client that lost the answer asks again, and must not be told that its upload is gone.
+    async fn assembled_before(
+        &self,
+        upload: &Upload<'_>,
+        manifest: &Manifest,
+    ) -> S3Result<Option<(ObjectInfo, Option<Checksum>)>> {
+        let object =
+            match self.node.get(&upload.bucket, upload.key, ByteRange::Nothing.into()).await {
+                Err(Error::NoSuchKey) => return Ok(None),
+                outcome => outcome.or_s3_error()?,
+            };
+        let record = ObjectRecord::decode(&object.metadata)?;
+        let is_it =
+            record.upload == Some(upload.id.0) && object.info.attributes.etag == manifest.etag();
+        Ok(is_it.then_some((object.info, record.checksum)))
+    }
+}
+
+impl Manifest {
+    fn read(
+        parts: Vec<CompletedPart>,
+        size_bytes: Option<i64>,
+        headers: &HeaderMap,
+    ) -> S3Result<Self> {
+        let parts = parts.into_iter().map(ListedPart::read).collect::<S3Result<Vec<_>>>()?;
+        if parts.is_empty() {
+            return Err(s3_error!(MalformedXML, "list at least one part"));
+        }
+        if !parts.is_sorted_by(|a, b| a.number < b.number) {
+            return Err(from_cluster(Error::InvalidPartOrder));
+        }
+        let coverage = text::header(headers, X_AMZ_CHECKSUM_TYPE).map(Into::into);
+        Ok(Self { parts, size_bytes, checksum: Checksum::in_headers(headers)?, coverage })
+    }
+
+    fn etag(&self) -> [u8; 16] {
+        let mut md5 = Md5::new();
+        self.parts.iter().for_each(|part| md5.update(&part.etag));
+        md5.finalize()
+    }
+
+    fn says_more_than_etags(&self) -> bool {
+        self.size_bytes.is_some() || self.parts.iter().any(|part| !part.checksums.is_empty())
+    }
+
+    /// The scheme that the upload was begun with, or else the one that this implies.
+    fn scheme(&self, begun: Option<Scheme>) -> S3Result<Option<Scheme>> {
+        let coverage = self.coverage.as_deref();
+        match (begun, &self.checksum) {
+            (Some(scheme), _) if coverage.is_some_and(|name| name != scheme.coverage.name()) => {
+                Err(s3_error!(InvalidRequest, "the upload was begun with another checksum type"))
+            }
+            (None, Some(checksum)) => Scheme::new(checksum.algorithm, coverage).map(Some),
+            _ => Ok(begun),
+        }
+    }
+
+    /// Holds all that the client said against what is stored, and returns the object's checksum.
+    fn check(&self, stored: &[PartRecord], scheme: Option<Scheme>) -> S3Result<Option<Checksum>> {
+        let mut sums = Vec::new();
+        for (listed, stored) in self.parts.iter().zip(stored) {
+            let actual = stored.checksum.as_ref();
+            let is_true = |claimed| actual.is_some_and(|actual| actual.confirms(claimed));
+            if stored.etag != listed.etag || !listed.checksums.iter().all(is_true) {
+                return Err(invalid_part(listed.number));
+            }
+            if let Some(scheme) = scheme {
+                let usable = actual.filter(|actual| actual.algorithm == scheme.algorithm);
+                sums.push((usable.ok_or_else(|| invalid_part(listed.number))?, stored.size_bytes));
+            }
+        }
+        let size_bytes: u64 = stored.iter().map(|part| part.size_bytes).sum();
+        if self.size_bytes.is_some_and(|claimed| claimed != size_bytes as i64) {
+            return Err(s3_error!(InvalidRequest, "the parts add up to {size_bytes} bytes"));
+        }
+        let checksum = scheme.map(|scheme| scheme.combine(&sums));
+        if let (Some(actual), Some(claimed)) = (&checksum, &self.checksum) {
+            actual.confirm(claimed)?;
+        }
+        Ok(checksum)
+    }
+}
+
+impl ListedPart {
+    fn read(mut part: CompletedPart) -> S3Result<Self> {
+        let (Some(number), Some(etag)) = (part.part_number, &part.e_tag) else {
+            return Err(s3_error!(MalformedXML, "each part needs a PartNumber and an ETag"));
+        };
+        let number = part_number(number)?;
+        let etag = text::parse_hex(etag.value().as_bytes()).ok_or_else(|| invalid_part(number))?;
+        let checksums = checksum_fields!(part)
+            .into_iter()
+            .filter_map(|(algorithm, text)| Some(Checksum::parse(algorithm, text.as_ref()?)));
+        Ok(Self { number, etag, checksums: checksums.collect::<S3Result<_>>()? })
+    }
+}
+
+fn invalid_part(number: u16) -> S3Error {
+    s3_error!(InvalidPart, "part {number} was uploaded with another ETag or checksum")
+}

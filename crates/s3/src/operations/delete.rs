@@ -1,0 +1,73 @@
+//! Deletes, one at a time and in batches.
+
+use cairn_map::Bucket;
+use futures::{StreamExt, stream};
+use s3s::dto::{
+    DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject,
+    Error, ObjectIdentifier,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use super::{Answer, Operations};
+use crate::error::OrS3Error;
+
+const MAX_KEYS_A_BATCH: usize = 1000;
+
+/// Enough for a batch's deletes to share flushes, and too few to crowd other requests out.
+const DELETES_IN_FLIGHT: usize = 128;
+
+impl Operations {
+    pub(super) async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> Answer<DeleteObjectOutput> {
+        let bucket = self.bucket(&request.input.bucket).await?;
+        self.node.delete(&bucket, &request.input.key).await.or_s3_error()?;
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    pub(super) async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> Answer<DeleteObjectsOutput> {
+        let batch = request.input.delete;
+        if !(1..=MAX_KEYS_A_BATCH).contains(&batch.objects.len()) {
+            return Err(s3_error!(MalformedXML, "a batch has 1 to {MAX_KEYS_A_BATCH} keys"));
+        }
+        let bucket = &self.bucket(&request.input.bucket).await?;
+        let mut outcomes = stream::iter(batch.objects)
+            .map(|object| async move { (self.delete_listed(bucket, &object).await, object) })
+            .buffered(DELETES_IN_FLIGHT);
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+        while let Some((outcome, object)) = outcomes.next().await {
+            let (key, version_id) = (Some(object.key), object.version_id);
+            match outcome {
+                Ok(()) if batch.quiet == Some(true) => {}
+                Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
+                Err(error) => {
+                    let code = Some(error.code().as_str().into());
+                    errors.push(Error {
+                        code,
+                        key,
+                        message: error.message().map(Into::into),
+                        version_id,
+                    });
+                }
+            }
+        }
+        let (deleted, errors) = (Some(deleted), Some(errors));
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
+    }
+
+    async fn delete_listed(&self, bucket: &Bucket, object: &ObjectIdentifier) -> S3Result<()> {
+        let ObjectIdentifier { key, version_id, e_tag: None, last_modified_time: None, size: None } =
+            object
+        else {
+            return Err(s3_error!(NotImplemented, "conditional deletes are not implemented"));
+        };
+        if version_id.as_ref().is_some_and(|version| version != "null") {
+            return Err(s3_error!(NotImplemented, "versions are not implemented"));
+        }
+        self.node.delete(bucket, key).await.or_s3_error()
+    }
+}

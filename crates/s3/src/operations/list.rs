@@ -1,0 +1,190 @@
+//! Listings of objects and of uploads.
+
+use base64_simd::URL_SAFE_NO_PAD;
+use cairn_cluster::{ListQuery, Listing, ObjectInfo, UploadId};
+use hyper::HeaderMap;
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use super::{Answer, Operations, allows_stale, owner};
+use crate::error::OrS3Error;
+use crate::text;
+
+const MAX_ENTRIES_A_PAGE: i32 = 1000;
+
+/// How many entries to give a client that asked for `wanted`.
+pub fn page_size(wanted: Option<i32>) -> S3Result<usize> {
+    let size = wanted.unwrap_or(MAX_ENTRIES_A_PAGE).min(MAX_ENTRIES_A_PAGE);
+    size.try_into().map_err(|_| s3_error!(InvalidArgument, "a page's size cannot be negative"))
+}
+
+/// A page that was asked for, and how to write the keys on it. XML cannot carry every key, so
+/// clients ask for them to be percent-encoded.
+struct Page {
+    query: ListQuery,
+    encoding: Option<EncodingType>,
+}
+
+impl Page {
+    fn new(
+        prefix: Option<String>,
+        delimiter: Option<String>,
+        after: Option<String>,
+        size: Option<i32>,
+        encoding: Option<EncodingType>,
+        headers: &HeaderMap,
+    ) -> S3Result<Self> {
+        if encoding.as_ref().is_some_and(|name| name.as_str() != EncodingType::URL) {
+            return Err(s3_error!(InvalidArgument, "the only encoding-type is url"));
+        }
+        let query = ListQuery {
+            prefix: prefix.unwrap_or_default(),
+            delimiter: delimiter.filter(|text| !text.is_empty()),
+            after: after.filter(|text| !text.is_empty()),
+            limit: page_size(size)?,
+            possibly_stale: allows_stale(headers)?,
+        };
+        Ok(Self { query, encoding })
+    }
+
+    fn write(&self, key: &str) -> Option<String> {
+        Some(if self.encoding.is_some() {
+            text::encode_path(key.as_bytes()).into()
+        } else {
+            key.into()
+        })
+    }
+
+    fn write_if_any(&self, key: &Option<String>) -> Option<String> {
+        self.write(key.as_ref()?)
+    }
+
+    fn prefixes<T>(&self, listing: &Listing<T>) -> Option<Vec<CommonPrefix>> {
+        Some(listing.prefixes.iter().map(|key| CommonPrefix { prefix: self.write(key) }).collect())
+    }
+
+    fn objects(&self, listing: &Listing<ObjectInfo>, with_owner: bool) -> Option<Vec<Object>> {
+        let objects = listing.entries.iter().map(|(key, info)| Object {
+            key: self.write(key),
+            size: Some(info.size_bytes as i64),
+            e_tag: Some(text::etag(&info.attributes)),
+            last_modified: Some(text::timestamp(info.attributes.modified_ms)),
+            storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+            owner: with_owner.then(owner),
+            ..Default::default()
+        });
+        Some(objects.collect())
+    }
+}
+
+impl Operations {
+    pub(super) async fn list_objects(
+        &self,
+        request: S3Request<ListObjectsInput>,
+    ) -> Answer<ListObjectsOutput> {
+        let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } =
+            request.input;
+        let page = Page::new(prefix, delimiter, marker, max_keys, encoding_type, &request.headers)?;
+        let listing =
+            self.node.list(&*self.bucket(&bucket).await?, &page.query).await.or_s3_error()?;
+        Ok(S3Response::new(ListObjectsOutput {
+            name: Some(bucket),
+            marker: page.write(page.query.after.as_deref().unwrap_or_default()),
+            next_marker: page.write_if_any(&listing.next),
+            contents: page.objects(&listing, true),
+            common_prefixes: page.prefixes(&listing),
+            is_truncated: Some(listing.next.is_some()),
+            max_keys: Some(page.query.limit as i32),
+            prefix: page.write(&page.query.prefix),
+            delimiter: page.write_if_any(&page.query.delimiter),
+            encoding_type: page.encoding,
+            ..Default::default()
+        }))
+    }
+
+    pub(super) async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> Answer<ListObjectsV2Output> {
+        let input = request.input;
+        let after = match input.continuation_token.as_deref() {
+            None | Some("") => input.start_after.clone(),
+            Some(token) => {
+                let key =
+                    URL_SAFE_NO_PAD.decode_to_vec(token).ok().and_then(|key| key.try_into().ok());
+                Some(key.ok_or_else(|| s3_error!(InvalidArgument, "the token is not one of ours"))?)
+            }
+        };
+        let page = Page::new(
+            input.prefix,
+            input.delimiter,
+            after,
+            input.max_keys,
+            input.encoding_type,
+            &request.headers,
+        )?;
+        let bucket = self.bucket(&input.bucket).await?;
+        let listing = self.node.list(&bucket, &page.query).await.or_s3_error()?;
+        Ok(S3Response::new(ListObjectsV2Output {
+            name: Some(input.bucket),
+            prefix: page.write(&page.query.prefix),
+            delimiter: page.write_if_any(&page.query.delimiter),
+            start_after: page.write_if_any(&input.start_after),
+            max_keys: Some(page.query.limit as i32),
+            continuation_token: input.continuation_token,
+            key_count: Some((listing.entries.len() + listing.prefixes.len()) as i32),
+            contents: page.objects(&listing, input.fetch_owner == Some(true)),
+            common_prefixes: page.prefixes(&listing),
+            is_truncated: Some(listing.next.is_some()),
+            next_continuation_token: listing.next.map(|key| URL_SAFE_NO_PAD.encode_to_string(key)),
+            encoding_type: page.encoding,
+            ..Default::default()
+        }))
+    }
+
+    pub(super) async fn list_multipart_uploads(
+        &self,
+        request: S3Request<ListMultipartUploadsInput>,
+    ) -> Answer<ListMultipartUploadsOutput> {
+        let input = request.input;
+        let page = Page::new(
+            input.prefix,
+            input.delimiter,
+            input.key_marker,
+            input.max_uploads,
+            input.encoding_type,
+            &request.headers,
+        )?;
+        let after_id = (input.upload_id_marker.as_deref().filter(|id| !id.is_empty()))
+            .map(str::parse::<UploadId>)
+            .transpose()
+            .map_err(|_| s3_error!(InvalidArgument, "the upload-id-marker is not one of ours"))?;
+        let bucket = self.bucket(&input.bucket).await?;
+        let listing = self.node.list_uploads(&bucket, &page.query, after_id).await.or_s3_error()?;
+        let uploads = listing.entries.iter().map(|(key, id)| MultipartUpload {
+            key: page.write(key),
+            upload_id: Some(id.to_string()),
+            initiated: Some(text::timestamp(id.created_ms())),
+            storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
+            owner: Some(owner()),
+            ..Default::default()
+        });
+        // A page may end with a common prefix, which has no upload to go on from.
+        let last = listing.entries.last().filter(|(key, _)| Some(key) == listing.next.as_ref());
+        Ok(S3Response::new(ListMultipartUploadsOutput {
+            bucket: Some(input.bucket),
+            uploads: Some(uploads.collect()),
+            common_prefixes: page.prefixes(&listing),
+            key_marker: page.write_if_any(&page.query.after),
+            upload_id_marker: input.upload_id_marker,
+            next_key_marker: page.write_if_any(&listing.next),
+            next_upload_id_marker: last.map(|(_, id)| id.to_string()),
+            is_truncated: Some(listing.next.is_some()),
+            max_uploads: Some(page.query.limit as i32),
+            delimiter: page.write_if_any(&page.query.delimiter),
+            prefix: page.write(&page.query.prefix),
+            encoding_type: page.encoding,
+            ..Default::default()
+        }))
+    }
+}

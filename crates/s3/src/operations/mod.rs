@@ -1,0 +1,99 @@
+//! S3's operations, carried out on the coordinator.
+
+mod buckets;
+mod complete;
+mod conditions;
+mod delete;
+mod list;
+mod read;
+mod uploads;
+mod write;
+
+use std::sync::Arc;
+
+use cairn_cluster::Node;
+use cairn_map::Bucket;
+use hyper::HeaderMap;
+use hyper::http::Extensions;
+use s3s::dto::*;
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+
+use crate::Config;
+use crate::budget::Budget;
+use crate::error::OrS3Error;
+use crate::guard::Submission;
+use crate::metrics::Metrics;
+
+type Answer<T> = S3Result<S3Response<T>>;
+
+/// What `s3s` calls. The guard has already refused any input that these do not look at.
+pub struct Operations {
+    pub node: Arc<Node>,
+    pub config: Config,
+    pub budget: Budget,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Operations {
+    async fn bucket(&self, name: &str) -> S3Result<Arc<Bucket>> {
+        self.node.bucket(name).await.or_s3_error()
+    }
+}
+
+/// What the request brought to be stored.
+fn submission(extensions: &Extensions) -> &Submission {
+    extensions.get().expect("the guard and s3s agree on the operation")
+}
+
+/// Whether a request would rather have what a partition's last survivor holds than an error.
+fn allows_stale(headers: &HeaderMap) -> S3Result<bool> {
+    match headers.get("x-cairn-read") {
+        None => Ok(false),
+        Some(value) if value == "possibly-stale" => Ok(true),
+        Some(_) => Err(s3_error!(InvalidArgument, "x-cairn-read must be possibly-stale")),
+    }
+}
+
+/// All access keys belong to one account.
+fn owner() -> Owner {
+    Owner { id: Some("cairn".into()), display_name: Some("cairn".into()) }
+}
+
+/// Points each of the trait's methods at ours of the same name, which lets those live in files
+/// of their own.
+macro_rules! forward {
+    ($($method:ident($input:ty) -> $output:ty;)*) => {
+        #[async_trait::async_trait]
+        impl S3 for Operations {
+            $(async fn $method(&self, request: S3Request<$input>) -> Answer<$output> {
+                Operations::$method(self, request).await
+            })*
+        }
+    };
+}
+
+forward! {
+    create_bucket(CreateBucketInput) -> CreateBucketOutput;
+    head_bucket(HeadBucketInput) -> HeadBucketOutput;
+    get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
+    list_buckets(ListBucketsInput) -> ListBucketsOutput;
+    delete_bucket(DeleteBucketInput) -> DeleteBucketOutput;
+
+    get_object(GetObjectInput) -> GetObjectOutput;
+    head_object(HeadObjectInput) -> HeadObjectOutput;
+    get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
+    put_object(PutObjectInput) -> PutObjectOutput;
+    copy_object(CopyObjectInput) -> CopyObjectOutput;
+    delete_object(DeleteObjectInput) -> DeleteObjectOutput;
+    delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
+    list_objects(ListObjectsInput) -> ListObjectsOutput;
+    list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output;
+
+    create_multipart_upload(CreateMultipartUploadInput) -> CreateMultipartUploadOutput;
+    upload_part(UploadPartInput) -> UploadPartOutput;
+    upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput;
+    complete_multipart_upload(CompleteMultipartUploadInput) -> CompleteMultipartUploadOutput;
+    abort_multipart_upload(AbortMultipartUploadInput) -> AbortMultipartUploadOutput;
+    list_parts(ListPartsInput) -> ListPartsOutput;
+    list_multipart_uploads(ListMultipartUploadsInput) -> ListMultipartUploadsOutput;
+}

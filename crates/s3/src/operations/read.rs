@@ -1,0 +1,173 @@
+//! Gets and heads.
+
+use bytes::Bytes;
+use cairn_cluster::{Body, ByteRange, Object, Read};
+use cairn_map::Bucket;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use hyper::header::{self, HeaderValue};
+use hyper::{HeaderMap, Uri};
+use s3s::dto::{
+    GetObjectInput, GetObjectOutput, GetObjectTaggingInput, GetObjectTaggingOutput,
+    HeadObjectInput, HeadObjectOutput, Range,
+};
+use s3s::header::X_AMZ_CHECKSUM_MODE;
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
+
+use super::conditions::{self, Verdict};
+use super::{Answer, Operations, allows_stale};
+use crate::error::OrS3Error;
+use crate::metadata::{ObjectRecord, Record, STANDARD_HEADERS};
+use crate::text;
+
+/// What S3 gives an object that was put without a content type.
+const DEFAULT_CONTENT_TYPE: HeaderValue = HeaderValue::from_static("binary/octet-stream");
+
+impl Operations {
+    pub(super) async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> Answer<GetObjectOutput> {
+        let S3Request { input, headers, uri, .. } = &request;
+        let bucket = self.bucket(&input.bucket).await?;
+        let mut range = input.range;
+        let mut object = self.open(&bucket, &input.key, to_read(range), headers).await?;
+        if range.is_some() && !conditions::range_stands(headers, &object.info.attributes) {
+            range = None;
+            object = self.open(&bucket, &input.key, ByteRange::ALL, headers).await?;
+        }
+        let description = describe(&object, range, headers, uri)?;
+        let body = Some(self.send(object).await?.into());
+        Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, description))
+    }
+
+    pub(super) async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> Answer<HeadObjectOutput> {
+        let S3Request { input, headers, uri, .. } = &request;
+        let bucket = self.bucket(&input.bucket).await?;
+        let object = self.open(&bucket, &input.key, ByteRange::Nothing, headers).await?;
+        let range =
+            input.range.filter(|_| conditions::range_stands(headers, &object.info.attributes));
+        let description = describe(&object, range, headers, uri)?;
+        Ok(S3Response::with_headers(HeadObjectOutput::default(), description))
+    }
+
+    /// Tags cannot be set, so there are none. The AWS CLI 2 asks before it copies a large object.
+    pub(super) async fn get_object_tagging(
+        &self,
+        request: S3Request<GetObjectTaggingInput>,
+    ) -> Answer<GetObjectTaggingOutput> {
+        let bucket = self.bucket(&request.input.bucket).await?;
+        self.open(&bucket, &request.input.key, ByteRange::Nothing, &request.headers).await?;
+        Ok(S3Response::new(GetObjectTaggingOutput::default()))
+    }
+
+    /// Reads an object, as freshly as `headers` ask.
+    pub(super) async fn open(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        range: ByteRange,
+        headers: &HeaderMap,
+    ) -> S3Result<Object> {
+        let possibly_stale = allows_stale(headers)?;
+        self.node.get(bucket, key, Read { range, possibly_stale }).await.or_s3_error()
+    }
+
+    async fn send(&self, object: Object) -> S3Result<s3s::Body> {
+        let Object { range, mut body, .. } = object;
+        let size_bytes = range.end - range.start;
+        // Waiting for this lets a failure be an error with a reason, rather than a broken connection.
+        let first = body.next().await.or_s3_error()?.unwrap_or_default();
+        let sent_bytes = &self.metrics.sent_bytes;
+        if first.len() as u64 == size_bytes {
+            sent_bytes.inc_by(size_bytes);
+            return Ok(first.into());
+        }
+        let sent_bytes = sent_bytes.clone();
+        let frames = stream::iter([Ok(first)]).chain(pieces(body)).map_ok(move |piece| {
+            sent_bytes.inc_by(piece.len() as u64);
+            Frame::data(piece)
+        });
+        Ok(s3s::Body::http_body_unsync(StreamBody::new(frames)))
+    }
+}
+
+/// The rest of an object's bytes.
+pub fn pieces(body: Body) -> impl Stream<Item = S3Result<Bytes>> {
+    stream::try_unfold(body, |mut body| async {
+        Ok(body.next().await.or_s3_error()?.map(|piece| (piece, body)))
+    })
+}
+
+fn to_read(range: Option<Range>) -> ByteRange {
+    match range {
+        None => ByteRange::ALL,
+        Some(Range::Int { first, last: None }) => ByteRange::From(first),
+        Some(Range::Int { first, last: Some(last) }) => ByteRange::Between(first, last),
+        Some(Range::Suffix { length }) => ByteRange::Last(length),
+    }
+}
+
+/// The headers of the answer to a get or a head, unless its conditions or its range rule one out.
+fn describe(
+    object: &Object,
+    range: Option<Range>,
+    request: &HeaderMap,
+    uri: &Uri,
+) -> S3Result<HeaderMap> {
+    let (size_bytes, attributes) = (object.info.size_bytes, &object.info.attributes);
+    let record = ObjectRecord::decode(&object.metadata)?;
+    let mut headers = HeaderMap::with_capacity(12);
+    let etag = text::etag(attributes).to_http_header().map_err(S3Error::internal_error)?;
+    let modified = httpdate::fmt_http_date(text::whole_seconds(attributes.modified_ms));
+    headers.insert(header::ETAG, etag);
+    headers.insert(header::LAST_MODIFIED, text::header_value(modified));
+    headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    headers.insert(header::CONTENT_TYPE, DEFAULT_CONTENT_TYPE);
+    record.headers.add_to(&mut headers)?;
+    override_from(uri, &mut headers)?;
+
+    match conditions::ON_READ.judge(request, attributes) {
+        Verdict::Met => {}
+        Verdict::Failed => return Err(s3_error!(PreconditionFailed, "the object has changed")),
+        Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
+    }
+    let span = to_read(range).clip(size_bytes);
+    headers.insert(header::CONTENT_LENGTH, (span.end - span.start).into());
+    if range.is_none() {
+        let is_wanted = request.get(X_AMZ_CHECKSUM_MODE).is_some_and(|mode| mode == "ENABLED");
+        if let Some(checksum) = record.checksum.filter(|_| is_wanted) {
+            checksum.add_to(&mut headers);
+        }
+    } else if span.is_empty() {
+        let error = s3_error!(InvalidRange, "the object has only {size_bytes} bytes");
+        let extent = text::header_value(format!("bytes */{size_bytes}"));
+        return Err(with_headers(error, HeaderMap::from_iter([(header::CONTENT_RANGE, extent)])));
+    } else {
+        let extent = format!("bytes {}-{}/{size_bytes}", span.start, span.end - 1);
+        headers.insert(header::CONTENT_RANGE, text::header_value(extent));
+    }
+    Ok(headers)
+}
+
+/// Applies `response-content-type` and the like.
+fn override_from(uri: &Uri, headers: &mut HeaderMap) -> S3Result<()> {
+    for (parameter, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
+        let wanted = parameter.strip_prefix("response-");
+        if let Some(name) = STANDARD_HEADERS.into_iter().find(|name| wanted == Some(name.as_str()))
+        {
+            let invalid = |_| s3_error!(InvalidArgument, "{parameter} has a control character");
+            headers.insert(name, HeaderValue::try_from(&*value).map_err(invalid)?);
+        }
+    }
+    Ok(())
+}
+
+fn with_headers(mut error: S3Error, headers: HeaderMap) -> S3Error {
+    error.set_headers(headers);
+    error
+}

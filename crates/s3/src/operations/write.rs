@@ -1,0 +1,222 @@
+//! Puts and copies, of objects and of parts.
+
+use std::mem;
+
+use bytes::Bytes;
+use cairn_cluster::{ByteRange, ObjectInfo, Put};
+use futures::StreamExt;
+use hyper::HeaderMap;
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use super::conditions::{self, Verdict};
+use super::uploads::{Upload, part_number};
+use super::{Answer, Operations, read, submission};
+use crate::checksum::{self, Algorithm, Checksum, checksum_fields};
+use crate::error::OrS3Error;
+use crate::metadata::{ObjectRecord, PartRecord, Record, StoredHeaders};
+use crate::payload::{Digests, Payload, Verifier};
+use crate::text;
+
+/// S3's limit on one put or part.
+const MAX_PAYLOAD_BYTES: u64 = 5 << 30;
+
+/// An object or a part that has been committed.
+struct Stored {
+    info: ObjectInfo,
+    checksum: Option<Checksum>,
+}
+
+impl Stored {
+    fn etag(&self) -> Option<ETag> {
+        Some(text::etag(&self.info.attributes))
+    }
+
+    fn modified(&self) -> Option<Timestamp> {
+        Some(text::timestamp(self.info.attributes.modified_ms))
+    }
+
+    fn answer<T>(&self, output: T) -> S3Response<T> {
+        let mut response = S3Response::new(output);
+        if let Some(checksum) = &self.checksum {
+            checksum.add_to(&mut response.headers);
+        }
+        response
+    }
+}
+
+impl Operations {
+    pub(super) async fn put_object(
+        &self,
+        request: S3Request<PutObjectInput>,
+    ) -> Answer<PutObjectOutput> {
+        let PutObjectInput { bucket, key, .. } = &request.input;
+        let mut contents = submission(&request.extensions).open();
+        let headers = mem::take(&mut contents.headers);
+        let stored = self.store_object(bucket, key, contents.payload(), headers).await?;
+        Ok(stored.answer(PutObjectOutput { e_tag: stored.etag(), ..Default::default() }))
+    }
+
+    pub(super) async fn upload_part(
+        &self,
+        request: S3Request<UploadPartInput>,
+    ) -> Answer<UploadPartOutput> {
+        let UploadPartInput { bucket, key, upload_id, part_number, .. } = &request.input;
+        let upload = self.upload(bucket, key, upload_id).await?;
+        let mut contents = submission(&request.extensions).open();
+        let stored = self.store_part(&upload, *part_number, contents.payload()).await?;
+        Ok(stored.answer(UploadPartOutput { e_tag: stored.etag(), ..Default::default() }))
+    }
+
+    pub(super) async fn copy_object(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> Answer<CopyObjectOutput> {
+        let input = &request.input;
+        let replaces_headers = match input.metadata_directive.as_ref().map(|it| it.as_str()) {
+            None | Some(MetadataDirective::COPY) => false,
+            Some(MetadataDirective::REPLACE) => true,
+            Some(_) => return Err(s3_error!(InvalidArgument, "the directive is COPY or REPLACE")),
+        };
+        let algorithm = input.checksum_algorithm.as_ref().map(|it| Algorithm::named(it.as_str()));
+        let algorithm = algorithm.transpose()?;
+        let is_onto_itself = locate(&input.copy_source)? == (&input.bucket, &input.key);
+        if is_onto_itself && !replaces_headers && algorithm.is_none() {
+            return Err(s3_error!(InvalidRequest, "a copy onto itself must replace the metadata"));
+        }
+
+        let (mut payload, source) = self.source(&input.copy_source, None, &request.headers).await?;
+        if let Some(algorithm) = algorithm.or(source.checksum.map(|it| it.algorithm)) {
+            payload.compute(algorithm)?;
+        }
+        let sent = mem::take(&mut submission(&request.extensions).open().headers);
+        let headers = if replaces_headers { sent } else { source.headers };
+        let stored = self.store_object(&input.bucket, &input.key, &mut payload, headers).await?;
+
+        let (e_tag, last_modified) = (stored.etag(), stored.modified());
+        let mut result = CopyObjectResult { e_tag, last_modified, ..Default::default() };
+        checksum::fill(checksum_fields!(result), stored.checksum.as_ref());
+        Ok(S3Response::new(CopyObjectOutput {
+            copy_object_result: Some(result),
+            ..Default::default()
+        }))
+    }
+
+    pub(super) async fn upload_part_copy(
+        &self,
+        request: S3Request<UploadPartCopyInput>,
+    ) -> Answer<UploadPartCopyOutput> {
+        let input = &request.input;
+        let upload = self.upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let range = match input.copy_source_range.as_deref().map(Range::parse) {
+            None => None,
+            Some(Ok(Range::Int { first, last: Some(last) })) => Some((first, last)),
+            Some(_) => return Err(s3_error!(InvalidArgument, "write the range like bytes=0-99")),
+        };
+        let (mut payload, _) = self.source(&input.copy_source, range, &request.headers).await?;
+        let stored = self.store_part(&upload, input.part_number, &mut payload).await?;
+
+        let (e_tag, last_modified) = (stored.etag(), stored.modified());
+        let mut result = CopyPartResult { e_tag, last_modified, ..Default::default() };
+        checksum::fill(checksum_fields!(result), stored.checksum.as_ref());
+        Ok(S3Response::new(UploadPartCopyOutput {
+            copy_part_result: Some(result),
+            ..Default::default()
+        }))
+    }
+
+    /// Opens what a copy reads: all of it, or from one offset to another, which is included.
+    async fn source(
+        &self,
+        source: &CopySource,
+        range: Option<(u64, u64)>,
+        headers: &HeaderMap,
+    ) -> S3Result<(Payload, ObjectRecord)> {
+        let (bucket, key) = locate(source)?;
+        let wanted = range.map_or(ByteRange::ALL, |(first, last)| ByteRange::Between(first, last));
+        let object = self.open(&*self.bucket(bucket).await?, key, wanted, headers).await?;
+        if conditions::ON_SOURCE.judge(headers, &object.info.attributes) != Verdict::Met {
+            return Err(s3_error!(PreconditionFailed, "the source does not meet the conditions"));
+        }
+        if range.is_some_and(|(_, last)| last >= object.info.size_bytes) {
+            return Err(s3_error!(InvalidRange, "the source has {} bytes", object.info.size_bytes));
+        }
+        let size_bytes = object.range.end - object.range.start;
+        let payload = Payload::new(
+            read::pieces(object.body).boxed(),
+            Verifier::new(size_bytes),
+            self.budget.reserve_window(size_bytes)?,
+            self.config.stall_timeout(),
+        );
+        Ok((payload, ObjectRecord::decode(&object.metadata)?))
+    }
+
+    async fn store_object(
+        &self,
+        bucket: &str,
+        key: &str,
+        payload: &mut Payload,
+        headers: StoredHeaders,
+    ) -> S3Result<Stored> {
+        let put = self.node.put(&*self.bucket(bucket).await?, key, allowed_size(payload)?);
+        self.store(put, payload, |digests| {
+            ObjectRecord { headers, checksum: digests.checksum.clone(), upload: None }.encode()
+        })
+        .await
+    }
+
+    async fn store_part(
+        &self,
+        upload: &Upload<'_>,
+        number: i32,
+        payload: &mut Payload,
+    ) -> S3Result<Stored> {
+        let (number, size_bytes) = (part_number(number)?, allowed_size(payload)?);
+        if let Some(scheme) = upload.record().await?.scheme {
+            payload.compute(scheme.algorithm)?;
+        }
+        let put = self.node.put_part(&upload.bucket, upload.key, upload.id, number, size_bytes);
+        self.store(put.await.or_s3_error()?, payload, |digests| {
+            PartRecord { etag: digests.md5, size_bytes, checksum: digests.checksum.clone() }
+                .encode()
+        })
+        .await
+    }
+
+    /// The one place where a body is committed. Any early return drops the put, which aborts it.
+    async fn store(
+        &self,
+        mut put: Put,
+        payload: &mut Payload,
+        record: impl FnOnce(&Digests) -> Bytes,
+    ) -> S3Result<Stored> {
+        while let Some(pieces) = payload.next().await? {
+            for piece in pieces {
+                put.write(piece).await.or_s3_error()?;
+            }
+        }
+        let digests = payload.finish()?;
+        let info = put.commit(digests.md5, record(&digests)).await.or_s3_error()?;
+        self.metrics.received_bytes.inc_by(info.size_bytes);
+        Ok(Stored { info, checksum: digests.checksum })
+    }
+}
+
+fn allowed_size(payload: &Payload) -> S3Result<u64> {
+    match payload.size_bytes() {
+        size_bytes @ ..=MAX_PAYLOAD_BYTES => Ok(size_bytes),
+        _ => Err(s3_error!(EntityTooLarge, "upload or copy more than 5 GiB in parts")),
+    }
+}
+
+/// The bucket and key of a copy's source.
+fn locate(source: &CopySource) -> S3Result<(&str, &str)> {
+    match source {
+        CopySource::Bucket { bucket, key, version_id }
+            if matches!(version_id.as_deref(), None | Some("null")) =>
+        {
+            Ok((bucket, key))
+        }
+        _ => Err(s3_error!(NotImplemented, "versions and access points are not implemented")),
+    }
+}

@@ -1,0 +1,164 @@
+//! A body on its way in: read with a deadline, and hashed where that delays nobody else.
+
+mod chunked;
+mod verifier;
+
+use std::num::NonZero;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use s3s::{S3Error, S3Result, s3_error};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, timeout_at};
+
+pub use self::verifier::{Digests, Verifier};
+use crate::budget::Reservation;
+use crate::checksum::Algorithm;
+
+/// A body up to this long is hashed where it is read. MD5 takes 2 µs a KiB, so a longer one would
+/// hold up the other requests on that thread for more than a quarter of a millisecond.
+const INLINE_BYTES: u64 = 128 * 1024;
+
+/// How much is gathered for one trip to a hashing thread, and for how long at most.
+const BATCH_BYTES: usize = 512 * 1024;
+const BATCH_TIME: Duration = Duration::from_secs(1);
+
+/// Less than this is no progress, or a byte now and then would hold an upload open for ever.
+const PROGRESS_BYTES: usize = 1024;
+
+/// More hashing threads than cores would only take turns away from those that serve requests.
+static HASHING_THREADS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)));
+
+/// The bytes of an object or a part, which must not be committed unless [`Self::finish`] succeeds.
+pub struct Payload {
+    source: BoxStream<'static, S3Result<Bytes>>,
+    is_read: bool,
+    size_bytes: u64,
+    stall_timeout: Duration,
+    /// The verifier is here, or else away with `hashing`.
+    verifier: Option<Box<Verifier>>,
+    hashing: Option<JoinHandle<Hashed>>,
+    _memory: Reservation,
+}
+
+type Hashed = (Box<Verifier>, S3Result<Vec<Bytes>>);
+
+impl Payload {
+    /// Of the bytes that `source` brings.
+    pub fn new(
+        source: BoxStream<'static, S3Result<Bytes>>,
+        verifier: Box<Verifier>,
+        memory: Reservation,
+        stall_timeout: Duration,
+    ) -> Self {
+        Self {
+            source,
+            is_read: false,
+            size_bytes: verifier.size_bytes(),
+            stall_timeout,
+            verifier: Some(verifier),
+            hashing: None,
+            _memory: memory,
+        }
+    }
+
+    /// Of a request's body.
+    pub fn of_request(
+        body: Incoming,
+        verifier: Box<Verifier>,
+        memory: Reservation,
+        stall_timeout: Duration,
+    ) -> Self {
+        let cut_short = |_| s3_error!(IncompleteBody, "the connection ended before the body did");
+        let source = body.into_data_stream().map_err(cut_short).boxed();
+        Self::new(source, verifier, memory, stall_timeout)
+    }
+
+    /// The declared length.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// Whether the source has ended.
+    pub fn is_read(&self) -> bool {
+        self.is_read
+    }
+
+    /// Asks for a checksum. Call it before reading.
+    pub fn compute(&mut self, algorithm: Algorithm) -> S3Result<()> {
+        self.verifier.as_mut().expect("reading has not begun").compute(algorithm)
+    }
+
+    /// Some more of the bytes, or `None` at their end.
+    ///
+    /// A long body runs a batch behind: while one is hashed, the caller sends the one before on,
+    /// and the one after is read.
+    pub async fn next(&mut self) -> S3Result<Option<Vec<Bytes>>> {
+        if self.is_read && self.hashing.is_none() {
+            return Ok(None);
+        }
+        let batch = self.gather().await?;
+        let (mut verifier, data) = match self.hashing.take() {
+            Some(hashing) => hashing.await.map_err(S3Error::internal_error)?,
+            None => (self.verifier.take().expect("it is here or away"), Ok(Vec::new())),
+        };
+        let mut data = data?;
+        if self.size_bytes <= INLINE_BYTES || batch.is_empty() {
+            data.append(&mut verifier.feed(batch)?);
+            self.verifier = Some(verifier);
+        } else {
+            let thread = HASHING_THREADS.acquire().await.map_err(S3Error::internal_error)?;
+            self.hashing = Some(spawn_blocking(move || {
+                let data = verifier.feed(batch);
+                drop(thread);
+                (verifier, data)
+            }));
+        }
+        Ok(Some(data))
+    }
+
+    /// Checks the body against all that was declared. Call it once `next` has returned `None`.
+    pub fn finish(&mut self) -> S3Result<Digests> {
+        assert!(self.is_read, "a payload was finished before its end");
+        self.verifier.take().expect("all has been hashed").finish()
+    }
+
+    /// All of a short body, checked.
+    pub async fn collect(mut self) -> S3Result<Bytes> {
+        let mut whole = Vec::with_capacity(self.size_bytes as usize);
+        while let Some(pieces) = self.next().await? {
+            pieces.iter().for_each(|piece| whole.extend_from_slice(piece));
+        }
+        self.finish().map(|_| whole.into())
+    }
+
+    async fn gather(&mut self) -> S3Result<Vec<Bytes>> {
+        let began = Instant::now();
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        let (mut progressed, mut progress_bytes) = (began, 0);
+        while !self.is_read && batch_bytes < BATCH_BYTES && progressed < began + BATCH_TIME {
+            let next = timeout_at(progressed + self.stall_timeout, self.source.try_next());
+            let stalled = |_| s3_error!(RequestTimeout, "the body stopped coming; send it again");
+            let Some(piece) = next.await.map_err(stalled)?? else {
+                self.is_read = true;
+                break;
+            };
+            // A scrap would keep the whole buffer that it was read into alive.
+            let is_scrap = piece.len() < PROGRESS_BYTES;
+            batch_bytes += piece.len().max(size_of::<Bytes>());
+            progress_bytes += piece.len();
+            batch.push(if is_scrap { Bytes::copy_from_slice(&piece) } else { piece });
+            if progress_bytes >= PROGRESS_BYTES {
+                (progressed, progress_bytes) = (Instant::now(), 0);
+            }
+        }
+        Ok(batch)
+    }
+}

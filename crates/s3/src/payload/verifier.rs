@@ -1,0 +1,188 @@
+//! Holds a body to all that its request declared. It does no I/O, so any thread can run it.
+
+use bytes::Bytes;
+use hyper::{HeaderMap, StatusCode};
+use s3s::crypto::{Checksum as _, Md5, Sha256};
+use s3s::header::{CONTENT_MD5, X_AMZ_CONTENT_SHA256, X_AMZ_DECODED_CONTENT_LENGTH};
+use s3s::{S3Error, S3Result, s3_error};
+
+use super::chunked::{Decoder, malformed_trailer};
+use crate::checksum::{Algorithm, Checksum, Hasher};
+use crate::error::unlisted;
+use crate::guard::Chain;
+use crate::text;
+
+/// Decodes a body, hashes it, and compares.
+pub struct Verifier {
+    size_bytes: u64,
+    seen_bytes: u64,
+    decoder: Option<Decoder>,
+    md5: Md5,
+    claimed_md5: Option<Vec<u8>>,
+    /// With what `x-amz-content-sha256` gave.
+    sha256: Option<(Sha256, [u8; 32])>,
+    checksum: Option<(Hasher, Claimed)>,
+}
+
+/// Where the client gives the checksum.
+enum Claimed {
+    InHeader(Checksum),
+    InTrailer,
+    Nowhere,
+}
+
+/// Of a body that has passed every check.
+pub struct Digests {
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
+}
+
+impl Verifier {
+    /// For a body of which only the length is declared.
+    pub fn new(size_bytes: u64) -> Box<Self> {
+        Box::new(Self {
+            size_bytes,
+            seen_bytes: 0,
+            decoder: None,
+            md5: Md5::new(),
+            claimed_md5: None,
+            sha256: None,
+            checksum: None,
+        })
+    }
+
+    /// For a request's body. `chain` is there if its chunks are signed.
+    pub fn for_request(
+        headers: &HeaderMap,
+        content_length: Option<u64>,
+        chain: Option<Chain>,
+    ) -> S3Result<Box<Self>> {
+        let declared = headers.get(X_AMZ_CONTENT_SHA256).map(|value| value.as_bytes());
+        let (decoder, sha256) = match declared {
+            None | Some(b"UNSIGNED-PAYLOAD") => (None, None),
+            Some(b"STREAMING-UNSIGNED-PAYLOAD-TRAILER") => (Some(Decoder::new(None)), None),
+            Some(
+                b"STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
+                | b"STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER",
+            ) if chain.is_some() => (Some(Decoder::new(chain)), None),
+            Some(other) => {
+                let invalid = || s3_error!(InvalidArgument, "x-amz-content-sha256 is invalid");
+                (None, Some((Sha256::new(), text::parse_hex(other).ok_or_else(invalid)?)))
+            }
+        };
+        let decoded_length = text::header(headers, X_AMZ_DECODED_CONTENT_LENGTH);
+        let length = match (&decoder, decoded_length.and_then(|text| text.parse().ok())) {
+            (Some(_), decoded) => decoded,
+            // Otherwise the framing would be stored as if it were the object.
+            (None, Some(decoded)) if content_length != Some(decoded) => {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "an aws-chunked body needs a STREAMING- value in x-amz-content-sha256"
+                ));
+            }
+            (None, _) => content_length,
+        };
+        let size_bytes =
+            length.ok_or_else(|| s3_error!(MissingContentLength, "declare the body's length"))?;
+        let claimed_md5 = match headers.get(CONTENT_MD5) {
+            Some(value) => {
+                let digest = base64_simd::STANDARD.decode_to_vec(value).ok();
+                let invalid = || s3_error!(InvalidDigest, "Content-MD5 must be 16 bytes in base64");
+                Some(digest.filter(|digest| digest.len() == 16).ok_or_else(invalid)?)
+            }
+            None => None,
+        };
+        let mut verifier = Self::new(size_bytes);
+        (verifier.decoder, verifier.sha256, verifier.claimed_md5) = (decoder, sha256, claimed_md5);
+        Ok(verifier)
+    }
+
+    /// Also checks the checksum that `headers` give or announce.
+    pub fn with_checksum(mut self: Box<Self>, headers: &HeaderMap) -> S3Result<Box<Self>> {
+        let claim = match (Checksum::in_headers(headers)?, text::header(headers, "x-amz-trailer")) {
+            (None, None) => None,
+            (Some(checksum), None) => Some((checksum.algorithm, Claimed::InHeader(checksum))),
+            (None, Some(name)) => {
+                let unknown = || s3_error!(NotImplemented, "the trailer {name} is not implemented");
+                Some((Algorithm::carried_by(name).ok_or_else(unknown)?, Claimed::InTrailer))
+            }
+            (Some(_), Some(_)) => return Err(s3_error!(InvalidRequest, "send only one checksum")),
+        };
+        self.checksum = claim.map(|(algorithm, claimed)| (Hasher::new(algorithm), claimed));
+        if let Some(name) = text::header(headers, "x-amz-sdk-checksum-algorithm") {
+            self.compute(Algorithm::named(name)?)?;
+        }
+        Ok(self)
+    }
+
+    /// Computes this checksum, whether or not the client gives it.
+    pub fn compute(&mut self, algorithm: Algorithm) -> S3Result<()> {
+        let (hasher, _) =
+            self.checksum.get_or_insert_with(|| (Hasher::new(algorithm), Claimed::Nowhere));
+        let (sent, expected) = (hasher.algorithm.name(), algorithm.name());
+        (sent == expected).then_some(()).ok_or_else(|| {
+            s3_error!(InvalidRequest, "the checksum is {sent}, but {expected} was asked for")
+        })
+    }
+
+    /// The declared length, without any framing.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// Takes the next bytes off the wire, and returns the data in them.
+    pub fn feed(&mut self, input: Vec<Bytes>) -> S3Result<Vec<Bytes>> {
+        let data = match &mut self.decoder {
+            None => input,
+            Some(decoder) => {
+                let mut data = Vec::new();
+                input.into_iter().try_for_each(|piece| decoder.feed(piece, &mut data))?;
+                data
+            }
+        };
+        for piece in &data {
+            self.seen_bytes += piece.len() as u64;
+            self.md5.update(piece);
+            if let Some((sha256, _)) = &mut self.sha256 {
+                sha256.update(piece);
+            }
+            if let Some((hasher, _)) = &mut self.checksum {
+                hasher.update(piece);
+            }
+        }
+        if self.seen_bytes > self.size_bytes { Err(self.wrong_length()) } else { Ok(data) }
+    }
+
+    /// Makes every check that needs the whole body.
+    pub fn finish(self) -> S3Result<Digests> {
+        if self.seen_bytes != self.size_bytes {
+            return Err(self.wrong_length());
+        }
+        let trailer = self.decoder.map(Decoder::finish).transpose()?.flatten();
+        if self.sha256.is_some_and(|(sha256, claimed)| sha256.finalize() != claimed) {
+            let message = "x-amz-content-sha256 is not the hash of the body";
+            return Err(unlisted(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message));
+        }
+        let md5 = self.md5.finalize();
+        if self.claimed_md5.is_some_and(|claimed| claimed != md5) {
+            return Err(s3_error!(BadDigest, "Content-MD5 is not the digest of the body"));
+        }
+        let (hasher, claimed) = self.checksum.unzip();
+        let checksum = hasher.map(Hasher::finish);
+        match (&checksum, claimed, trailer) {
+            (_, None | Some(Claimed::Nowhere), None) => {}
+            (Some(actual), Some(Claimed::InHeader(claimed)), None) => actual.confirm(&claimed)?,
+            (Some(actual), Some(Claimed::InTrailer), Some((name, value)))
+                if Algorithm::carried_by(&name) == Some(actual.algorithm) =>
+            {
+                actual.confirm(&Checksum::parse(actual.algorithm, &value)?)?;
+            }
+            _ => return Err(malformed_trailer()),
+        }
+        Ok(Digests { md5, checksum })
+    }
+
+    fn wrong_length(&self) -> S3Error {
+        s3_error!(IncompleteBody, "the body does not have the {} bytes declared", self.size_bytes)
+    }
+}

@@ -1,0 +1,70 @@
+//! The ways in which S3 writes bytes and times as text.
+
+use std::borrow::Cow;
+use std::fmt::Write;
+use std::time::{Duration, SystemTime};
+
+use cairn_store::Attributes;
+use hex_simd::{AsOut, AsciiCase};
+use hyper::HeaderMap;
+use hyper::header::{AsHeaderName, HeaderValue};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use s3s::dto::{ETag, Timestamp};
+
+const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+const RESERVED_IN_PATH: &AsciiSet = &RESERVED.remove(b'/');
+
+/// Percent-encodes a name or a value of a query.
+pub fn encode_component(text: &str) -> Cow<'_, str> {
+    percent_encode(text.as_bytes(), RESERVED).into()
+}
+
+/// Percent-encodes all but the slashes.
+pub fn encode_path(path: &[u8]) -> Cow<'_, str> {
+    percent_encode(path, RESERVED_IN_PATH).into()
+}
+
+/// A SHA-256 digest in lower-case hexadecimal.
+pub fn hex(digest: &[u8; 32]) -> [u8; 64] {
+    let mut text = [0; 64];
+    let _ = hex_simd::encode(digest, text.as_mut_slice().as_out(), AsciiCase::Lower);
+    text
+}
+
+/// Exactly `N` bytes from hexadecimal.
+pub fn parse_hex<const N: usize>(text: &[u8]) -> Option<[u8; N]> {
+    let mut bytes = [0; N];
+    let parsed =
+        text.len() == 2 * N && hex_simd::decode(text, bytes.as_mut_slice().as_out()).is_ok();
+    parsed.then_some(bytes)
+}
+
+/// A header's first value, if it is ASCII.
+pub fn header(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
+    headers.get(name)?.to_str().ok()
+}
+
+/// Text that we made ourselves, as a header's value.
+pub fn header_value(text: String) -> HeaderValue {
+    HeaderValue::try_from(text).expect("text that we make has no control characters")
+}
+
+/// The MD5 of the body; or that of the parts' digests, followed by their number.
+pub fn etag(attributes: &Attributes) -> ETag {
+    let mut text = hex_simd::encode_to_string(attributes.etag, AsciiCase::Lower);
+    if attributes.parts > 0 {
+        let _ = write!(text, "-{}", attributes.parts);
+    }
+    ETag::Strong(text)
+}
+
+/// A stored time, cut to the whole seconds that HTTP dates have, so that listings, heads and
+/// conditions all agree.
+pub fn whole_seconds(time_ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(time_ms / 1000)
+}
+
+/// A stored time for an XML answer.
+pub fn timestamp(time_ms: u64) -> Timestamp {
+    whole_seconds(time_ms).into()
+}
