@@ -19,6 +19,8 @@ mod message;
 mod node;
 mod replica;
 mod route;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 pub use api::*;

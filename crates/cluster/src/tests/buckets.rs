@@ -1,0 +1,66 @@
+use std::time::Duration;
+
+use cairn_map::Change;
+use tokio::time::sleep;
+
+use super::stage::{Stage, body};
+use super::world::{Fate, HOP};
+use crate::Error;
+
+#[tokio::test(start_paused = true)]
+async fn a_new_bucket_is_usable_at_once_through_a_node_that_has_not_heard_of_it() {
+    let mut stage = Stage::new().await;
+    assert_eq!(stage.client.bucket("new").await, Err(Error::NoSuchBucket));
+    stage.nodes[0].create_bucket("new", 0).await.unwrap();
+    assert_eq!(stage.nodes[1].create_bucket("new", 0).await, Err(Error::BucketExists));
+    stage.bucket = stage.client.bucket("new").await.unwrap();
+    stage.put("k", &body(1, 10)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_goes_only_when_empty_and_takes_its_keys_with_it() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.client.create_upload(&stage.bucket, "open", body(2, 10)).await.unwrap();
+    assert_eq!(stage.nodes[0].delete_bucket("b").await, Err(Error::BucketNotEmpty));
+    stage.client.delete(&stage.bucket, "k").await.unwrap();
+    stage.nodes[0].delete_bucket("b").await.unwrap();
+    assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::NoSuchBucket));
+    stage.announce().await;
+    stage.calls("").await;
+    assert_eq!((stage.stat(1, "k").await, stage.objects_on(1).await), (None, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_and_the_removal_of_its_bucket_never_both_succeed() {
+    let mut outcomes = Vec::new();
+    for delay in (0..100).step_by(3) {
+        let stage = Stage::new().await;
+        stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(HOP * delay))));
+        let bytes = body(1, 10);
+        let (put, removal) =
+            tokio::join!(stage.put("k", &bytes), stage.nodes[3].delete_bucket("b"));
+        assert_ne!(put.is_ok(), removal.is_ok(), "{delay}: {put:?} {removal:?}");
+        outcomes.push(put.is_ok());
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_left_closed_by_a_dead_node_is_reopened_by_the_next_put() {
+    let stage = Stage::new().await;
+    stage.change(Change::CloseBucket { bucket: stage.bucket.id }).await;
+    assert_eq!(stage.get("k").await, Err(Error::NoSuchKey));
+    stage.put("k", &body(1, 10)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(stage.client.bucket("b").await.unwrap().closing, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_missed_a_buckets_replacement_does_not_answer_from_the_old_one() {
+    let stage = Stage::new().await;
+    stage.nodes[0].delete_bucket("b").await.unwrap();
+    stage.nodes[0].create_bucket("b", 0).await.unwrap();
+    assert_eq!(stage.get("k").await, Err(Error::Unavailable));
+    assert_ne!(stage.client.bucket("b").await.unwrap().id, stage.bucket.id);
+}

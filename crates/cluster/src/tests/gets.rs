@@ -1,0 +1,180 @@
+use std::time::Duration;
+
+use cairn_map::{Change, DiskId};
+
+use super::stage::{Stage, WINDOW, body, drain, timed};
+use super::world::Fate;
+use crate::{ByteRange, Config, Error};
+
+/// Leaves an unacknowledged put of `bytes` on disk 1 alone.
+async fn strand(stage: &Stage, bytes: &bytes::Bytes) {
+    stage.obstruct(&[(2, "Commit", Fate::Ignored), (3, "Commit", Fate::Ignored)]);
+    assert_eq!(stage.put("k", bytes).await, Err(Error::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_is_two_calls_and_moves_the_bytes_once() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 1000)).await.unwrap();
+    stage.calls("").await;
+    stage.get("k").await.unwrap();
+    let calls = stage.calls("").await;
+    assert_eq!((calls.len(), calls.iter().map(|(_, bytes)| bytes).sum()), (2, 1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_are_exact_at_every_boundary() {
+    let stage = Stage::new().await;
+    let bytes = body(1, 3 * WINDOW + 100);
+    stage.put("k", &bytes).await.unwrap();
+    let edges = [0, 1, 511, 512, WINDOW - 1, WINDOW, 2 * WINDOW + 1, bytes.len() - 1];
+    for (first, last) in
+        edges.into_iter().flat_map(|a| edges.map(|b| (a, b))).filter(|(a, b)| a <= b)
+    {
+        let range = ByteRange::Between(first as u64, last as u64);
+        assert_eq!(stage.read("k", range.into()).await, Ok(bytes.slice(first..=last)));
+    }
+    assert_eq!(
+        stage.read("k", ByteRange::Last(7).into()).await,
+        Ok(bytes.slice(bytes.len() - 7..))
+    );
+    assert_eq!(stage.read("k", ByteRange::Last(1 << 40).into()).await, Ok(bytes));
+    assert_eq!(stage.read("k", ByteRange::From(1 << 40).into()).await.unwrap(), "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_that_was_read_is_never_unread() {
+    for size in [10, 5 * WINDOW] {
+        let stage = Stage::new().await;
+        stage.put("k", &body(1, 10)).await.unwrap();
+        strand(&stage, &body(2, size)).await;
+        stage.down(&[3]);
+        assert_eq!(stage.get("k").await, Ok(body(2, size)));
+        stage.down(&[1]);
+        assert_eq!(stage.get("k").await, Ok(body(2, size)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_a_delete_cannot_revive_the_key() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.down(&[3]);
+    stage.client.delete(&stage.bucket, "k").await.unwrap();
+    for down in 1..=3 {
+        stage.down(&[down]);
+        assert_eq!(stage.get("k").await, Err(Error::NoSuchKey));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_replica_is_outvoted_without_a_copy() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.obstruct(&[(stage.reader_of("k").await, "Commit", Fate::Refused)]);
+    stage.put("k", &body(2, 10)).await.unwrap();
+    assert_eq!(stage.get("k").await, Ok(body(2, 10)));
+    assert_eq!(stage.count("write_backs"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_replica_delays_a_few_gets_by_a_hedge_and_then_none() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    let reader = stage.reader_of("k").await;
+    stage.obstruct(&[(reader, "", Fate::Ignored)]);
+    for _ in 0..50 {
+        let (outcome, took) = timed(stage.get("k")).await;
+        assert!(outcome.is_ok() && took < 3 * Stage::config().min_hedge, "{took:?}");
+    }
+    assert!((1..=5).contains(&stage.count("hedges")), "{}", stage.count("hedges"));
+    stage.obstruct(&[]);
+    assert_eq!(stage.reader_of("k").await, reader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_stream_goes_on_from_another_replica() {
+    for fate in [Fate::Refused, Fate::Ignored] {
+        let stage = Stage::new().await;
+        stage.put("k", &body(1, 9 * WINDOW)).await.unwrap();
+        stage.obstruct(&[(stage.reader_of("k").await, "Read", fate)]);
+        assert_eq!(stage.get("k").await, Ok(body(1, 9 * WINDOW)));
+        assert_eq!(stage.count("resumed_streams"), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_outlives_an_overwrite_but_never_goes_on_in_the_new_value() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 9 * WINDOW)).await.unwrap();
+    let reader = stage.reader_of("k").await;
+    let open = || stage.client.get(&stage.bucket, "k", ByteRange::ALL.into());
+    let (mut steady, mut broken) = (open().await.unwrap(), open().await.unwrap());
+    stage.put("k", &body(2, 9 * WINDOW)).await.unwrap();
+    assert_eq!(drain(&mut steady.body).await, Ok(body(1, 9 * WINDOW)));
+    stage.down(&[reader]);
+    assert_eq!(drain(&mut broken.body).await, Err(Error::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rot_is_served_from_another_replica_and_repaired() {
+    for place in [100, 5 * WINDOW + 100] {
+        let (stage, bytes) = (Stage::new().await, body(1, 9 * WINDOW));
+        stage.put("k", &bytes).await.unwrap();
+        let reader = stage.reader_of("k").await;
+        stage.rot(reader, &bytes[place..place + 16]);
+        assert_eq!(stage.get("k").await, Ok(bytes.clone()));
+        stage.calls("").await;
+        assert_eq!(stage.count("repairs"), 1);
+        assert_eq!(stage.get("k").await, Ok(bytes));
+        assert!(stage.calls("Open").await.iter().all(|(node, _)| *node == reader));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_every_copy_rotten_a_get_fails_until_the_key_is_put_again() {
+    let (stage, bytes) = (Stage::new().await, body(1, 1000));
+    stage.put("k", &bytes).await.unwrap();
+    stage.calls("").await;
+    (1..=3).for_each(|disk| stage.rot(disk, &bytes[100..116]));
+    assert_eq!(stage.get("k").await, Err(Error::Damaged));
+    stage.put("k", &bytes).await.unwrap();
+    assert_eq!(stage.get("k").await, Ok(bytes));
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_eq!(stage.nodes[0].replicas()[0].damaged_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_key_is_served_by_its_coordinator_and_still_checked() {
+    let config = Config { cache_bytes: 1 << 20, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    stage.put("k", &body(1, 1000)).await.unwrap();
+    let reads = || (1..=3).map(|disk| stage.store(disk).stats().io.reads).sum::<u64>();
+    let before = reads();
+    for _ in 0..300 {
+        stage.get("k").await.unwrap();
+    }
+    assert_eq!(reads() - before, 1);
+    stage.calls("").await;
+    for _ in 0..30 {
+        assert_eq!(stage.get("k").await, Ok(body(1, 1000)));
+    }
+    let calls = stage.calls("").await;
+    assert!(calls.iter().all(|(_, bytes)| *bytes == 0));
+    assert!((1..=3).all(|voter| calls.iter().any(|(node, _)| *node == voter)));
+
+    stage.put("k", &body(2, 1000)).await.unwrap();
+    assert_eq!(stage.get("k").await, Ok(body(2, 1000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_crashed_does_not_vote() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage
+        .change(Change::OpenDisk { disk: DiskId(1), path: "d".into(), stamp: 2, closed: None })
+        .await;
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+    stage.down(&[2]);
+    assert_eq!(stage.get("k").await, Err(Error::Unavailable));
+}

@@ -1,0 +1,109 @@
+use std::collections::BTreeSet;
+
+use super::stage::{Stage, body};
+use super::world::Fate;
+use crate::{Error, ListQuery, Runtime};
+
+/// Eight partitions on five disks.
+async fn spread() -> Stage {
+    let seats = (0..8).map(|first| [0, 1, 2].map(|next| (first + next) % 5 + 1)).collect();
+    Stage::with(5, seats, Stage::config()).await
+}
+
+/// Every page of a listing, keys and common prefixes together.
+async fn list_all(stage: &Stage, mut query: ListQuery) -> Result<Vec<String>, Error> {
+    let mut all = Vec::new();
+    loop {
+        let page = stage.client.list(&stage.bucket, &query).await?;
+        let mut names: Vec<_> =
+            page.entries.into_iter().map(|(name, _)| name).chain(page.prefixes).collect();
+        assert!(names.len() == query.limit || (names.len() < query.limit && page.next.is_none()));
+        names.sort();
+        all.extend(names);
+        query.after = page.next;
+        if query.after.is_none() {
+            return Ok(all);
+        }
+    }
+}
+
+fn expected(live: &BTreeSet<String>, query: &ListQuery) -> Vec<String> {
+    let shown = live.iter().filter_map(|name| {
+        let rest = name.strip_prefix(&query.prefix)?;
+        let cut = query.delimiter.as_ref().and_then(|d| Some(rest.find(d)? + d.len()));
+        Some(format!("{}{}", query.prefix, &rest[..cut.unwrap_or(rest.len())]))
+    });
+    shown.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_show_what_was_acknowledged_however_unequal_the_replicas() {
+    let stage = spread().await;
+    let draw = |bound: u64| stage.world.random() % bound;
+    let mut live = BTreeSet::new();
+    for _ in 0..12 {
+        for _ in 0..40 {
+            let name: String =
+                (0..=draw(4)).map(|_| ["a", "b", "/", "é"][draw(4) as usize]).collect();
+            stage.down(&[1 + draw(5) as u32]);
+            if draw(2) == 0 {
+                stage.put(&name, &body(0, 1)).await.unwrap();
+                live.insert(name);
+            } else {
+                stage.client.delete(&stage.bucket, &name).await.unwrap();
+                live.remove(&name);
+            }
+        }
+        for delimiter in [Some("/"), Some("ab"), None] {
+            for prefix in ["a/", "a", ""] {
+                stage.down(&[draw(6) as u32]);
+                let (delimiter, limit) = (delimiter.map(String::from), 1 + draw(20) as usize);
+                let query =
+                    ListQuery { prefix: prefix.into(), delimiter, limit, ..Default::default() };
+                assert_eq!(
+                    list_all(&stage, query.clone()).await,
+                    Ok(expected(&live, &query)),
+                    "{query:?}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_fails_rather_than_leave_out_a_partition() {
+    let stage = spread().await;
+    let query = ListQuery { limit: 10, ..Default::default() };
+    stage.obstruct(&[(1, "", Fate::Ignored)]);
+    assert_eq!(list_all(&stage, query.clone()).await, Ok(Vec::new()));
+    stage.down(&[1, 2]);
+    assert_eq!(list_all(&stage, query).await, Err(Error::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_one_folder_of_a_grouped_bucket_asks_three_disks() {
+    let mut stage = spread().await;
+    stage.client.create_bucket("grouped", 2).await.unwrap();
+    stage.bucket = stage.client.bucket("grouped").await.unwrap();
+    for name in (0..5).flat_map(|user| (0..4).map(move |photo| format!("users/{user}/{photo}"))) {
+        stage.put(&name, &body(0, 1)).await.unwrap();
+    }
+    for (prefix, keys, disks) in [("users/3/", 4, 3), ("users/3", 4, 5), ("", 20, 5)] {
+        stage.calls("").await;
+        let query = ListQuery { prefix: prefix.into(), limit: 100, ..Default::default() };
+        assert_eq!(list_all(&stage, query).await.unwrap().len(), keys);
+        assert_eq!(stage.calls("Scan").await.len(), disks);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_folders_are_skipped_not_read() {
+    let stage = Stage::new().await;
+    for name in (0..4).flat_map(|folder| (0..100).map(move |file| format!("{folder}/{file}"))) {
+        stage.put(&name, &body(0, 1)).await.unwrap();
+    }
+    stage.calls("").await;
+    let query = ListQuery { delimiter: Some("/".into()), limit: 10, ..Default::default() };
+    assert_eq!(list_all(&stage, query).await.unwrap(), ["0/", "1/", "2/", "3/"]);
+    assert_eq!(stage.calls("").await.len(), 3);
+}

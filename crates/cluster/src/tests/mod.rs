@@ -1,0 +1,12 @@
+//! The data path in staged situations, on a paused clock.
+//!
+//! No controller or round runs here, so replicas stay as unequal as a test makes them. Random
+//! faults against the whole system are the simulator's job.
+
+mod buckets;
+mod gets;
+mod listings;
+mod multipart;
+mod puts;
+mod stage;
+mod world;

@@ -1,0 +1,123 @@
+use bytes::Bytes;
+use tokio::time::sleep;
+
+use super::stage::{Stage, WINDOW, body};
+use super::world::Fate;
+use crate::{ByteRange, Config, Error, ListQuery, ObjectInfo, UploadId};
+
+impl Stage {
+    async fn begin(&self, name: &str) -> UploadId {
+        self.client.create_upload(&self.bucket, name, "metadata".into()).await.unwrap()
+    }
+
+    async fn put_part(&self, id: UploadId, number: u16, bytes: Bytes) -> Result<ObjectInfo, Error> {
+        let mut put =
+            self.client.put_part(&self.bucket, "k", id, number, bytes.len() as u64).await?;
+        put.write(bytes).await?;
+        put.commit([number as u8; 16], Bytes::new()).await
+    }
+
+    async fn complete(&self, id: UploadId, numbers: &[u16]) -> Result<ObjectInfo, Error> {
+        let parts: Vec<_> = numbers.iter().map(|&number| (number, [number as u8; 16])).collect();
+        let metadata = self.client.upload_metadata(&self.bucket, "k", id).await?;
+        self.client.complete_upload(&self.bucket, "k", id, &parts, [0; 16], metadata).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_that_no_replica_has_all_of_are_fetched_and_linked() {
+    let (stage, bytes, part) = (Stage::new().await, body(1, 3 * (WINDOW + 77)), WINDOW + 77);
+    let id = stage.begin("k").await;
+    for index in 0..3 {
+        stage.down(&[index as u32 + 1]);
+        stage
+            .put_part(id, index as u16 + 1, bytes.slice(index * part..(index + 1) * part))
+            .await
+            .unwrap();
+    }
+    stage.obstruct(&[(1, "Scan", Fate::Ignored)]);
+    assert_eq!(stage.complete(id, &[1, 2, 3]).await.unwrap().attributes.parts, 3);
+    stage.calls("").await;
+    for down in 1..=3 {
+        assert_eq!(stage.objects_on(down).await, 1);
+        stage.down(&[down]);
+        assert_eq!(stage.get("k").await, Ok(bytes.clone()));
+    }
+    let across = ByteRange::Between(part as u64 - 1, 2 * part as u64);
+    assert_eq!(stage.read("k", across.into()).await, Ok(bytes.slice(part - 1..=2 * part)));
+    assert!(stage.count("fetched_parts") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_list_of_parts_is_refused_and_the_upload_stays_open() {
+    let stage = Stage::new().await;
+    let id = stage.begin("k").await;
+    for (number, size) in [(1, 5), (1, 100), (2, 99), (5, 1)] {
+        stage.put_part(id, number, body(number.into(), size)).await.unwrap();
+    }
+    assert_eq!(stage.complete(id, &[]).await, Err(Error::InvalidPartOrder));
+    assert_eq!(stage.complete(id, &[2, 1]).await, Err(Error::InvalidPartOrder));
+    assert_eq!(stage.complete(id, &[1, 3]).await, Err(Error::InvalidPart(3)));
+    assert_eq!(stage.complete(id, &[1, 2, 5]).await, Err(Error::PartTooSmall(2)));
+    let later = stage.client.list_parts(&stage.bucket, "k", id, 1, 10).await.unwrap();
+    assert_eq!(later.iter().map(|(number, _)| *number).collect::<Vec<_>>(), [2, 5]);
+    assert_eq!(stage.complete(id, &[1, 5]).await.unwrap().size_bytes, 101);
+    assert_eq!(stage.complete(id, &[1, 5]).await, Err(Error::NoSuchUpload));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_lands_after_an_abort_is_not_kept() {
+    let stage = Stage::new().await;
+    let id = stage.begin("k").await;
+    stage.put_part(id, 1, body(1, 100)).await.unwrap();
+    let late = stage.client.put_part(&stage.bucket, "k", id, 2, 0).await.unwrap();
+    stage.client.abort_upload(&stage.bucket, "k", id).await.unwrap();
+    stage.calls("").await;
+    assert_eq!(late.commit([0; 16], Bytes::new()).await, Err(Error::NoSuchUpload));
+    assert_eq!(stage.objects_on(1).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_uploads_expire_and_young_ones_do_not() {
+    let lifetime = 10 * Stage::config().sweep_every;
+    let stage =
+        Stage::with(3, vec![[1, 2, 3]], Config { upload_lifetime: lifetime, ..Stage::config() })
+            .await;
+    stage.put_part(stage.begin("k").await, 1, body(1, 100)).await.unwrap();
+    sleep(lifetime / 2).await;
+    assert_eq!(stage.objects_on(1).await, 2);
+    sleep(lifetime).await;
+    assert_eq!(stage.objects_on(1).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_left_by_an_interrupted_abort_are_swept() {
+    let stage = Stage::new().await;
+    let id = stage.begin("k").await;
+    stage.put_part(id, 1, body(1, 100)).await.unwrap();
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Scan", Fate::Refused)));
+    stage.client.abort_upload(&stage.bucket, "k", id).await.unwrap();
+    sleep(2 * Stage::config().quorum_timeout).await;
+    assert_eq!(stage.objects_on(1).await, 1);
+    stage.obstruct(&[]);
+    sleep(Stage::config().sweep_every).await;
+    assert_eq!(stage.objects_on(1).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_are_listed_by_key_and_then_by_age() {
+    let stage = Stage::new().await;
+    let mut uploads = Vec::new();
+    for name in ["a", "a", "a b", "dir/x", "z"] {
+        uploads.push((name.to_owned(), stage.begin(name).await));
+    }
+    let list = async |after: Option<&str>, after_id, limit| {
+        let (after, delimiter) = (after.map(String::from), Some("/".into()));
+        let query = ListQuery { after, delimiter, limit, ..Default::default() };
+        stage.client.list_uploads(&stage.bucket, &query, after_id).await.unwrap()
+    };
+    assert_eq!(list(None, None, 3).await.entries, uploads[..3]);
+    assert_eq!(list(Some("a"), Some(uploads[0].1), 2).await.entries, uploads[1..3]);
+    let rest = list(Some("a"), None, 9).await;
+    assert_eq!((rest.entries.len(), rest.prefixes), (2, vec!["dir/".to_owned()]));
+}

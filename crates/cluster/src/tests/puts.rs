@@ -1,0 +1,179 @@
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_map::{Change, DiskId, PartitionId};
+use tokio::time::sleep;
+
+use super::stage::{Stage, WINDOW, body, timed};
+use super::world::Fate;
+use crate::{Config, Error};
+
+const SIZES: [usize; 7] = [0, 1, WINDOW - 1, WINDOW, WINDOW + 1, 2 * WINDOW, 9 * WINDOW + 7];
+
+#[tokio::test(start_paused = true)]
+async fn objects_of_every_size_reach_all_three_replicas() {
+    let stage = Stage::new().await;
+    for size in SIZES {
+        let bytes = body(size as u64, size);
+        let info = stage.put("k", &bytes).await.unwrap();
+        assert_eq!(stage.get("k").await, Ok(bytes));
+        for disk in 1..=3 {
+            assert_eq!(stage.stat(disk, "k").await.unwrap().version, info.version);
+        }
+    }
+    assert_eq!(stage.count("behind_waits"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_put_takes_two_votes_and_three_commits() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 100)).await.unwrap();
+    assert_eq!(stage.calls("").await.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_two_replicas_down_no_write_is_acknowledged() {
+    let stage = Stage::new().await;
+    stage.down(&[1, 2]);
+    assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Unavailable));
+    assert_eq!(stage.put("k", &body(1, 9 * WINDOW)).await, Err(Error::Unavailable));
+    assert_eq!(stage.client.delete(&stage.bucket, "absent").await, Err(Error::Unavailable));
+    stage.obstruct(&[(1, "Commit", Fate::Ignored), (2, "Commit", Fate::Ignored)]);
+    assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_replica_is_put_on_record_once_and_then_not_waited_for() {
+    let stage = Stage::new().await;
+    stage.obstruct(&[(3, "", Fate::Ignored)]);
+    stage.put("k", &body(1, 10)).await.unwrap();
+    assert!(stage.is_behind(3));
+    let epoch = stage.client.map().epoch();
+    for size in [10, 9 * WINDOW] {
+        let (outcome, took) = timed(stage.put("k", &body(2, size))).await;
+        assert!(outcome.is_ok() && took < Stage::config().behind_after / 2, "{took:?}");
+    }
+    assert_eq!(stage.client.map().epoch(), epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_the_registry_down_a_write_needs_all_three() {
+    let stage = Stage::new().await;
+    stage.world.registry_down.store(true, Relaxed);
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.down(&[3]);
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+    assert_eq!(stage.put("k", &body(2, 10)).await, Err(Error::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_third_replica_need_only_have_received_the_commit() {
+    let stage = Stage::new().await;
+    stage.slow_disk(3, Duration::from_secs(2));
+    let (outcome, took) = timed(stage.put("k", &body(1, 10))).await;
+    assert!(outcome.is_ok() && took < Duration::from_millis(50), "{took:?}");
+    assert!(!stage.is_behind(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_third_replica_is_left_behind_and_a_slightly_slower_one_is_not() {
+    let stage = Stage::new().await;
+    let bytes = body(1, 40 * WINDOW);
+    stage.obstruct(&[(3, "Append", Fate::Delayed(Duration::from_millis(2)))]);
+    stage.put("k", &bytes).await.unwrap();
+    assert!(!stage.is_behind(3));
+
+    stage.obstruct(&[(3, "Append", Fate::Delayed(Duration::from_millis(100)))]);
+    let (outcome, took) = timed(stage.put("k", &bytes)).await;
+    assert!(outcome.is_ok() && took < Duration::from_secs(1), "{took:?}");
+    assert!(stage.is_behind(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_is_held_back_while_the_quorum_is_slow() {
+    let stage = Stage::new().await;
+    stage.obstruct(&[(1, "Append", Fate::Ignored), (2, "Append", Fate::Ignored)]);
+    let mut put = stage.client.put(&stage.bucket, "k", 40 * WINDOW as u64);
+    let mut taken = 0;
+    while put.write(body(taken, WINDOW)).await.is_ok() {
+        taken += 1;
+    }
+    assert_eq!(taken, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_of_the_wrong_length_leaves_the_old_value_and_frees_its_room() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    let size_bytes = 40 * WINDOW as u64;
+    for _ in 0..2 * stage.store(1).stats().capacity_bytes / size_bytes {
+        let mut put = stage.client.put(&stage.bucket, "k", size_bytes);
+        put.write(body(2, 8 * WINDOW)).await.unwrap();
+        assert_eq!(put.commit([0; 16], Bytes::new()).await, Err(Error::WrongLength));
+        stage.calls("").await;
+    }
+    let mut put = stage.client.put(&stage.bucket, "k", 5);
+    assert_eq!(put.write(body(2, 6)).await, Err(Error::WrongLength));
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+    assert_eq!(stage.count("dropped_laggards"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_slower_than_a_window_a_lease_keeps_its_upload() {
+    let stage = Stage::new().await;
+    let bytes = body(1, 3 * WINDOW);
+    let mut put = stage.client.put(&stage.bucket, "k", bytes.len() as u64);
+    for piece in bytes.chunks(WINDOW / 16) {
+        put.write(bytes.slice_ref(piece)).await.unwrap();
+        sleep(Stage::config().lease / 3).await;
+    }
+    put.commit([0; 16], "metadata".into()).await.unwrap();
+    assert_eq!(stage.get("k").await, Ok(bytes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_larger_than_a_disk_is_refused_as_such() {
+    let stage = Stage::new().await;
+    let mut put = stage.client.put(&stage.bucket, "k", 1 << 30);
+    assert_eq!(put.write(body(1, 8 * WINDOW)).await, Err(Error::TooLarge));
+}
+
+#[tokio::test(start_paused = true)]
+async fn puts_beyond_the_memory_budget_are_refused_until_others_end() {
+    let config = Config { transfer_bytes: WINDOW as u64, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    let hog = stage.client.put(&stage.bucket, "hog", WINDOW as u64);
+    assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Overloaded));
+    drop(hog);
+    stage.put("k", &body(1, 10)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_streamed_put_survives_a_move_that_begins_under_it() {
+    let stage = Stage::new().await;
+    let bytes = body(1, 9 * WINDOW);
+    let mut put = stage.client.put(&stage.bucket, "k", bytes.len() as u64);
+    put.write(bytes.clone()).await.unwrap();
+    stage
+        .change(Change::StartMove { partition: PartitionId(0), from: DiskId(1), to: DiskId(4) })
+        .await;
+    // Two of the next three are now disk 2 and the newcomer, which was never sent the body.
+    stage.down(&[3]);
+    let info = put.commit([0; 16], "metadata".into()).await.unwrap();
+    assert_eq!(stage.stat(4, "k").await.unwrap().version, info.version);
+    assert_eq!(stage.count("rescued_commits"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn during_a_move_two_of_the_previous_members_are_not_a_quorum() {
+    let stage = Stage::new().await;
+    stage
+        .change(Change::StartMove { partition: PartitionId(0), from: DiskId(1), to: DiskId(4) })
+        .await;
+    stage.down(&[3, 4]);
+    assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Unavailable));
+    stage.down(&[4]);
+    stage.put("k", &body(1, 10)).await.unwrap();
+    assert!(stage.is_behind(4));
+}

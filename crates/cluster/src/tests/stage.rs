@@ -1,0 +1,207 @@
+//! A small cluster, and the moves that tests make on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_disk::SimDisk;
+use cairn_map::registry::{Position, Snapshot};
+use cairn_map::{Bucket, Change, ClusterId, DiskId, Map, NodeId};
+use cairn_store::{Event, Geometry, Handle, Label, Start, Stat};
+use parking_lot::Mutex;
+
+use super::world::{Drive, Fate, HOP, World};
+use crate::follower::Follower;
+use crate::{ByteRange, Config, Env, Error, Node, ObjectInfo, Read, Runtime, key};
+
+pub const WINDOW: usize = 4096;
+
+/// Node `n` has disk `n`. One more node has none, so that every call it makes can be obstructed.
+pub struct Stage {
+    pub world: Arc<World>,
+    pub nodes: Vec<Arc<Node>>,
+    pub client: Arc<Node>,
+    pub bucket: Arc<Bucket>,
+    disks: Vec<Arc<Drive>>,
+}
+
+/// Bytes that no other call gives, in whole or in part.
+pub fn body(seed: u64, len: usize) -> Bytes {
+    (0..len as u64)
+        .map(|at| xxhash_rust::xxh3::xxh3_64_with_seed(&at.to_le_bytes(), seed) as u8)
+        .collect()
+}
+
+impl Stage {
+    /// One partition, on disks 1 to 3. Disk 4 is spare.
+    pub async fn new() -> Self {
+        Self::with(4, vec![[1, 2, 3]], Self::config()).await
+    }
+
+    pub fn config() -> Config {
+        Config {
+            window_bytes: WINDOW as u64,
+            min_part_bytes: 100,
+            cache_bytes: 0,
+            ..Config::default()
+        }
+    }
+
+    pub async fn with(disk_count: u32, seats: Vec<[u32; 3]>, config: Config) -> Self {
+        let (world, geometry) = (World::new(), Geometry::tiny(128));
+        let map = first_map(disk_count, seats, geometry.disk_bytes);
+        let position = Position::founding(1, map.epoch());
+        let snapshot = Snapshot { position, map: map.encode() };
+        world.registry.lock().found(None, snapshot.clone()).unwrap();
+        let env = Env { runtime: world.clone(), transport: world.clone(), registry: world.clone() };
+        let (mut nodes, mut disks) = (Vec::new(), Vec::new());
+        for id in 1..=disk_count + 1 {
+            let follower = Follower::new(env.clone(), &snapshot).unwrap();
+            tokio::spawn(follower.clone().run());
+            nodes.push(Node::new(env.clone(), config.clone(), NodeId(id), follower));
+        }
+        *world.nodes.lock() = nodes.iter().map(Arc::downgrade).collect();
+        for (id, node) in (1..=disk_count).map(DiskId).zip(&nodes) {
+            let disk = Arc::new(Mutex::new(SimDisk::new(geometry.disk_bytes, 512, 0)));
+            let (start, owner) =
+                (Start::Format { label: Label([0; 32]), geometry }, Arc::downgrade(node));
+            let events = move |event| {
+                if let (Event::Damaged { key, .. }, Some(node)) = (event, owner.upgrade()) {
+                    node.report_damage(id, key);
+                }
+            };
+            let device = Arc::new(Drive { disk, latency: Mutex::new(HOP) });
+            let opening =
+                Handle::start(device.clone(), start, Default::default(), world.random(), events);
+            node.attach(id, opening.await.unwrap().0);
+            disks.push(device);
+        }
+        let (client, bucket) =
+            (nodes[disk_count as usize].clone(), map.bucket_named("b").unwrap().clone());
+        Self { world, nodes, client, bucket, disks }
+    }
+
+    /// Replaces all obstacles. Each is a node, the start of a request's name, and its fate.
+    pub fn obstruct(&self, obstacles: &[(u32, &'static str, Fate)]) {
+        *self.world.obstacles.lock() =
+            obstacles.iter().map(|&(node, what, fate)| (NodeId(node), what, fate)).collect();
+    }
+
+    pub fn down(&self, nodes: &[u32]) {
+        self.obstruct(&nodes.iter().map(|&node| (node, "", Fate::Refused)).collect::<Vec<_>>());
+    }
+
+    /// Makes a change that only the nodes with disks hear of.
+    pub async fn change(&self, change: Change) {
+        self.nodes[0].propose(change).await.unwrap();
+        self.announce().await;
+    }
+
+    pub async fn announce(&self) {
+        for node in &self.nodes[..self.disks.len()] {
+            node.refresh().await.unwrap();
+        }
+    }
+
+    pub async fn put(&self, name: &str, bytes: &Bytes) -> Result<ObjectInfo, Error> {
+        let mut put = self.client.put(&self.bucket, name, bytes.len() as u64);
+        for piece in bytes.chunks(1000) {
+            put.write(bytes.slice_ref(piece)).await?;
+        }
+        put.commit([0; 16], Bytes::from_static(b"metadata")).await
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Bytes, Error> {
+        self.read(name, ByteRange::ALL.into()).await
+    }
+
+    pub async fn read(&self, name: &str, read: Read) -> Result<Bytes, Error> {
+        let mut object = self.client.get(&self.bucket, name, read).await?;
+        assert_eq!(object.metadata, "metadata");
+        drain(&mut object.body).await
+    }
+
+    pub fn store(&self, disk: u32) -> Handle {
+        self.nodes[disk as usize - 1].replica(DiskId(disk)).unwrap().store.clone()
+    }
+
+    pub async fn stat(&self, disk: u32, name: &str) -> Option<Stat> {
+        self.store(disk).stat(key::object(&self.bucket, name).unwrap()).await.unwrap()
+    }
+
+    /// How many keys on `disk` have bytes.
+    pub async fn objects_on(&self, disk: u32) -> usize {
+        let page = self.store(disk).scan(Bytes::new(), None, 10_000).await.unwrap();
+        page.entries.iter().filter(|(_, stat)| stat.object.is_some()).count()
+    }
+
+    /// Flips a bit where `disk` has `bytes`.
+    pub fn rot(&self, disk: u32, bytes: &[u8]) {
+        let mut disk = self.disks[disk as usize - 1].disk.lock();
+        let image = disk.peek(0, disk.size_bytes() as usize);
+        let place = image.windows(bytes.len()).position(|place| place == bytes).unwrap();
+        disk.flip_bit(place as u64);
+    }
+
+    pub fn slow_disk(&self, disk: u32, latency: Duration) {
+        *self.disks[disk as usize - 1].latency.lock() = latency;
+    }
+
+    pub fn is_behind(&self, disk: u32) -> bool {
+        !self.client.map().seated(DiskId(disk)).behind.is_empty()
+    }
+
+    /// The total of a counter over all nodes.
+    pub fn count(&self, counter: &str) -> u64 {
+        let value =
+            |node: &Arc<Node>| node.counters().find(|(name, ..)| *name == counter).unwrap().2;
+        self.nodes.iter().map(value).sum()
+    }
+
+    /// Lets what is in flight finish, and gives the node and answer size of each call so far whose
+    /// name starts with `what`. The log starts afresh.
+    pub async fn calls(&self, what: &str) -> Vec<(u32, usize)> {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let log = std::mem::take(&mut *self.world.log.lock());
+        log.iter()
+            .filter(|call| call.request.starts_with(what))
+            .map(|call| (call.to.0, call.answer_bytes))
+            .collect()
+    }
+
+    /// The disk that gets of `name` read from.
+    pub async fn reader_of(&self, name: &str) -> u32 {
+        self.calls("").await;
+        self.client.get(&self.bucket, name, ByteRange::Nothing.into()).await.unwrap();
+        self.calls("Open").await[0].0
+    }
+}
+
+pub async fn drain(body: &mut crate::Body) -> Result<Bytes, Error> {
+    let mut all = Vec::new();
+    while let Some(bytes) = body.next().await? {
+        all.extend_from_slice(&bytes);
+    }
+    Ok(all.into())
+}
+
+/// What `work` gives, and how long it took on the paused clock.
+pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let began = tokio::time::Instant::now();
+    (work.await, began.elapsed())
+}
+
+fn first_map(disk_count: u32, seats: Vec<[u32; 3]>, capacity_bytes: u64) -> Map {
+    let mut map = Map::new(ClusterId(1), (2, 3));
+    let mut apply = |change| map.apply(&[change]).unwrap();
+    for id in 1..=disk_count + 1 {
+        apply(Change::PutNode { name: format!("n{id}"), zone: "z".into(), address: String::new() });
+    }
+    for id in 1..=disk_count {
+        apply(Change::AddDisk { node: NodeId(id), path: "d".into(), capacity_bytes });
+        apply(Change::OpenDisk { disk: DiskId(id), path: "d".into(), stamp: 1, closed: None });
+    }
+    apply(Change::Place { seats: seats.into_iter().map(|seats| seats.map(DiskId)).collect() });
+    apply(Change::CreateBucket { name: "b".into(), created_ms: 0, grouping_depth: 0 });
+    map
+}
