@@ -35,6 +35,7 @@ events! {
     Rescue "rescued_commits" "Commits that a replica took from a peer, having missed the body",
     PartFetch "fetched_parts" "Parts fetched from a peer in order to link them",
     Repair "repairs" "Damaged objects replaced from a peer",
+    Scrub "scrubs" "Scrubs that have read a whole disk",
     Overload "overloads" "Requests refused for lack of memory or a full disk queue",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::ServingDisk;
+use crate::counters::Event;
 use crate::upkeep::Host;
 
 /// Small enough that a hard disk's clients do not notice one.
@@ -20,7 +21,11 @@ impl Host {
         loop {
             runtime.within(due - runtime.now(), disk.scrub_now.notified()).await;
             due = runtime.now() + upkeep.scrub_every;
-            while disk.replica.store.scrub(STEP_BYTES).await == Ok(false) {
+            while let Ok(finished) = disk.replica.store.scrub(STEP_BYTES).await {
+                if finished {
+                    self.node.counters.note(Event::Scrub);
+                    break;
+                }
                 self.sleep(step).await;
             }
         }
