@@ -36,6 +36,7 @@ events! {
     PartFetch "fetched_parts" "Parts fetched from a peer in order to link them",
     Repair "repairs" "Damaged objects replaced from a peer",
     Scrub "scrubs" "Scrubs that have read a whole disk",
+    Void "voided_strays" "Failed puts whose only copy rotted, replaced by the value before",
     Overload "overloads" "Requests refused for lack of memory or a full disk queue",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
 }

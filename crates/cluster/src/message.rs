@@ -51,6 +51,8 @@ pub(crate) struct Target {
 pub(crate) enum Op {
     /// The key's durable version, from memory. Gives [`Reply::Stat`].
     Stat { key: Key },
+    /// The same, once nothing from an earlier epoch can change it. Gives [`Reply::Stat`].
+    Attest { key: Key },
     /// The version, the metadata and the start of `range`. Gives [`Reply::Opened`].
     Open { key: Key, range: ByteRange, background: bool },
     /// More of an opened object, from within one window. Gives [`Reply::Window`].

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
+use cairn_map::Presence;
 use cairn_store::{Block, Key, Stat, Version};
 use futures::future::{BoxFuture, MaybeDone};
 
@@ -198,6 +199,8 @@ impl Body {
                     self.node.release(&route, seat, lease);
                     verdict.note(Refusal::Missing);
                 }
+                // Whatever it has, nobody is waiting for it to come back.
+                Err(_) if route.disks[seat].presence == Presence::GivenUp => {}
                 other => verdict.note(other.err().unwrap_or(Refusal::Missing)),
             }
         }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_map::{DiskId, Presence, REPLICAS};
+use cairn_map::DiskId;
 use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 use parking_lot::Mutex;
 
@@ -40,7 +40,7 @@ impl InFlight {
     }
 }
 
-type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
+pub(super) type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
 
 impl Visit<'_> {
     pub(super) async fn pull(&self, key: Key, version: Version, from: DiskId) -> Response {
@@ -69,8 +69,8 @@ impl Node {
         let mut staged: Option<(Version, Submit)> = None;
         for _ in 0..MAX_EPOCHS {
             let route = self.route(key)?;
-            let seat_of = |disk| route.seat_of(disk).ok_or(Refusal::Unreachable);
-            let (source, target) = (seat_of(from)?, route.target(seat_of(replica.disk)?));
+            let source = route.seat_of(from).ok_or(Refusal::Unreachable)?;
+            let visit = self.visit(replica, &route)?;
             let range = if staged.is_some() { ByteRange::Nothing } else { ByteRange::ALL };
             let background = priority == Priority::Background;
             let open = Op::Open { key: key.clone(), range, background };
@@ -81,13 +81,13 @@ impl Node {
                 Err(refusal) => return Err(refusal),
             };
             match &staged {
-                Some((version, _)) if *version == stat.version => {}
+                Some((version, _)) if *version == stat.version && !is_damaged(&stat) => {}
                 Some(_) => {
                     staged = None;
                     continue;
                 }
                 None => {
-                    let mut body = Body::new(self, key.clone(), stat, ByteRange::ALL, priority);
+                    let mut body = self.body_of(key, stat, priority);
                     let metadata = contents.map(|contents| body.start(route, source, contents));
                     if holds(replica.store.stat(key.clone()).await?, stat.version) {
                         return Ok(());
@@ -96,7 +96,6 @@ impl Node {
                     staged = Some((stat.version, submit.await?));
                 }
             }
-            let visit = Visit { node: self, replica, from: self.id, target };
             let submit = |_: &Route| staged.take().map(|(_, submit)| submit(&replica.store));
             match visit.admit(key, submit).await {
                 Ok(written) => return Ok(written.ok_or(Refusal::Missing)?.await.map(drop)?),
@@ -105,47 +104,6 @@ impl Node {
             }
         }
         Err(Refusal::Unreachable)
-    }
-
-    /// Records at `replica` that `key` has the version that it has at `from`, with its bytes lost.
-    /// Otherwise one rotten object would keep a round from ever finishing.
-    ///
-    /// For a disk that is joining, all the others must answer that they have no good copy, since
-    /// the one that it replaces will forget its own.
-    pub(crate) async fn copy_loss(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        key: &Key,
-        from: DiskId,
-    ) -> Result<(), Refusal> {
-        let route = self.route(key)?;
-        let seat_of = |disk| route.seat_of(disk).ok_or(Refusal::Unreachable);
-        let own = seat_of(replica.disk)?;
-        let stat_at =
-            async |seat| match self.ask_once(&route, seat, Op::Stat { key: key.clone() }).await? {
-                Reply::Stat(stat) => Ok(stat),
-                _ => Err(Refusal::Unreachable),
-            };
-        let lost = stat_at(seat_of(from)?).await?.filter(is_damaged);
-        let Some(Stat { version, object: Some(object) }) = lost else {
-            return Err(Refusal::Missing);
-        };
-        if own == REPLICAS {
-            for seat in
-                route.seats().filter(|&seat| route.disks[seat].presence != Presence::GivenUp)
-            {
-                if holds(stat_at(seat).await?, version) {
-                    return Err(Refusal::Missing);
-                }
-            }
-        }
-        tracing::error!(path = "loss-copied", "no replica has a good copy of {key:?}");
-        let attributes = object.attributes;
-        let header = Header { key: key.clone(), version, attributes, metadata: Bytes::new() };
-        let visit = Visit { node: self, replica, from: self.id, target: route.target(own) };
-        visit.admit(key, |_| replica.store.put_lost(header, object.size_bytes)).await?.await?;
-        self.report_damage(replica.disk, key.clone());
-        Ok(())
     }
 
     /// Gives `replica` an intact `version` of `key`, or a higher one, from whichever peer has it.
@@ -157,10 +115,10 @@ impl Node {
         priority: Priority,
     ) -> Result<(), Refusal> {
         let route = self.route(key)?;
+        // This disk is among them, since its cache may have what it has not.
         for seat in self.by_health(&route, 0, Cost::Disk) {
             let peer = route.disks[seat].disk;
-            if peer != replica.disk
-                && self.copy(replica, key, peer, priority).await.is_ok()
+            if self.copy(replica, key, peer, priority).await.is_ok()
                 && holds(replica.store.stat(key.clone()).await?, version)
             {
                 return Ok(());
@@ -169,8 +127,16 @@ impl Node {
         Err(Refusal::Missing)
     }
 
+    pub(super) fn body_of(self: &Arc<Self>, key: &Key, stat: Stat, priority: Priority) -> Body {
+        Body::new(self, key.clone(), stat, ByteRange::ALL, priority)
+    }
+
+    pub(super) fn stage_tombstone(key: Key, version: Version) -> Submit {
+        Box::new(move |store| store.delete(key, version))
+    }
+
     /// Brings the bytes over, and leaves one step to make them visible.
-    async fn stage(
+    pub(super) async fn stage(
         &self,
         store: &Handle,
         key: Key,
@@ -180,7 +146,7 @@ impl Node {
     ) -> Result<Submit, Refusal> {
         let version = stat.version;
         let Some(object) = stat.object else {
-            return Ok(Box::new(move |store| store.delete(key, version)));
+            return Ok(Self::stage_tombstone(key, version));
         };
         let metadata = match metadata {
             Some(metadata) => metadata,

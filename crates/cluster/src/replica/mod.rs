@@ -2,6 +2,7 @@
 
 mod copy;
 mod leases;
+mod loss;
 mod pace;
 mod read;
 mod repair;
@@ -84,6 +85,7 @@ impl Node {
         // Rare requests are boxed, to keep the state of the common ones small.
         let response = match op {
             Op::Stat { key } => visit.stat(&key).await.map(Reply::Stat),
+            Op::Attest { key } => Box::pin(visit.attest(&key)).await.map(Reply::Stat),
             Op::Open { key, range, background } => visit.open(key, range, background).await,
             Op::Read { lease, range } => visit.read(lease, range).await,
             Op::Append { lease, size_bytes, offset, blocks } => {
@@ -105,6 +107,16 @@ impl Node {
             _ => {}
         }
         response
+    }
+
+    /// For what this node does to one of its own replicas, under `route`.
+    fn visit<'a>(
+        self: &'a Arc<Self>,
+        replica: &'a Arc<Replica>,
+        route: &Route,
+    ) -> Result<Visit<'a>, Refusal> {
+        let seat = route.seat_of(replica.disk).ok_or(Refusal::Unreachable)?;
+        Ok(Visit { node: self, replica, from: self.id, target: route.target(seat) })
     }
 }
 
@@ -147,6 +159,13 @@ impl Visit<'_> {
     async fn catch_up(&self, epoch: Epoch) -> Result<(), Refusal> {
         let caught_up = Box::pin(self.node.catch_up(epoch)).await;
         caught_up.then_some(()).ok_or(Refusal::Unreachable)
+    }
+
+    /// The key's version, once all that was admitted in earlier epochs has been written.
+    async fn attest(&self, key: &Key) -> Result<Option<Stat>, Refusal> {
+        self.admit(key, |_| ()).await?;
+        self.replica.drain().await?;
+        self.stat(key).await
     }
 
     /// The key's durable version.

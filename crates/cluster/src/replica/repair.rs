@@ -68,6 +68,7 @@ impl Node {
             Ok(Some(stat)) if wanted && is_damaged(&stat) => {
                 let fetched = self.fetch(replica, key, stat.version, Priority::Background).await;
                 fetched.inspect(|()| self.counters.note(Event::Repair)).is_ok()
+                    || Box::pin(self.void_stray(replica, key)).await.is_ok()
             }
             stat => stat.is_ok(),
         }

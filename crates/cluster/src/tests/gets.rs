@@ -1,10 +1,10 @@
 use std::time::Duration;
 
-use cairn_map::{Change, DiskId};
+use cairn_map::{Change, DiskId, Loss};
 
 use super::stage::{Stage, WINDOW, body, drain, timed};
 use super::world::Fate;
-use crate::{ByteRange, Config, Error};
+use crate::{ByteRange, Config, Error, key};
 
 /// Leaves an unacknowledged put of `bytes` on disk 1 alone.
 async fn strand(stage: &Stage, bytes: &bytes::Bytes) {
@@ -142,6 +142,45 @@ async fn with_every_copy_rotten_a_get_fails_until_the_key_is_put_again() {
     assert_eq!(stage.get("k").await, Ok(bytes));
     tokio::time::sleep(Duration::from_secs(10)).await;
     assert_eq!(stage.nodes[0].replicas()[0].damaged_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_put_whose_only_copy_rots_does_not_cost_the_value_before_it() {
+    for before in [Ok(body(1, 3 * WINDOW)), Err(Error::NoSuchKey)] {
+        let (stage, stray) = (Stage::new().await, body(2, 1000));
+        if let Ok(bytes) = &before {
+            stage.put("k", bytes).await.unwrap();
+        }
+        strand(&stage, &stray).await;
+        stage.rot(1, &stray[100..116]);
+        stage.down(&[3]);
+        assert_eq!(stage.get("k").await, Err(Error::Unavailable));
+
+        // A round, which finds the newer version on disk 1 and cannot read it.
+        stage.obstruct(&[]);
+        let (node, key) = (&stage.nodes[1], key::object(&stage.bucket, "k").unwrap());
+        node.copy_loss(&node.replicas()[0], &key, DiskId(1)).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        for down in 1..=3 {
+            stage.down(&[down]);
+            assert_eq!(stage.get("k").await, before);
+        }
+        assert_eq!(stage.nodes[0].replicas()[0].damaged_count(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acknowledged_put_whose_copies_all_rot_never_reads_as_the_value_before_it() {
+    let (stage, bytes) = (Stage::new().await, body(2, 1000));
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.down(&[3]);
+    stage.put("k", &bytes).await.unwrap();
+    stage.obstruct(&[]);
+    stage.rot(1, &bytes[100..116]);
+    stage.change(Change::LoseDisk { disk: DiskId(2), loss: Loss::Failed }).await;
+    assert_eq!(stage.get("k").await, Err(Error::Damaged));
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    assert_eq!(stage.get("k").await, Err(Error::Damaged));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,130 @@
+//! A version of which no replica has a good copy.
+//!
+//! If it may have been acknowledged, the key must read as an error from now on, and never as the
+//! value before. But a put that reached one disk and then failed can rot there too, and that must
+//! not cost the acknowledged value that the other two still have. So the members are asked which
+//! it is: a *loss* is passed on to them, and a *stray* is made void.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_disk::Priority;
+use cairn_map::{Change, DiskId, Presence, REPLICAS};
+use cairn_store::{Header, Key, Stat, Version};
+
+use super::{Replica, holds, is_damaged};
+use crate::Node;
+use crate::counters::Event;
+use crate::message::{Op, Refusal, Reply};
+use crate::route::{Route, Seat};
+
+/// What the members have of a key, in one epoch, with nothing of earlier epochs still in flight.
+struct Census {
+    route: Route,
+    /// Of all but those that are lost or given up.
+    answers: Vec<(Seat, Option<Stat>)>,
+    /// The damaged entry in question.
+    damaged: Stat,
+    /// Nobody else has it, and it cannot have been acknowledged.
+    stray: bool,
+}
+
+impl Node {
+    /// Does for a round what can be done about a `key` that is damaged at `from`, and has no good
+    /// copy. Otherwise one rotten object would keep the round from ever finishing.
+    pub(crate) async fn copy_loss(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        key: &Key,
+        from: DiskId,
+    ) -> Result<(), Refusal> {
+        let Census { route, damaged, stray, .. } = self.census(key, from).await?;
+        if stray {
+            return Ok(());
+        }
+        let object = damaged.object.ok_or(Refusal::Missing)?;
+        let (version, attributes) = (damaged.version, object.attributes);
+        let header = Header { key: key.clone(), version, attributes, metadata: Bytes::new() };
+        let put_lost = |_: &Route| replica.store.put_lost(header, object.size_bytes);
+        self.visit(replica, &route)?.admit(key, put_lost).await?.await?;
+        tracing::error!(path = "loss-copied", "no replica has a good copy of {key:?}");
+        self.report_damage(replica.disk, key.clone());
+        Ok(())
+    }
+
+    /// If what `replica` has of `key` is a stray, replaces it with the value that the others have.
+    ///
+    /// No version ever goes back, so that value is written one step above the stray. Nothing can
+    /// come between the two, nor can the stray's own commit still arrive somewhere, once the
+    /// stray's epoch is sealed.
+    pub(super) async fn void_stray(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        key: &Key,
+    ) -> Result<(), Refusal> {
+        let Census { route, answers, damaged, stray } = self.census(key, replica.disk).await?;
+        // A disk that is only given up may come back with a good copy.
+        if !stray || answers.len() < route.seats().count() {
+            return Err(Refusal::Damaged);
+        }
+        if route.seal.0 <= damaged.version.epoch {
+            let seal = Change::Seal { partition: route.partition, seal: route.map_epoch() };
+            self.propose(seal).await.ok();
+            return Err(Refusal::Damaged);
+        }
+        let version = Version { step: damaged.version.step + 1, ..damaged.version };
+        let others = answers.iter().filter(|(seat, _)| route.disks[*seat].disk != replica.disk);
+        let held = others.filter_map(|(_, stat)| *stat).max_by_key(|stat| stat.version);
+        let submit = match held {
+            Some(held) => {
+                let body = self.body_of(key, held, Priority::Background);
+                self.stage(&replica.store, key.clone(), Stat { version, ..held }, None, body)
+                    .await?
+            }
+            None => Self::stage_tombstone(key.clone(), version),
+        };
+        self.visit(replica, &route)?.admit(key, |_| submit(&replica.store)).await?.await?;
+        self.counters.note(Event::Void);
+        for seat in route.seats() {
+            let pull = Op::Pull { key: key.clone(), version, from: replica.disk };
+            self.ask_once(&route, seat, pull).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Fails unless every member that can be expected to answer says that it has no good copy of
+    /// what is damaged at `holder`.
+    async fn census(self: &Arc<Self>, key: &Key, holder: DiskId) -> Result<Census, Refusal> {
+        let route = self.route(key)?;
+        let holder = route.seat_of(holder).ok_or(Refusal::Unreachable)?;
+        let mut answers = Vec::new();
+        for seat in route.seats() {
+            match self.ask_once(&route, seat, Op::Attest { key: key.clone() }).await {
+                Ok(Reply::Stat(stat)) => answers.push((seat, stat)),
+                _ if route.disks[seat].presence == Presence::GivenUp => {}
+                other => return Err(other.err().unwrap_or(Refusal::Unreachable)),
+            }
+        }
+        let at_holder = answers.iter().find(|(seat, _)| *seat == holder).and_then(|(_, it)| *it);
+        let damaged = at_holder.filter(is_damaged).ok_or(Refusal::Missing)?;
+        if answers.iter().any(|(_, stat)| holds(*stat, damaged.version)) {
+            return Err(Refusal::Missing);
+        }
+
+        // An acknowledged write was flushed by two members, and received by any that is unmarked.
+        let map = self.refresh().await.map_err(|_| Refusal::Unreachable)?;
+        let partition = map.partition(route.partition).ok_or(Refusal::Unreachable)?;
+        let lacks = |stat: &Option<Stat>| stat.is_none_or(|stat| stat.version < damaged.version);
+        let lacking = answers.iter().filter(|(_, stat)| lacks(stat)).map(|(seat, _)| *seat);
+        let alone = lacking.clone().count() + 1 == answers.len();
+        let mut witnesses = lacking.filter(|&seat| seat < REPLICAS && !partition.newcomers[seat]);
+        let unmarked = |seat: Seat| {
+            map.disk(route.disks[seat].disk).is_some_and(|it| it.is_unmarked(route.partition))
+        };
+        let stray = alone && (witnesses.clone().count() > REPLICAS / 2 || witnesses.any(unmarked));
+        match map.members(route.partition) {
+            Some(now) if now.epoch == route.epoch => Ok(Census { route, answers, damaged, stray }),
+            _ => Err(Refusal::Stale(map.epoch())),
+        }
+    }
+}
