@@ -3,6 +3,7 @@
 //! A [`Simulation`] is a pure function of its seed. A [`Campaign`] runs one on many seeds.
 
 mod campaign;
+pub mod cluster;
 mod outcome;
 
 pub use campaign::{Campaign, Summary};

@@ -1,0 +1,131 @@
+//! The shape and the settings of a simulated cluster.
+//!
+//! Sizes and times are production's, shrunk until a few seconds and kilobytes reach every path.
+
+use std::time::Duration;
+
+use cairn_cluster::{Config, Upkeep};
+use cairn_map::Rule;
+use cairn_store::Geometry;
+
+use super::machinery::executor::Scheduling;
+use super::machinery::{Timing, Weather, dice};
+
+/// How much of an object travels in one call.
+pub const WINDOW_BYTES: u64 = 1024;
+
+/// Longer than any run.
+pub const NEVER: Duration = Duration::from_secs(1 << 20);
+
+/// Spares the simulator's many durations their type's name.
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// What a cluster is like when it is founded.
+#[derive(Debug, Clone)]
+pub struct Layout {
+    /// How many nodes.
+    pub nodes: u32,
+    /// How many drives each has.
+    pub drives: usize,
+    /// Nodes are dealt to this many zones in turn.
+    pub zones: u32,
+    /// Of every drive.
+    pub geometry: Geometry,
+    /// Of every drive.
+    pub timing: Timing,
+    /// The network when it is at its best.
+    pub weather: Weather,
+    /// How tasks get their turn.
+    pub scheduling: Scheduling,
+    /// Of every node.
+    pub config: Config,
+    /// Of every node.
+    pub upkeep: Upkeep,
+    /// Of every store.
+    pub store: cairn_store::Config,
+    /// Of the bucket that clients use.
+    pub grouping_depth: u8,
+    /// A rule of the protocol to leave out.
+    pub omit: Option<Rule>,
+}
+
+impl Layout {
+    /// One drive a node and one partition, with nobody ever given up: a stage for a script.
+    pub fn plain(nodes: u32) -> Self {
+        Self {
+            nodes,
+            drives: 1,
+            zones: 1,
+            geometry: Geometry::tiny(48),
+            timing: Timing::Random(ms(2)),
+            weather: Weather::FAIR,
+            scheduling: Scheduling::default(),
+            config: Config {
+                cache_bytes: 1 << 16,
+                window_bytes: WINDOW_BYTES,
+                min_part_bytes: 1,
+                quorum_timeout: ms(1000),
+                behind_after: ms(50),
+                min_hedge: ms(5),
+                shun_for: ms(200),
+                lease: ms(3000),
+                sweep_every: ms(3000),
+                upload_lifetime: ms(8000),
+                ..Config::default()
+            },
+            upkeep: Upkeep {
+                first_nodes: nodes as usize,
+                partitions_per_disk: 0,
+                report_every: ms(500),
+                silent_after: ms(1500),
+                rebuild_after: NEVER,
+                lease: ms(2000),
+                retry_after: ms(50),
+                max_backoff: ms(500),
+                peer_timeout: ms(500),
+                seal_every: ms(2000),
+                scrub_every: NEVER,
+                compact_every: 20,
+                ..Upkeep::default()
+            },
+            store: cairn_store::Config::default(),
+            grouping_depth: 0,
+            omit: None,
+        }
+    }
+
+    /// A small one, with every setting left to the dice.
+    pub fn draw() -> Self {
+        let mut layout = Self::plain(dice::one_of([3, 3, 4, 4, 4, 5, 6]));
+        layout.drives = dice::one_of([1, 1, 1, 2]);
+        layout.zones = dice::one_of([1, 1, 3]);
+        layout.grouping_depth = dice::one_of([0, 0, 1]);
+        layout.timing = dice::one_of([
+            Timing::Random(ms(1)),
+            Timing::Random(ms(10)),
+            Timing::Random(ms(100)),
+            Timing::Hdd,
+        ]);
+        layout.weather.delay = dice::one_of([Duration::from_micros(100), ms(1), ms(10)]);
+        layout.scheduling = Scheduling {
+            shuffled: dice::chance(0.5),
+            stall_chance: dice::one_of([0.0, 0.002, 0.02]),
+            longest_stall: dice::one_of([ms(10), ms(200), ms(2000)]),
+        };
+        let Self { config, upkeep, store, .. } = &mut layout;
+        config.cache_bytes = dice::one_of([0, 1 << 13, 1 << 20]);
+        config.quorum_timeout = dice::one_of([ms(500), ms(1000), ms(5000)]);
+        config.behind_after = dice::one_of([ms(1), ms(20), ms(200)]);
+        config.min_hedge = dice::one_of([ms(1), ms(10)]);
+        upkeep.partitions_per_disk = dice::one_of([0, 0, 1, 2, 4]);
+        upkeep.rebuild_after = dice::one_of([ms(2000), ms(4000), NEVER]);
+        upkeep.seal_every = dice::one_of([ms(300), ms(1000), ms(3000)]);
+        upkeep.scrub_every = dice::one_of([ms(3000), NEVER]);
+        upkeep.compact_every = dice::one_of([3, 20, 300]);
+        store.index_cache_bytes = dice::one_of([0, 1 << 20]);
+        store.memtable_bytes = dice::one_of([500, 1 << 20]);
+        layout
+    }
+}

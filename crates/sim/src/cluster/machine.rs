@@ -1,0 +1,206 @@
+//! One machine: its drives, and the node that it may be running.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use cairn_cluster::{Archive, DiskSpec, Env, Format, Host, Replica, Setup};
+use cairn_map::NodeId;
+use cairn_map::registry::Snapshot;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::Layout;
+use super::layout::ms;
+use super::machinery::executor::{self, Process};
+use super::machinery::{Drive, Network, SimRegistry, SimRuntime, dice, trace};
+use crate::Counters;
+
+/// A machine keeps its node's id for the whole run.
+pub struct Machine {
+    /// Its node's id, which is also its address.
+    pub id: NodeId,
+    layout: Layout,
+    network: Network,
+    registry: SimRegistry,
+    drives: RefCell<Vec<Drive>>,
+    archive: Arc<SimArchive>,
+    life: RefCell<Option<Life>>,
+}
+
+/// One run of a node's process.
+#[derive(Clone)]
+pub struct Life {
+    /// Its tasks and its steady clock.
+    pub process: Process,
+    /// Its wall clock.
+    pub runtime: Arc<SimRuntime>,
+    host: Arc<Mutex<Option<Arc<Host>>>>,
+}
+
+/// What a crash does to writes that are not yet flushed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Crash {
+    /// They stay in the drives' caches.
+    Process,
+    /// They are kept, dropped or torn.
+    Power,
+}
+
+impl Machine {
+    pub(super) fn new(id: NodeId, layout: Layout, network: Network, registry: SimRegistry) -> Self {
+        let (drives, archive, life) = Default::default();
+        Self { id, layout, network, registry, drives, archive, life }
+    }
+
+    /// The name, zone and address that node `id` gives.
+    pub(super) fn identity(id: NodeId, layout: &Layout) -> [String; 3] {
+        let name = format!("n{}", id.0);
+        [name.clone(), format!("zone{}", id.0 % layout.zones), name]
+    }
+
+    /// In order of slot.
+    pub fn drives(&self) -> Vec<Drive> {
+        self.drives.borrow().clone()
+    }
+
+    /// What the map calls the drive in `slot`.
+    pub fn path(slot: usize) -> String {
+        slot.to_string()
+    }
+
+    /// Its process, if it has one.
+    pub fn life(&self) -> Option<Life> {
+        self.life.borrow().clone()
+    }
+
+    /// Its node, once that has started.
+    pub fn host(&self) -> Option<Arc<Host>> {
+        self.life()?.host.lock().clone()
+    }
+
+    /// The disks that its node serves.
+    pub fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.host().map(|host| host.node().replicas()).unwrap_or_default()
+    }
+
+    /// Runs `work` in its node's process. `None` if there is no node, or it dies first.
+    pub async fn perform<T: 'static, F: Future<Output = T> + 'static>(
+        &self,
+        work: impl FnOnce(Arc<Host>) -> F + 'static,
+    ) -> Option<T> {
+        let (life, host) = (self.life()?, self.host()?);
+        life.process.perform(async move { work(host).await }).await
+    }
+
+    /// Plugs in a blank drive.
+    pub fn add_drive(&self) {
+        let Layout { geometry, timing, .. } = self.layout;
+        let drive = Drive::new(geometry.disk_bytes, geometry.sector_bytes as usize, timing);
+        self.drives.borrow_mut().push(drive);
+        self.offer_drives();
+    }
+
+    /// Has its node try every drive that it does not use, such as one taken out of the cluster.
+    pub fn offer_drives(&self) {
+        if let (Some(life), Some(host)) = (self.life(), self.host()) {
+            let specs = self.disk_specs(life.process);
+            life.process.spawn(async move { specs.into_iter().for_each(|it| host.add_disk(it)) });
+        }
+    }
+
+    fn disk_specs(&self, process: Process) -> Vec<DiskSpec> {
+        let spec = |(slot, drive): (usize, &Drive)| DiskSpec {
+            path: Self::path(slot),
+            device: drive.plug_into(process),
+            geometry: self.layout.geometry,
+            store: self.layout.store.clone(),
+            format: Format::Anything,
+        };
+        self.drives.borrow().iter().enumerate().map(spec).collect()
+    }
+
+    /// Starts its node, unless it has one.
+    pub fn start(&self) {
+        if self.life().is_some() {
+            return;
+        }
+        let (id, network, config) = (self.id, self.network.clone(), self.layout.config.clone());
+        let [name, zone, address] = Self::identity(id, &self.layout);
+        tracing::info!("{name} starts");
+        let process = Process::start(name.clone());
+        let life = Life { process, runtime: SimRuntime::new(process).into(), host: Arc::default() };
+        let env = Env {
+            runtime: life.runtime.clone(),
+            transport: network.transport(id),
+            registry: self.registry.client(id),
+        };
+        let disks = self.disk_specs(process);
+        let (upkeep, archive) = (self.layout.upkeep.clone(), self.archive.clone());
+        let setup = Setup { name, zone, address, disks, upkeep, archive };
+        let started = life.host.clone();
+        self.life.replace(Some(life));
+        process.spawn(async move {
+            match Host::start(env, config, setup).await {
+                Ok(host) => {
+                    assert_eq!(host.node().id(), id, "the map gave the node another id");
+                    network.listen(id, process, host.node().clone());
+                    *started.lock() = Some(host);
+                }
+                Err(error) => executor::fail(format!("{id} does not start: {error}")),
+            }
+        });
+    }
+
+    /// Ends its node at once. The power can fail with no node running, too.
+    pub fn crash(&self, crash: Crash) {
+        tracing::info!("n{} crashes: {crash:?}", self.id.0);
+        if self.life().is_some() {
+            trace::count(Counters::CRASHES);
+        }
+        self.end(crash);
+    }
+
+    /// Asks its node to stop, and kills it if that takes long, as an init system would.
+    pub async fn stop(&self) {
+        let Some(life) = self.life() else { return };
+        tracing::info!("n{} is asked to stop", self.id.0);
+        let stopping = self.perform(|host| async move { host.stop().await });
+        if executor::timeout(ms(5000), stopping).await.flatten().is_some() {
+            trace::count("clean stops");
+        }
+        if life.process.is_alive() {
+            self.end(Crash::Process);
+        }
+    }
+
+    pub(super) fn end(&self, crash: Crash) {
+        if let Some(life) = self.life.take() {
+            self.network.hang_up(self.id);
+            life.process.kill();
+        }
+        for drive in self.drives() {
+            match crash {
+                Crash::Process => drive.disk().kill_process(),
+                Crash::Power => drive.disk().lose_power(),
+            }
+        }
+    }
+}
+
+/// The node's own copy of the map. A save takes time, and a crash meanwhile leaves the one before.
+#[derive(Default)]
+struct SimArchive(Mutex<Option<Snapshot>>);
+
+impl Archive for SimArchive {
+    fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
+        Box::pin(async { self.0.lock().clone() })
+    }
+
+    fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            executor::sleep(dice::up_to(ms(20))).await;
+            *self.0.lock() = Some(snapshot);
+            Ok(())
+        })
+    }
+}

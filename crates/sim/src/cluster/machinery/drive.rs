@@ -1,0 +1,137 @@
+//! A simulated disk that works by the simulator's clock, and outlives the processes that use it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_disk::{Command, Device, Hdd, Io, IoId, SimDisk, Sink};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+
+use super::dice;
+use super::executor::{self, Process};
+
+/// How long a drive takes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Timing {
+    /// Requests overlap, and each takes any time up to this.
+    Random(Duration),
+    /// One request at a time, at a hard disk's prices.
+    Hdd,
+}
+
+/// A handle to one drive.
+#[derive(Clone)]
+pub struct Drive(Arc<Mutex<State>>);
+
+struct State {
+    disk: SimDisk,
+    timing: Timing,
+    slowdown: u32,
+    /// A flush that is submitted meanwhile does not complete until then.
+    flushes_stuck_until: Duration,
+    /// Every store numbers its requests from the start, and a closed one may have some in flight.
+    last_id: u64,
+}
+
+/// One process's way to a drive.
+#[derive(Clone)]
+struct Cable {
+    drive: Drive,
+    process: Process,
+    queue: Arc<Mutex<Queue>>,
+}
+
+/// Where to deliver a completion, and under which id.
+type Return = (IoId, Sink);
+
+#[derive(Default)]
+struct Queue {
+    hdd: Hdd<Return>,
+    busy: bool,
+}
+
+impl Drive {
+    /// A blank and healthy one.
+    pub fn new(size_bytes: u64, sector_bytes: usize, timing: Timing) -> Self {
+        let disk = SimDisk::new(size_bytes, sector_bytes, dice::bits());
+        let flushes_stuck_until = Duration::ZERO;
+        let state = State { disk, timing, slowdown: 1, flushes_stuck_until, last_id: 0 };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// The device that `process` sees. Its requests complete only while the process runs.
+    pub fn plug_into(&self, process: Process) -> Arc<dyn Device> {
+        Arc::new(Cable { drive: self.clone(), process, queue: Arc::default() })
+    }
+
+    /// The disk itself, to do harm to.
+    pub fn disk(&self) -> MappedMutexGuard<'_, SimDisk> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.disk)
+    }
+
+    /// Makes every request from now on take this many times as long.
+    pub fn set_slowdown(&self, slowdown: u32) {
+        self.0.lock().slowdown = slowdown;
+    }
+
+    /// Lets writes complete, but no flush that is submitted in the next `duration`.
+    pub fn stick_flushes(&self, duration: Duration) {
+        self.0.lock().flushes_stuck_until = executor::now() + duration;
+    }
+}
+
+impl Cable {
+    async fn serve(&self, io: Io, (theirs, sink): Return, price: Duration) {
+        let (slowdown, stuck_until) = {
+            let state = self.drive.0.lock();
+            (state.slowdown, state.flushes_stuck_until)
+        };
+        if matches!(io.command, Command::Flush) {
+            executor::sleep(stuck_until.saturating_sub(executor::now())).await;
+        }
+        executor::sleep(price * slowdown).await;
+        let mut completion = self.drive.disk().complete(io.id);
+        completion.id = theirs;
+        sink(completion);
+    }
+
+    async fn work_off_queue(self) {
+        loop {
+            let next = self.queue.lock().hdd.pop();
+            let Some((io, back, price)) = next else { break };
+            self.serve(io, back, price).await;
+        }
+        self.queue.lock().busy = false;
+    }
+}
+
+impl Device for Cable {
+    fn size_bytes(&self) -> u64 {
+        self.drive.disk().size_bytes()
+    }
+
+    fn submit(&self, mut io: Io, sink: &Sink) {
+        // What a dying process drops may still try to write.
+        if !self.process.is_alive() {
+            return;
+        }
+        let back = (io.id, sink.clone());
+        let mut state = self.drive.0.lock();
+        state.last_id += 1;
+        io.id = IoId(state.last_id);
+        state.disk.submit(io.clone());
+        let cable = self.clone();
+        let price = match (&io.command, state.timing) {
+            (Command::Yield, _) => Duration::from_micros(1),
+            (_, Timing::Random(longest)) => dice::up_to(longest),
+            (_, Timing::Hdd) => {
+                let mut queue = self.queue.lock();
+                queue.hdd.push(io, back);
+                if !std::mem::replace(&mut queue.busy, true) {
+                    self.process.spawn(cable.work_off_queue());
+                }
+                return;
+            }
+        };
+        self.process.spawn(async move { cable.serve(io, back, price).await });
+    }
+}

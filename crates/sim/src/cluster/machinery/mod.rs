@@ -1,0 +1,16 @@
+//! The simulated world that the shipped code runs in: time, tasks, wires, drives and a registry.
+//!
+//! Nothing here knows what Cairn promises, or decides when a fault strikes.
+
+pub mod dice;
+mod drive;
+pub mod executor;
+mod network;
+mod registry;
+mod runtime;
+pub mod trace;
+
+pub use drive::{Drive, Timing};
+pub use network::{Hold, Message, Network, REGISTRY, Weather};
+pub use registry::SimRegistry;
+pub use runtime::SimRuntime;

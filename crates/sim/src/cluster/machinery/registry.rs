@@ -1,0 +1,191 @@
+//! The shipped registry core, at the far end of the simulated network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_map::registry::{
+    Answer, Call, Error, Registry, Reply, Report, Service, State, WATCH_PATIENCE,
+};
+use cairn_map::{Change, Map, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::executor::{self, Process};
+use super::network::{Network, REGISTRY, Way};
+use super::{dice, trace};
+
+/// The longest that a call which is lost takes to say so.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A handle to the registry.
+#[derive(Clone)]
+pub struct SimRegistry(Arc<Shared>);
+
+struct Shared {
+    network: Network,
+    contents: Mutex<Contents>,
+    changed: Notify,
+}
+
+struct Contents {
+    state: State,
+    /// The last map that was written, even if the registry has since lost it.
+    latest: Arc<Map>,
+    /// The maps written since [`SimRegistry::take_maps`] was last called.
+    unseen: Vec<Arc<Map>>,
+    controller: Option<NodeId>,
+    amnesia: bool,
+}
+
+impl SimRegistry {
+    /// One that holds no log yet. `first` is the map that is about to found it.
+    pub fn new(network: Network, first: Map) -> Self {
+        let (state, unseen, controller, amnesia) = Default::default();
+        let contents = Contents { state, latest: first.into(), unseen, controller, amnesia };
+        Self(Arc::new(Shared { network, contents: contents.into(), changed: Notify::new() }))
+    }
+
+    /// How node `from` reaches it.
+    pub fn client(&self, from: NodeId) -> Arc<dyn Registry> {
+        Arc::new(Client { registry: self.clone(), from })
+    }
+
+    /// The last map that was written.
+    pub fn map(&self) -> Arc<Map> {
+        self.0.contents.lock().latest.clone()
+    }
+
+    /// Every map that was written since the last call, in order.
+    pub fn take_maps(&self) -> Vec<Arc<Map>> {
+        std::mem::take(&mut self.0.contents.lock().unseen)
+    }
+
+    /// Done when the map next changes.
+    pub async fn next_change(&self) {
+        self.0.changed.notified().await;
+    }
+
+    /// Who last held the controller's lease.
+    pub fn controller(&self) -> Option<NodeId> {
+        self.0.contents.lock().controller
+    }
+
+    /// Whether it has lost its log, or the end of it.
+    pub fn has_amnesia(&self) -> bool {
+        self.0.contents.lock().amnesia
+    }
+
+    /// What every node last reported.
+    pub fn reports(&self) -> Vec<Report> {
+        self.0.contents.lock().state.reports(None)
+    }
+
+    /// All that it holds now.
+    pub fn backup(&self) -> State {
+        self.0.contents.lock().state.clone()
+    }
+
+    /// Makes it hold `state` instead. The default one is what a loss of its data leaves.
+    pub fn restore(&self, state: State) {
+        let mut contents = self.0.contents.lock();
+        contents.amnesia |= contents.state.head() != state.head();
+        contents.state = state;
+        self.0.changed.notify_waiters();
+    }
+
+    /// Carries out `call` here and now.
+    pub fn execute(&self, call: Call) -> Result<Answer, Error> {
+        let mut contents = self.0.contents.lock();
+        let answer = contents.state.execute(call.clone(), executor::now())?;
+        let map = match (call, &answer) {
+            (Call::Found { .. }, _) => {
+                contents.amnesia = false;
+                replay(&contents.state)
+            }
+            (Call::Append { .. }, _) if contents.amnesia => {
+                tracing::info!(path = "a restored registry was appended to");
+                replay(&contents.state)
+            }
+            (Call::Append { delta, .. }, _) => advance(Map::clone(&contents.latest), &delta),
+            (_, Answer::Holder(holder)) => {
+                contents.controller = Some(*holder);
+                return Ok(answer);
+            }
+            _ => return Ok(answer),
+        };
+        let map = Arc::new(map);
+        contents.unseen.push(map.clone());
+        contents.latest = map;
+        self.0.changed.notify_waiters();
+        Ok(answer)
+    }
+
+    async fn exchange(self, from: NodeId, call: Call) -> Option<Result<Answer, Error>> {
+        let network = &self.0.network;
+        network.carry_request(from, REGISTRY, || describe(&call)).await.then_some(())?;
+        if let Call::Watch { after } = call
+            && self.0.contents.lock().state.head() == Some(after)
+        {
+            executor::timeout(WATCH_PATIENCE, self.next_change()).await;
+        }
+        let answer = self.execute(call);
+        let arrived = network.carry(REGISTRY, from).await;
+        if !arrived || answer.is_err() {
+            let way = Way { from: REGISTRY, to: from, arrived };
+            tracing::trace!("{way} {:?}", answer.as_ref().map(drop));
+        }
+        arrived.then_some(answer)
+    }
+}
+
+/// The map at the head of the log.
+fn replay(state: &State) -> Map {
+    let tail = state.read(None).expect("it was just written to");
+    let snapshot = tail.snapshot.expect("a read from the start has a snapshot");
+    let map = Map::decode(&snapshot.map).expect("a snapshot is a map");
+    tail.entries.iter().fold(map, |map, entry| advance(map, &entry.delta))
+}
+
+fn advance(mut map: Map, delta: &[u8]) -> Map {
+    trace::absorb_bytes(delta);
+    let changes = Change::decode(delta).expect("a delta is changes");
+    map.apply(&changes).expect("what is appended applies to the head");
+    tracing::info!("{}: {changes:?}", map.epoch());
+    map
+}
+
+fn describe(call: &Call) -> String {
+    match call {
+        Call::Append { after, delta } => {
+            format!("Append after {}: {:?}", after.epoch, Change::decode(delta).unwrap_or_default())
+        }
+        Call::Found { snapshot, .. } => format!("Found at {}", snapshot.position.epoch),
+        Call::Compact { snapshot } => format!("Compact to {}", snapshot.position.epoch),
+        Call::Watch { after } => format!("Watch after {}", after.epoch),
+        Call::Read { .. } => "Read".into(),
+        Call::Report { .. } => "Report".into(),
+        Call::Campaign { .. } | Call::Resign { .. } | Call::Reports { .. } => format!("{call:?}"),
+    }
+}
+
+struct Client {
+    registry: SimRegistry,
+    from: NodeId,
+}
+
+impl Service for Client {
+    fn call(&self, call: Call) -> Reply<'_, Answer> {
+        Box::pin(async move {
+            let waits = matches!(call, Call::Watch { .. });
+            let limit = CALL_TIMEOUT + if waits { WATCH_PATIENCE } else { Duration::ZERO };
+            // It goes on when its caller has given up, and may take effect long after.
+            let exchange = self.registry.clone().exchange(self.from, call);
+            match executor::timeout(limit, Process::SIMULATOR.perform(exchange)).await.flatten() {
+                Some(Some(answer)) => return answer,
+                Some(None) => executor::sleep(dice::up_to(CALL_TIMEOUT)).await,
+                None => {}
+            }
+            Err(Error::Unavailable("no answer came".into()))
+        })
+    }
+}

@@ -1,0 +1,132 @@
+//! What a run says about itself: a readable trace, a hash of all that happened, and counters.
+//!
+//! The shipped code and the simulator both speak through `tracing`. An event with a field `path`
+//! is counted under that name, and the rest cost next to nothing unless the trace is printed.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::fmt::{self, Write};
+use std::sync::Once;
+
+use parking_lot::Mutex;
+use tracing::field::{Field, Visit};
+use tracing::span::{Attributes, Id, Record};
+use tracing::subscriber::Interest;
+use tracing::{Event, Metadata, Subscriber};
+
+use super::executor::{self, Passed};
+use crate::Counters;
+
+const PATH_FIELD: &str = "path";
+
+thread_local! {
+    static PRINTING: Cell<bool> = const { Cell::new(false) };
+    static HASH: Cell<u64> = const { Cell::new(0) };
+    static COUNTERS: RefCell<Counters> = RefCell::default();
+}
+
+pub(super) fn begin(printing: bool) {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        tracing::subscriber::set_global_default(Tracer).expect("nothing else subscribes");
+    });
+    PRINTING.set(printing);
+    HASH.set(0);
+    COUNTERS.take();
+}
+
+pub(super) fn end() -> Passed {
+    let trace_hash = HASH.get();
+    tracing::info!("trace hash {trace_hash:016x}");
+    Passed { counters: COUNTERS.take(), trace_hash }
+}
+
+/// Makes `word` part of the trace hash.
+pub fn absorb(word: u64) {
+    HASH.set((HASH.get().rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+}
+
+/// Makes `bytes` part of the trace hash.
+pub fn absorb_bytes(bytes: &[u8]) {
+    absorb(xxhash_rust::xxh3::xxh3_64(bytes));
+}
+
+/// Counts `name` once.
+pub fn count(name: &'static str) {
+    COUNTERS.with_borrow_mut(|counters| counters.hit(name));
+}
+
+/// How often `name` has been counted in this run.
+pub fn counted(name: &str) -> u64 {
+    COUNTERS.with_borrow(|counters| counters.get(name))
+}
+
+struct Tracer;
+
+fn names_a_path(metadata: &Metadata<'_>) -> bool {
+    metadata.fields().field(PATH_FIELD).is_some()
+}
+
+impl Subscriber for Tracer {
+    fn register_callsite(&self, metadata: &'static Metadata<'static>) -> Interest {
+        if metadata.is_event() { Interest::sometimes() } else { Interest::never() }
+    }
+
+    fn enabled(&self, metadata: &Metadata<'_>) -> bool {
+        PRINTING.get() || names_a_path(metadata)
+    }
+
+    fn event(&self, event: &Event<'_>) {
+        let mut line = Line(PRINTING.get().then(String::new));
+        event.record(&mut line);
+        if let Line(Some(text)) = line {
+            let seconds = executor::now().as_secs_f64();
+            println!("{seconds:11.6} {:<9}{text}", executor::current_name());
+        }
+    }
+
+    fn new_span(&self, _: &Attributes<'_>) -> Id {
+        Id::from_u64(1)
+    }
+
+    fn record(&self, _: &Id, _: &Record<'_>) {}
+
+    fn record_follows_from(&self, _: &Id, _: &Id) {}
+
+    fn enter(&self, _: &Id) {}
+
+    fn exit(&self, _: &Id) {}
+}
+
+/// The text of one event, if it is wanted.
+struct Line(Option<String>);
+
+impl Visit for Line {
+    fn record_str(&mut self, field: &Field, value: &str) {
+        if field.name() == PATH_FIELD {
+            count(interned(value));
+        }
+        self.record_debug(field, &value);
+    }
+
+    fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        if let Some(text) = &mut self.0 {
+            let written = match field.name() {
+                "message" => write!(text, " {value:?}"),
+                name => write!(text, " {name}={value:?}"),
+            };
+            written.expect("a string takes any text");
+        }
+    }
+}
+
+/// Paths are literals, but `tracing` forgets that they live for ever.
+fn interned(name: &str) -> &'static str {
+    static NAMES: Mutex<BTreeSet<&'static str>> = Mutex::new(BTreeSet::new());
+    let mut names = NAMES.lock();
+    names.get(name).copied().unwrap_or_else(|| {
+        let name = String::leak(name.into());
+        names.insert(name);
+        name
+    })
+}

@@ -1,0 +1,69 @@
+//! The shipped cluster code, over the shipped store, in a world that a seed decides.
+//!
+//! A run founds a small cluster ([`Layout`]), lets clients ([`Workload`]) and faults ([`Storm`])
+//! loose on it, lifts the faults, and demands that it heal ([`World::finale`]). A test can also
+//! direct a [`World`] by hand, with [`script`]. See `docs/simulation.md`.
+
+mod client;
+mod finale;
+mod layout;
+mod machine;
+pub mod machinery;
+mod oracle;
+mod storm;
+mod value;
+mod workload;
+mod world;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cairn_map::Rule;
+pub use client::{Client, Upload};
+pub use layout::{Layout, NEVER, WINDOW_BYTES, ms};
+pub use machine::{Crash, Life, Machine};
+use machinery::dice;
+use machinery::executor::{self, Passed};
+pub use oracle::{Allowances, History};
+pub use storm::Storm;
+pub use value::Value;
+pub use workload::Workload;
+pub use world::{Cut, World, until, until_nothing};
+
+use crate::{Counters, Run, Violation};
+
+/// One seed of `cairn-sim cluster`.
+pub fn simulate(run: Run) -> Result<Counters, Violation> {
+    simulate_without(None, run).map(|passed| passed.counters)
+}
+
+/// The same, but with a rule of the protocol left out if one is given.
+pub fn simulate_without(omit: Option<Rule>, run: Run) -> Result<Passed, Violation> {
+    script(
+        run,
+        move || Layout { omit, ..Layout::draw() },
+        async |world| {
+            let raging = Cell::new(true);
+            let storm = async {
+                Storm::rage(world.clone(), dice::one_of([ms(3000), ms(8000), ms(15_000)])).await;
+                raging.set(false);
+            };
+            let workload = Workload::draw();
+            futures::future::join(storm, workload.run(&world, || raging.get())).await;
+            Ok(())
+        },
+    )
+}
+
+/// Founds a cluster, has `play` do what it likes to it, and goes through the finale.
+pub fn script(
+    run: Run,
+    layout: impl FnOnce() -> Layout + 'static,
+    play: impl AsyncFnOnce(Rc<World>) -> Result<(), Violation> + 'static,
+) -> Result<Passed, Violation> {
+    executor::run(run, async {
+        let world = World::found(layout()).await?;
+        play(world.clone()).await?;
+        world.finale().await
+    })
+}

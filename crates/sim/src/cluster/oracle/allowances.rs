@@ -1,0 +1,143 @@
+//! The limits of the fault model, and nothing more: every way in which a check is relaxed is here.
+//!
+//! Faults do go beyond the limits. Each limit then excuses only the keys and the stretch of the
+//! history that it can have touched, so that the rest of the run is still held to every promise.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_bench::history::{Action, Operation, Outcome};
+use cairn_map::{Disk, Map, NodeId};
+
+use crate::cluster::machinery::trace;
+use crate::cluster::{Machine, World};
+
+/// A drive, by its node and path.
+type Bay = (NodeId, String);
+
+/// What has been done to the cluster that it is not promised to survive unharmed.
+#[derive(Default)]
+pub struct Allowances {
+    /// Drives that have had any harm done to their contents.
+    harmed: RefCell<BTreeSet<Bay>>,
+    /// Drives that may come back without their latest flushed writes, and with no sign of it.
+    forgetful: RefCell<BTreeSet<Bay>>,
+    /// Whether a disk may be harmed before the cluster has recovered from the last.
+    reckless: Cell<bool>,
+    /// For a name, the time from which its history proves nothing.
+    void_from: RefCell<BTreeMap<String, u64>>,
+    /// When, in a reckless run, disks lost their contents or were given up as lost.
+    destructions: RefCell<Vec<u64>>,
+}
+
+impl Allowances {
+    /// From now on more than one replica of a key may be harmed at once.
+    pub fn become_reckless(&self) {
+        self.reckless.set(true);
+    }
+
+    /// Whether the cluster may need an operator, and may have lost objects (but must say so).
+    pub fn is_reckless(&self) -> bool {
+        self.reckless.get()
+    }
+
+    /// The contents of a drive are about to be harmed.
+    pub fn note_harm(&self, world: &World, node: NodeId, slot: usize) {
+        self.harmed.borrow_mut().insert((node, Machine::path(slot)));
+        self.note_destruction(world);
+    }
+
+    /// A drive may lose its latest flushed writes unnoticed: it rots or lies where a torn write
+    /// would look the same, or goes back to a state that is no older than its last report.
+    pub fn note_forgetful(&self, node: NodeId, slot: usize) {
+        self.forgetful.borrow_mut().insert((node, Machine::path(slot)));
+    }
+
+    /// The registry has lost the reports by which old disks are told.
+    pub fn note_lost_reports(&self) {
+        self.forgetful.borrow_mut().extend(self.harmed.borrow().iter().cloned());
+    }
+
+    /// An operator is about to take survivors that may have missed writes for the truth.
+    pub fn note_acceptance(&self, world: &World) {
+        let map = world.map();
+        for name in world.history.names() {
+            let id = world.partition(&map, &name);
+            if map.losses(id) > 1 || map.doubted().any(|doubted| doubted == id) {
+                self.void(name, world.history.tick());
+            }
+        }
+    }
+
+    /// Whether a flush by `disk` may since have been undone.
+    pub fn is_harmed(&self, disk: &Disk) -> bool {
+        self.harmed.borrow().contains(&(disk.node, disk.path.clone()))
+    }
+
+    /// Whether `disk` may open without its latest flushed writes, and still be trusted.
+    pub fn is_forgetful(&self, disk: &Disk) -> bool {
+        self.forgetful.borrow().contains(&(disk.node, disk.path.clone()))
+    }
+
+    /// Whether nothing is promised about `name` any more.
+    pub fn is_void(&self, name: &str) -> bool {
+        self.void_from.borrow().contains_key(name)
+    }
+
+    fn note_destruction(&self, world: &World) {
+        if self.is_reckless() {
+            self.destructions.borrow_mut().push(world.history.tick());
+        }
+    }
+
+    fn void(&self, name: String, from: u64) {
+        self.void_from.borrow_mut().entry(name).or_insert(from);
+    }
+
+    /// A disk that silently lost flushed writes goes unnoticed if the only other holder is away.
+    /// The map shows when that can be: the disk votes without having heard from both peers.
+    pub(super) fn review(&self, world: &World, map: &Map) {
+        for disk in map.disks().filter(|disk| self.is_forgetful(disk) && !disk.is_lost()) {
+            let unvouched = |id| disk.unsynced.contains(id) && !disk.voteless.contains(id);
+            for name in world.history.names() {
+                if unvouched(world.partition(map, &name)) && !self.is_void(&name) {
+                    tracing::info!(path = "excused: a forgetful disk voted with a peer away", name);
+                    self.void(name, world.history.tick());
+                }
+            }
+        }
+        if map.partitions().any(|(id, _)| map.losses(id) > 1) {
+            self.note_destruction(world);
+        }
+    }
+
+    /// Those of a key's operations that must be linearizable.
+    pub(super) fn binding(&self, name: &str, operations: &[Operation]) -> Vec<Operation> {
+        let void_from = self.void_from.borrow().get(name).copied().unwrap_or(u64::MAX);
+        let binds = |operation: &Operation| {
+            let Action::Get(_) = operation.action else { return true };
+            let binds = operation.end < void_from && !self.may_vanish(operation, operations);
+            trace::count(if binds { "reads checked" } else { "reads excused" });
+            binds
+        };
+        operations.iter().copied().filter(binds).collect()
+    }
+
+    /// A write that was read but not acknowledged disappears if both disks that flushed it are
+    /// destroyed. Whether `read` may have seen such a write.
+    fn may_vanish(&self, read: &Operation, operations: &[Operation]) -> bool {
+        let destructions = self.destructions.borrow();
+        let Some(&destruction) = destructions.iter().find(|&&time| time > read.start) else {
+            return false;
+        };
+        operations.iter().any(|write| {
+            let (seen, outcome) = match write.action {
+                Action::Put(value, outcome) => (Action::Get(Some(value)), outcome),
+                Action::Delete(outcome) => (Action::Get(None), outcome),
+                Action::Get(_) => return false,
+            };
+            let unacknowledged = outcome == Outcome::Unknown || write.end > destruction;
+            seen == read.action && write.start < read.end && unacknowledged
+        })
+    }
+}

@@ -1,0 +1,104 @@
+//! Invariant: what clients are told is linearizable (P2, P3).
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use cairn_bench::history::{self, Action, Operation, Outcome, ValueId};
+use cairn_cluster::ObjectInfo;
+use cairn_map::NodeId;
+
+use super::Allowances;
+use crate::Violation;
+use crate::cluster::Value;
+use crate::cluster::machinery::{executor, trace};
+
+/// Every write that was begun, and every read that was answered.
+#[derive(Default)]
+pub struct History {
+    /// The checker's number for each name.
+    keys: RefCell<BTreeMap<String, u64>>,
+    operations: RefCell<Vec<Operation>>,
+    values: Cell<u64>,
+    /// In microseconds, but never the same twice, as the checker takes equal times to overlap.
+    last_time: Cell<u64>,
+}
+
+impl History {
+    /// A time after all that is in the history, and before all that will be.
+    pub fn tick(&self) -> u64 {
+        self.last_time.set((self.last_time.get() + 1).max(executor::now().as_micros() as u64));
+        self.last_time.get()
+    }
+
+    /// A value that has not been put yet.
+    pub fn new_value(&self, size_bytes: u64) -> Value {
+        self.values.set(self.values.get() + 1);
+        Value { id: ValueId(self.values.get()), size_bytes }
+    }
+
+    /// Every name that was written or read, in order.
+    pub fn names(&self) -> Vec<String> {
+        self.keys.borrow().keys().cloned().collect()
+    }
+
+    /// Enters a put, or with `None` a delete. Its outcome is unknown until it is acknowledged.
+    pub fn begin_write(&self, node: NodeId, name: &str, value: Option<Value>) -> usize {
+        let action = match value {
+            Some(value) => Action::Put(value.id, Outcome::Unknown),
+            None => Action::Delete(Outcome::Unknown),
+        };
+        tracing::info!("begin {name}: {action:x?}");
+        self.enter(node, name, self.tick(), action)
+    }
+
+    /// The write that [`begin_write`](Self::begin_write) entered is acknowledged now.
+    pub fn acknowledge(&self, entry: usize) {
+        let operation = &mut self.operations.borrow_mut()[entry];
+        operation.end = self.tick();
+        if let Action::Put(_, outcome) | Action::Delete(outcome) = &mut operation.action {
+            *outcome = Outcome::Acknowledged;
+        }
+    }
+
+    /// The start of a read, which is entered only if it is answered.
+    pub fn begin_read(&self, what: &str) -> u64 {
+        tracing::info!("begin to read {what}");
+        self.tick()
+    }
+
+    /// Enters a read that has just found `info`.
+    pub fn read(&self, node: NodeId, name: &str, start: u64, info: Option<&ObjectInfo>) {
+        let value = info.map(Value::of);
+        let id = value.map(|value| value.id);
+        tracing::info!("read {name} = {id:x?} {:?}", info.map(|info| info.version));
+        if value.map(Value::etag) != info.map(|info| info.attributes.etag) {
+            executor::fail(format!("{name} was read as {info:?}, which nobody put"));
+        }
+        self.enter(node, name, start, Action::Get(id));
+    }
+
+    fn enter(&self, node: NodeId, name: &str, start: u64, action: Action) -> usize {
+        let mut keys = self.keys.borrow_mut();
+        let fresh = keys.len() as u64;
+        let key = *keys.entry(name.into()).or_insert(fresh);
+        let mut operations = self.operations.borrow_mut();
+        operations.push(Operation { key, node: node.0, start, end: self.tick(), action });
+        operations.len() - 1
+    }
+
+    /// Checks it against the reference model, less what `allowances` excuses.
+    pub fn check(&self, allowances: &Allowances) -> Result<(), Violation> {
+        let mut operations = self.operations.borrow().clone();
+        operations.sort_by_key(|operation| operation.key);
+        let by_key: BTreeMap<u64, &[Operation]> =
+            operations.chunk_by(|a, b| a.key == b.key).map(|run| (run[0].key, run)).collect();
+        for (name, key) in self.keys.borrow().iter() {
+            match history::check(&allowances.binding(name, by_key[key])) {
+                Ok(()) => {}
+                Err(history::Violation::Undecided { .. }) => trace::count("undecided histories"),
+                Err(violation) => return Err(Violation(format!("{name} is {violation}"))),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! Invariant: the version that a replica has of an object never goes back (F3).
+//!
+//! That holds across crashes, rounds and rebuilds. An entry may vanish only as a tombstone below
+//! the floor, or because the disk has left the partition, and what comes after must still be newer.
+
+use std::collections::BTreeMap;
+
+use cairn_cluster::key;
+use cairn_map::{DiskId, Epoch, Map};
+use cairn_store::{Key, Version};
+use futures::FutureExt;
+
+use crate::cluster::World;
+use crate::cluster::machinery::executor;
+
+/// The highest version that each disk has shown of each key.
+#[derive(Default)]
+pub(super) struct Versions(BTreeMap<DiskId, Marks>);
+
+#[derive(Default)]
+struct Marks {
+    opened_at: Epoch,
+    highest: BTreeMap<Key, Version>,
+}
+
+impl Versions {
+    /// Must see every map, or it would miss a disk that leaves a partition and joins it again.
+    pub fn review(&mut self, map: &Map) {
+        for (&id, marks) in &mut self.0 {
+            let Some(disk) = map.disk(id).filter(|disk| !disk.leftover.is_empty()) else {
+                continue;
+            };
+            let left =
+                |key: &Key| key::partition(map, key).is_some_and(|it| disk.leftover.contains(it));
+            marks.highest.retain(|key, _| !left(key));
+        }
+    }
+
+    /// Passes over keys whose answer is not ready at once: the next look will find them.
+    pub fn check(&mut self, world: &World) {
+        let map = world.map();
+        for name in world.history.names() {
+            let key = world.store_key(&name);
+            let Some(partition) = map.partition(world.partition(&map, &name)) else { continue };
+            for disk in partition.disks().map(|disk| map.seated(disk)) {
+                let Some(replica) = world.replica(disk) else { continue };
+                let marks = self.0.entry(disk.id).or_default();
+                let reopened =
+                    std::mem::replace(&mut marks.opened_at, disk.opened_at) != disk.opened_at;
+                if reopened && world.allowances.is_forgetful(disk) {
+                    marks.highest.clear();
+                }
+                let Some(Ok(stat)) = replica.store.stat(key.clone()).now_or_never() else {
+                    continue;
+                };
+                let (now, before) =
+                    (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
+                let dropped =
+                    now.is_none() && before.is_some_and(|it| it.epoch < partition.floor.0);
+                if now < before && !dropped && !disk.is_lost() && !world.allowances.is_void(&name) {
+                    executor::fail(format!(
+                        "{} had {before:?} of {name}, and now {now:?}",
+                        disk.id
+                    ));
+                }
+                marks.highest.extend(now.map(|version| (key.clone(), version)));
+            }
+        }
+    }
+}

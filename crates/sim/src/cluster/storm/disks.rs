@@ -1,0 +1,181 @@
+//! Faults of drives.
+//!
+//! Those that harm a drive's contents strike one drive only, until the cluster is whole again. That
+//! is what three replicas are promised to survive with no operator. A reckless run does not wait.
+
+use std::rc::Rc;
+
+use cairn_cluster::Operation;
+use cairn_disk::{Faults, Image};
+use cairn_map::NodeId;
+
+use super::Storm;
+use crate::cluster::Machine;
+use crate::cluster::layout::ms;
+use crate::cluster::machinery::{Drive, dice};
+
+/// The one drive that may be harmed for now.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Casualty {
+    node: NodeId,
+    slot: usize,
+    /// How many faults are at work on it. Rot never stops counting, as it may lie unnoticed.
+    faults: u32,
+}
+
+/// A drive, and where it is.
+struct Victim {
+    machine: Rc<Machine>,
+    slot: usize,
+    drive: Drive,
+}
+
+impl Storm {
+    fn victim_at(&self, node: NodeId, slot: usize) -> Victim {
+        let machine = self.world.machine(node);
+        Victim { drive: machine.drives()[slot].clone(), machine, slot }
+    }
+
+    fn any_victim(&self) -> Victim {
+        let machine = self.world.any_machine();
+        self.victim_at(machine.id, dice::within(0..machine.drives().len()))
+    }
+
+    /// A drive whose contents may be harmed, until it is [spared](Self::spare).
+    fn doom(&self) -> Victim {
+        let recovered = |casualty: &Casualty| {
+            let (map, registry) = (self.world.map(), &self.world.registry);
+            let disk = map.disk_at(casualty.node, &Machine::path(casualty.slot));
+            let served = disk.is_some_and(|disk| self.world.replica(disk).is_some());
+            casualty.faults == 0
+                && served
+                && !registry.has_amnesia()
+                && self.world.trouble().is_none()
+        };
+        let reckless = self.world.allowances.is_reckless();
+        let casualty = self.casualty.get().filter(|casualty| !reckless && !recovered(casualty));
+        let victim =
+            casualty.map_or_else(|| self.any_victim(), |it| self.victim_at(it.node, it.slot));
+        let (node, slot) = (victim.machine.id, victim.slot);
+        let faults = casualty.map_or(0, |casualty| casualty.faults) + 1;
+        self.casualty.set(Some(Casualty { node, slot, faults }));
+        tracing::info!("drive {slot} of n{} is doomed", node.0);
+        self.world.allowances.note_harm(&self.world, node, slot);
+        victim
+    }
+
+    /// Waits until nothing that a fault set off can still be on its way to the map.
+    async fn spare(&self, victim: &Victim) {
+        self.world.allowances.note_harm(&self.world, victim.machine.id, victim.slot);
+        self.lull(ms(100)).await;
+        let less = |it: Casualty| Casualty { faults: it.faults.saturating_sub(1), ..it };
+        self.casualty.set(self.casualty.get().map(less));
+    }
+
+    pub(super) async fn slow_disk(&self) {
+        let drive = self.any_victim().drive;
+        drive.set_slowdown(dice::one_of([10, 100]));
+        self.endure().await;
+        drive.set_slowdown(1);
+    }
+
+    pub(super) async fn stuck_flushes(&self) {
+        let duration = dice::up_to(self.longest_fault);
+        self.any_victim().drive.stick_flushes(duration);
+        self.lull(duration).await;
+    }
+
+    /// Takes all the room there is, with uploads that never send a byte.
+    pub(super) async fn full_disk(&self) {
+        let machine = self.world.any_machine();
+        let Some(replica) = dice::pick(machine.replicas()) else { return };
+        let (lift, lifted) = futures::channel::oneshot::channel::<()>();
+        let hoard = machine.perform(|_| async move {
+            let mut hoard = Vec::new();
+            for size_bytes in [1 << 16, 1 << 12, 1 << 8] {
+                while let Ok(upload) = replica.store.upload(size_bytes).await {
+                    hoard.push(upload);
+                }
+            }
+            lifted.await.ok();
+        });
+        futures::future::select(std::pin::pin!(hoard), std::pin::pin!(self.endure())).await;
+        drop(lift);
+    }
+
+    pub(super) async fn failing_disk(&self) {
+        let victim = self.doom();
+        let (rate, healthy) = (dice::one_of([0.05, 1.0]), Faults::default());
+        let faults = dice::one_of([
+            Faults { write_error: rate, ..healthy },
+            Faults { flush_error: rate, ..healthy },
+            Faults { failed: true, ..healthy },
+        ]);
+        self.suffer(&victim, faults).await;
+        self.spare(&victim).await;
+    }
+
+    pub(super) async fn rotting_disk(&self) {
+        let victim = self.doom();
+        self.world.allowances.note_forgetful(victim.machine.id, victim.slot);
+        let (rate, healthy) = (dice::one_of([0.01, 0.1]), Faults::default());
+        let faults = match dice::within(0..8) {
+            0 => Faults { read_error: rate, ..healthy },
+            1 => Faults { read_flip: rate, ..healthy },
+            2 => Faults { write_flip: rate, ..healthy },
+            3 => Faults { misdirected_write: rate, ..healthy },
+            kind => {
+                let mut disk = victim.drive.disk();
+                for _ in 0..dice::one_of([1, 4, 32]) {
+                    let Some(offset) = disk.random_written_offset() else { break };
+                    if kind == 4 { disk.spoil_sector(offset) } else { disk.flip_bit(offset) }
+                }
+                return;
+            }
+        };
+        self.suffer(&victim, faults).await;
+    }
+
+    async fn suffer(&self, victim: &Victim, faults: Faults) {
+        tracing::info!("{faults:?}");
+        victim.drive.disk().set_faults(faults);
+        self.endure().await;
+        victim.drive.disk().set_faults(Faults::default());
+    }
+
+    pub(super) async fn blank_disk(&self) {
+        self.swap_contents(self.doom(), Image::default()).await;
+    }
+
+    pub(super) async fn old_disk(&self) {
+        let victim = self.doom();
+        let image = victim.drive.disk().snapshot();
+        self.endure().await;
+        self.swap_contents(victim, image).await;
+    }
+
+    async fn swap_contents(&self, victim: Victim, image: Image) {
+        if dice::chance(0.3) {
+            victim.machine.stop().await;
+        }
+        self.world.roll_back(victim.machine.id, victim.slot, image);
+        self.endure().await;
+        victim.machine.start();
+        self.spare(&victim).await;
+    }
+
+    /// An operator writes off a disk that may be in perfect health.
+    pub(super) async fn declared_loss(&self) {
+        let (victim, map) = (self.doom(), self.world.map());
+        let Some(disk) = map.disk_at(victim.machine.id, &Machine::path(victim.slot)) else {
+            return;
+        };
+        let declare = Operation::DeclareLost(vec![disk.id]);
+        // If it fails it may still take effect, at any time.
+        if self.world.operate(self.world.any_machine().id, declare).await.is_ok() {
+            self.endure().await;
+            victim.machine.offer_drives();
+            self.spare(&victim).await;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Faults of the network and of the registry.
+
+use cairn_map::registry::State;
+
+use super::Storm;
+use crate::cluster::layout::ms;
+use crate::cluster::machinery::{REGISTRY, Weather, dice};
+
+impl Storm {
+    /// One node is cut off from the others, and perhaps from the registry.
+    pub(super) async fn isolation(&self) {
+        let (node, from_registry) = (self.world.any_machine().id, dice::chance(0.5));
+        let others = self.world.addresses().filter(|&other| other != REGISTRY || from_registry);
+        let _cut = self.world.cut(node, others);
+        self.endure().await;
+    }
+
+    /// Two sides, of which one hears nothing from the other, and perhaps neither.
+    pub(super) async fn split_brain(&self) {
+        let (one, other): (Vec<_>, Vec<_>) =
+            self.world.addresses().partition(|_| dice::chance(0.5));
+        let there = one.iter().flat_map(|&from| other.iter().map(move |&to| (from, to)));
+        let both_ways = dice::chance(0.5);
+        let back = there.clone().filter(|_| both_ways).map(|(from, to)| (to, from));
+        let _cut = self.world.cut_ways(there.chain(back));
+        self.endure().await;
+    }
+
+    /// One way between two parties, who each still reach everybody else.
+    pub(super) async fn broken_link(&self) {
+        let [from, to] = [(); 2].map(|()| dice::pick(self.world.addresses()));
+        let _cut = self.world.cut_ways(from.zip(to));
+        self.endure().await;
+    }
+
+    pub(super) async fn bad_weather(&self) {
+        let usual = self.world.layout.weather;
+        self.world.network.set_weather(Weather {
+            straggle_chance: dice::one_of([0.0, 0.03, 0.3]),
+            longest_straggle: dice::one_of([ms(100), ms(8000)]),
+            loss_chance: dice::one_of([0.0, 0.03, 0.3]),
+            repeat_chance: dice::one_of([0.0, 0.05, 0.5]),
+            ..usual
+        });
+        self.endure().await;
+        self.world.network.set_weather(usual);
+    }
+
+    /// No answer comes back from the registry, though it may well do as it is asked.
+    pub(super) async fn registry_outage(&self) {
+        let deaf = dice::chance(0.7);
+        let answers = self.world.addresses().map(|node| (REGISTRY, node));
+        let calls = self.world.addresses().filter(|_| deaf).map(|node| (node, REGISTRY));
+        let _cut = self.world.cut_ways(answers.chain(calls));
+        self.endure().await;
+    }
+
+    pub(super) async fn registry_loss(&self) {
+        self.restore_registry(State::default()).await;
+    }
+
+    pub(super) async fn registry_restore(&self) {
+        let backup = self.world.registry.backup();
+        self.endure().await;
+        self.restore_registry(backup).await;
+    }
+
+    async fn restore_registry(&self, state: State) {
+        // A node whose joining is forgotten would be given an id that is not its machine's.
+        if self.world.machines().len() > self.world.layout.nodes as usize {
+            return;
+        }
+        tracing::info!("the registry goes back to {:?}", state.head());
+        self.registry_restored.set(true);
+        self.world.allowances.note_lost_reports();
+        self.world.registry.restore(state);
+        self.endure().await;
+        self.world.tend_registry().await;
+    }
+}

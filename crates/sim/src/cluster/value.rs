@@ -1,0 +1,43 @@
+//! What clients put: values that name themselves in every byte.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cairn_bench::history::ValueId;
+use cairn_cluster::ObjectInfo;
+
+/// The contents of one put. No two puts of a run have the same.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Value {
+    /// Counted from one.
+    pub id: ValueId,
+    /// The length of the body.
+    pub size_bytes: u64,
+}
+
+impl Value {
+    /// The value that an object claims to be.
+    pub fn of(info: &ObjectInfo) -> Self {
+        let id = u128::from_le_bytes(info.attributes.etag) as u64;
+        Self { id: ValueId(id), size_bytes: info.size_bytes }
+    }
+
+    /// Its ETag, which holds its id and its size.
+    pub fn etag(self) -> [u8; 16] {
+        (u128::from(self.size_bytes) << 64 | u128::from(self.id.0)).to_le_bytes()
+    }
+
+    /// Its metadata.
+    pub fn metadata(self) -> Bytes {
+        format!("value {}", self.id.0).into()
+    }
+
+    /// Part of its body.
+    pub fn bytes(self, range: Range<u64>) -> Bytes {
+        let byte = |offset: u64| {
+            let mixed = (self.id.0 << 32 | offset).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            (mixed >> 56) as u8 ^ (mixed >> 32) as u8
+        };
+        range.map(byte).collect::<Vec<u8>>().into()
+    }
+}

@@ -1,0 +1,132 @@
+//! Clients that fight over a few keys, through any node.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use cairn_cluster::{ByteRange, Error, ListQuery};
+
+use super::layout::{WINDOW_BYTES, ms};
+use super::machinery::{dice, executor};
+use super::{Client, World};
+
+#[derive(Debug, Clone, Copy)]
+enum Request {
+    Put,
+    Multipart,
+    Delete,
+    Get,
+    RangedGet,
+    List,
+}
+
+/// What a run's clients do.
+#[derive(Debug, Clone)]
+pub struct Workload {
+    /// How many there are. Each has one request at a time.
+    pub clients: usize,
+    /// How many keys they share.
+    pub keys: usize,
+    /// The longest that one waits between requests.
+    pub think_time: Duration,
+    /// Each request is drawn evenly from these.
+    mix: Vec<Request>,
+}
+
+impl Workload {
+    /// Every kind of request, in proportions that are left to the dice.
+    pub fn draw() -> Self {
+        let weights = [
+            (Request::Put, dice::one_of([1, 3, 6])),
+            (Request::Multipart, dice::one_of([0, 0, 1])),
+            (Request::Delete, dice::one_of([0, 1, 3])),
+            (Request::Get, dice::one_of([2, 6, 12])),
+            (Request::RangedGet, dice::one_of([0, 2])),
+            (Request::List, dice::one_of([0, 0, 1])),
+        ];
+        Self {
+            clients: dice::within(1..=5),
+            keys: dice::one_of([1, 2, 4, 12]),
+            think_time: dice::one_of([ms(300), ms(600), ms(2000)]),
+            mix: weights.into_iter().flat_map(|(request, weight)| vec![request; weight]).collect(),
+        }
+    }
+
+    /// The name of one of its keys. They lie in two folders.
+    pub fn name(key: usize) -> String {
+        format!("{}/{key}", ["cats", "dogs"][key % 2])
+    }
+
+    /// Keeps its clients busy for as long as `goes_on`. Requests in flight then are left to end.
+    pub async fn run(&self, world: &Rc<World>, goes_on: impl Fn() -> bool) {
+        tracing::info!("{self:?}");
+        let client = |_| async {
+            while goes_on() {
+                let mut client = world.client(world.any_machine().id);
+                if dice::chance(0.03) {
+                    client = client.hanging_up_after(dice::up_to(ms(100)));
+                }
+                // Its node may be paused for long, and the others should not go idle for that.
+                executor::timeout(dice::one_of([ms(200), ms(2000)]), self.request(&client)).await;
+                executor::sleep(dice::up_to(self.think_time)).await;
+            }
+        };
+        let mut clients: futures::stream::FuturesUnordered<_> =
+            (0..self.clients).map(client).collect();
+        while futures::StreamExt::next(&mut clients).await.is_some() {}
+    }
+
+    async fn request(&self, client: &Client) -> Result<(), Error> {
+        let name = Self::name(dice::within(0..self.keys));
+        match self.mix[dice::within(0..self.mix.len())] {
+            Request::Put => client.put(&name, any_size()).await.map(drop),
+            Request::Multipart => upload_in_parts(client, &name).await,
+            Request::Delete => client.delete(&name).await,
+            Request::Get => client.get(&name).await.map(drop),
+            Request::RangedGet => client.get_range(&name, any_range()).await.map(drop),
+            Request::List => client.list(self.any_query()).await.map(drop),
+        }
+    }
+
+    fn any_query(&self) -> ListQuery {
+        let delimiter = dice::chance(0.2).then(|| "/".to_owned());
+        let from_the_middle = delimiter.is_none() && dice::chance(0.3);
+        ListQuery {
+            prefix: dice::one_of(["", "", "cats/", "d"]).into(),
+            after: from_the_middle.then(|| Self::name(dice::within(0..self.keys))),
+            delimiter,
+            possibly_stale: false,
+            limit: dice::one_of([1, 2, 100]),
+        }
+    }
+}
+
+async fn upload_in_parts(client: &Client, name: &str) -> Result<(), Error> {
+    let part_sizes: Vec<u64> = (0..dice::within(1..=3)).map(|_| any_size().max(1)).collect();
+    let mut upload = client.create_upload(name, part_sizes.iter().sum()).await?;
+    for size_bytes in part_sizes {
+        client.put_part(&mut upload, size_bytes).await?;
+    }
+    if dice::chance(0.2) {
+        drop(client.abort(&upload));
+    }
+    client.complete(upload).await.map(drop)
+}
+
+/// Mostly one that fits in a message; otherwise one that is streamed, or lies on the boundary.
+fn any_size() -> u64 {
+    match dice::within(0..10) {
+        0 => dice::one_of([0, 1, WINDOW_BYTES, WINDOW_BYTES + 1, 2 * WINDOW_BYTES]),
+        1 | 2 => dice::within(WINDOW_BYTES..5 * WINDOW_BYTES),
+        _ => dice::within(1..WINDOW_BYTES / 2),
+    }
+}
+
+fn any_range() -> ByteRange {
+    let (offset, length) = (any_size(), any_size());
+    dice::one_of([
+        ByteRange::Nothing,
+        ByteRange::From(offset),
+        ByteRange::Between(offset, offset + length),
+        ByteRange::Last(length),
+    ])
+}
