@@ -1,5 +1,62 @@
 //! The `cairn` command: configuration, wiring, the admin endpoint and the operator's commands.
+//!
+//! What is public here is for the tests that drive real processes.
 
+mod admin;
+mod config;
+mod dev;
+mod founding;
+mod manifest;
+mod node;
+mod operator;
 mod remote_registry;
+mod secrets;
+mod setup;
+mod system;
 
+use std::process::ExitCode;
+
+pub use admin::api::{Command, DiskState, DiskStatus, Done, KeyStatus, NodeStatus, Status, Target};
+pub use admin::{READY_PATH, WHOLE_PATH};
+pub use manifest::{Manifest, ManifestNode};
+pub use operator::AdminClient;
 pub use remote_registry::RemoteRegistry;
+
+/// An S3-compatible object store that keeps three copies of everything.
+#[derive(clap::Parser)]
+#[command(name = "cairn", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    program: Program,
+}
+
+#[derive(clap::Subcommand)]
+enum Program {
+    /// Starts a cluster on this machine
+    Dev(dev::DevArgs),
+    /// Founds a cluster on several machines, and writes their configuration
+    Setup(setup::SetupArgs),
+    /// Runs one node
+    Node(node::NodeArgs),
+    /// Shows a cluster's state, and changes its nodes, disks and keys
+    Admin(operator::AdminArgs),
+    /// Measures any S3 store under load, verifying every answer
+    Bench(cairn_bench::BenchArgs),
+    /// Checks a running store against the reference model
+    Verify(cairn_bench::VerifyArgs),
+}
+
+impl Cli {
+    /// Does what the command line says.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self.program {
+            Program::Dev(args) => dev::run(args)?,
+            Program::Setup(args) => setup::run(args)?,
+            Program::Node(args) => node::run(args)?,
+            Program::Admin(args) => operator::run(args)?,
+            Program::Bench(args) => return cairn_bench::bench(args),
+            Program::Verify(args) => return cairn_bench::verify(args),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,6 +1,7 @@
 //! A real etcd of three members.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -61,6 +62,14 @@ impl EtcdCluster {
             source: None,
             keep_history: None,
         }
+    }
+
+    /// What a node needs in its configuration, beside the endpoints.
+    pub fn settings(&self) -> Vec<String> {
+        let files =
+            [("authority", "authority.pem"), ("certificate", "client.pem"), ("key", "client.key")];
+        let setting = |(name, file)| format!("registry.{name}_file={}", self.file(file).display());
+        if self.tls { files.map(setting).into() } else { Vec::new() }
     }
 
     /// Starts the members that are down, and waits until all serve.
@@ -156,6 +165,8 @@ fn issue_certificates(folder: &Path) {
         params.distinguished_name.push(DnType::CommonName, name);
         let certificate = params.signed_by(&key, &authority).unwrap();
         fs::write(folder.join(format!("{name}.pem")), certificate.pem()).unwrap();
-        fs::write(folder.join(format!("{name}.key")), key.serialize_pem()).unwrap();
+        let key_file = folder.join(format!("{name}.key"));
+        fs::write(&key_file, key.serialize_pem()).unwrap();
+        fs::set_permissions(key_file, fs::Permissions::from_mode(0o600)).unwrap();
     }
 }

@@ -8,7 +8,7 @@ use cairn_map::NodeId;
 use cairn_map::registry::{Entry, Error, Etcd, EtcdConfig, Position, Registry};
 
 use crate::contract::{append_many, follow, founded, snapshot};
-use crate::harness::{DEADLINE, EtcdCluster, MEMBERS, Signal, eventually, http_get};
+use crate::harness::{DEADLINE, EtcdCluster, MEMBERS, Signal, agent, body, eventually};
 
 fn client(etcd: &EtcdCluster) -> Arc<Etcd> {
     Arc::new(Etcd::new(&etcd.config("/cairn")).unwrap())
@@ -96,7 +96,7 @@ async fn a_restore_is_noticed_even_after_the_log_has_grown_past_the_reader() {
 /// One of etcd's gauges.
 fn gauge(etcd: &EtcdCluster, name: &str) -> f64 {
     let url = format!("{}/metrics", etcd.endpoints()[0]);
-    let text = http_get(&url).unwrap();
+    let text = String::from_utf8(body(agent().get(url).call()).unwrap()).unwrap();
     text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
 }
 

@@ -54,15 +54,21 @@ struct Remains {
 pub(super) struct Admission<'a> {
     host: &'a Arc<Host>,
     spec: &'a DiskSpec,
+    /// What may be overwritten now. An operator's leave ends when the disk opens.
+    format: Format,
     unreadable_since: Option<Instant>,
 }
 
 impl<'a> Admission<'a> {
-    pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec) -> Self {
-        Self { host, spec, unreadable_since: None }
+    pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Format) -> Self {
+        Self { host, spec, format: spec.format.max(leave), unreadable_since: None }
     }
 
     pub async fn attempt(&mut self) -> Result<Admitted, Setback> {
+        self.examine().await.inspect(|_| self.format = self.spec.format)
+    }
+
+    async fn examine(&mut self) -> Result<Admitted, Setback> {
         let started = self.start(Start::Existing).await;
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
@@ -70,7 +76,7 @@ impl<'a> Admission<'a> {
         let unreadable_since = self.unreadable_since.take();
         let remains = |loss, needs, reason| Remains { disk: None, loss, needs, reason };
         // That may only mean a wrong path, with the real disk intact, so no loss is recorded.
-        let foreign = |reason| match self.spec.format {
+        let foreign = |reason| match self.format {
             Format::Anything => Ok(remains(Loss::Blank, Format::Anything, reason)),
             _ => Err(Setback::Lasting(reason)),
         };
@@ -159,7 +165,7 @@ impl<'a> Admission<'a> {
         let Some(disk) = map.disk(id) else {
             return remains(
                 Loss::Declared,
-                format!("{id} is no longer in the cluster; add it anew"),
+                format!("{id} is no longer in the cluster; remove or replace it"),
             );
         };
         if let Presence::Lost(loss) = disk.presence {
@@ -213,7 +219,7 @@ impl<'a> Admission<'a> {
             host.insist(Change::LoseDisk { disk, loss }).await.ok();
             lost.push(disk);
         }
-        if spec.format < remains.needs {
+        if self.format < remains.needs {
             return Err(Setback::Lasting(remains.reason));
         }
         if remains.needs != Format::Blank {

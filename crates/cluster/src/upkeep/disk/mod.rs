@@ -96,6 +96,8 @@ pub(super) struct Bay {
     label: Option<DiskId>,
     /// Whether a task looks after it.
     pub kept: bool,
+    /// Whether that task should give up after the attempt that it is making.
+    released: bool,
 }
 
 impl Bay {
@@ -108,17 +110,45 @@ impl Host {
     /// Opens one more disk, in the background. Nothing happens if its path is in use, or is still
     /// being tried.
     pub fn add_disk(self: &Arc<Self>, spec: DiskSpec) {
+        self.occupy(spec, Format::Never);
+    }
+
+    /// Like [`add_disk`](Self::add_disk), with an operator's leave to format it this once. Gives
+    /// what came of the first attempt.
+    pub async fn admit_disk(self: &Arc<Self>, spec: DiskSpec, leave: Format) -> DiskState {
+        let path = spec.path.clone();
+        self.occupy(spec, leave);
+        self.bays.until(|bays| bays[&path].is_decided()).await;
+        self.bays.read(|bays| bays[&path].state.clone())
+    }
+
+    /// Stops trying a device that does not serve, so that another can take its path. False if it
+    /// serves after all.
+    pub async fn release_disk(&self, path: &str) -> bool {
+        self.update_bay(path, |bay| bay.released = true);
+        let settled = |bay: &Bay| !bay.kept || matches!(bay.state, DiskState::Serving(_));
+        self.bays.until(|bays| bays.get(path).is_none_or(settled)).await;
+        self.update_bay(path, |bay| bay.released = false);
+        self.bays.read(|bays| bays.get(path).is_none_or(|bay| !bay.kept))
+    }
+
+    fn occupy(self: &Arc<Self>, spec: DiskSpec, leave: Format) {
         let vacant = self.bays.update(|bays| {
             let vacant = bays.get(&spec.path).is_none_or(|bay| !bay.kept);
             if vacant {
-                let bay =
-                    Bay { state: DiskState::Opening, examined: false, label: None, kept: true };
+                let bay = Bay {
+                    state: DiskState::Opening,
+                    examined: false,
+                    label: None,
+                    kept: true,
+                    released: false,
+                };
                 bays.insert(spec.path.clone(), bay);
             }
             vacant
         });
         if vacant {
-            self.node.env.runtime.spawn(Box::pin(self.clone().keep(spec)));
+            self.node.env.runtime.spawn(Box::pin(self.clone().keep(spec, leave)));
         }
     }
 
@@ -128,9 +158,9 @@ impl Host {
             .read(|bays| bays.iter().map(|(path, bay)| (path.clone(), bay.state.clone())).collect())
     }
 
-    async fn keep(self: Arc<Self>, spec: DiskSpec) {
+    async fn keep(self: Arc<Self>, spec: DiskSpec, leave: Format) {
         self.phase.until(|phase| *phase >= Phase::Running).await;
-        let mut admission = Admission::new(&self, &spec);
+        let mut admission = Admission::new(&self, &spec, leave);
         let mut backoff = self.upkeep.backoff();
         while let Some(admitted) = self.unless_stopping(admission.attempt()).await {
             let setback = match admitted {
@@ -151,10 +181,13 @@ impl Host {
             };
             let (Setback::Passing(reason) | Setback::Lasting(reason)) = &setback;
             self.set_state(&spec.path, DiskState::Unused(reason.clone()));
-            if let Setback::Lasting(_) = setback {
+            let released = self.bays.until(|bays| bays[&spec.path].released);
+            let pause = self.node.env.runtime.within(backoff.next_delay(), released);
+            if matches!(setback, Setback::Lasting(_))
+                || self.unless_stopping(pause).await != Some(None)
+            {
                 break;
             }
-            self.unless_stopping(self.sleep(backoff.next_delay())).await;
         }
         self.update_bay(&spec.path, |bay| {
             (bay.examined, bay.label, bay.kept) = (true, None, false)

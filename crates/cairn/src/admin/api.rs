@@ -1,0 +1,167 @@
+//! What the admin endpoint takes and gives, as JSON.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+pub const STATUS_PATH: &str = "/v1/status";
+pub const COMMANDS_PATH: &str = "/v1/commands";
+
+/// A node's disks: all, or one.
+#[derive(Debug, Clone, clap::Args, Serialize, Deserialize)]
+pub struct Target {
+    /// The node's name
+    pub node: String,
+    /// The path of one of its disks; without this, all of them
+    pub disk: Option<PathBuf>,
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.disk {
+            Some(disk) => write!(f, "{} on {}", disk.display(), self.node),
+            None => write!(f, "the disks of {}", self.node),
+        }
+    }
+}
+
+/// Something that an operator asks for.
+#[derive(Debug, Clone, clap::Subcommand, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "kebab-case")]
+pub enum Command {
+    /// Formats blank disks that a node's configuration lists, and takes them into service
+    Add(Target),
+    /// Formats what is at the path of a disk that does not serve, even if it is not blank
+    Replace {
+        /// The node's name
+        node: String,
+        /// The disk's path
+        disk: PathBuf,
+    },
+    /// Moves everything off disks, keeping three copies all the while
+    Drain(Target),
+    /// Stops draining disks, and lets them fill again
+    Undrain(Target),
+    /// Rebuilds what silent disks held, without waiting any longer. They are trusted if they return
+    GiveUp(Target),
+    /// Gives up the contents of disks for ever
+    DeclareLost(Target),
+    /// Removes empty disks, or a node with nothing on it, from the cluster
+    Forget(Target),
+    /// Where two copies were lost, takes the third for the truth
+    AcceptSurvivors,
+    /// Makes the map anew from the nodes' copies, after the registry was lost or restored
+    RebuildRegistry {
+        /// Nodes that will never return, and need not be asked
+        #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+        #[serde(default)]
+        without: Vec<String>,
+    },
+    /// Starts verifying every byte on every disk now
+    Scrub,
+    /// Makes an access key, and shows its secret this once
+    CreateKey {
+        /// Whose it is
+        name: String,
+    },
+    /// Revokes an access key
+    RevokeKey {
+        /// The key's id
+        id: String,
+    },
+}
+
+/// What a command did.
+#[derive(Serialize, Deserialize)]
+pub struct Done {
+    /// For people.
+    pub message: String,
+    /// The key that was made, if one was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<cairn_map::AccessKey>,
+}
+
+/// The cluster, as one node sees it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Status {
+    /// Of the map.
+    pub epoch: u64,
+    /// Why the cluster is not whole; empty if it is.
+    pub troubles: Vec<String>,
+    /// How many there are.
+    pub partitions: u32,
+    /// How many partitions are being moved or rebuilt.
+    pub moving: usize,
+    /// In the order in which they joined.
+    pub nodes: Vec<NodeStatus>,
+    /// Their names.
+    pub buckets: Vec<String>,
+    /// Without their secrets.
+    pub keys: Vec<KeyStatus>,
+}
+
+/// One access key in a [`Status`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeyStatus {
+    /// What its requests carry.
+    pub id: String,
+    /// Whose it is.
+    pub name: String,
+}
+
+/// One node in a [`Status`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// From its configuration.
+    pub name: String,
+    /// Its rack or site.
+    pub zone: String,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Whether it answered just now.
+    pub answers: bool,
+    /// Those in the map, and then those that are only in its configuration.
+    pub disks: Vec<DiskStatus>,
+}
+
+/// One disk in a [`Status`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// `None` if it is not in the map.
+    pub id: Option<u32>,
+    /// Where its node finds it.
+    pub path: PathBuf,
+    /// In a word.
+    pub state: DiskState,
+    /// Why it does not serve, if that is known.
+    pub problem: Option<String>,
+    /// How many it holds, or is joining.
+    pub partitions: usize,
+    /// `None` unless it serves.
+    pub used_bytes: Option<u64>,
+    /// What it can hold; `None` unless it serves.
+    pub capacity_bytes: Option<u64>,
+}
+
+/// How a disk stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DiskState {
+    /// It serves, and has everything.
+    Up,
+    /// It serves, and is fetching what it missed or was given.
+    CatchingUp,
+    /// It is being emptied.
+    Draining,
+    /// It is empty, and may be forgotten.
+    Drained,
+    /// It has stopped, or does not answer.
+    Silent,
+    /// It was silent so long that its partitions go elsewhere.
+    GivenUp,
+    /// Its contents will never be used again.
+    Lost,
+    /// It is configured, but is not part of the cluster.
+    Unused,
+}

@@ -1,0 +1,159 @@
+//! `/metrics`. What is here is read when it is asked for, and costs requests nothing.
+
+use std::fmt;
+use std::sync::Arc;
+
+use cairn_cluster::Host;
+use cairn_store::Stats;
+use parking_lot::{Mutex, MutexGuard};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::node::{Daemon, LocalDisk};
+
+pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type DiskMetric = (&'static str, MetricType, &'static str, fn(&Stats) -> u64);
+
+#[rustfmt::skip]
+const DISK_METRICS: &[DiskMetric] = &[
+    ("capacity_bytes", Gauge, "Puts are refused above this", |s| s.capacity_bytes),
+    ("used_bytes", Gauge, "Bytes that count against the capacity", |s| s.used_bytes),
+    ("live_bytes", Gauge, "Bytes of objects that are not deleted", |s| s.live_bytes),
+    ("free_extents", Gauge, "Extents that are ready for writing", |s| s.free_extents.into()),
+    ("entries", Gauge, "Entries in the index", |s| s.entries),
+    ("index_memory_bytes", Gauge, "Memory that the index takes", |s| s.index_memory_bytes),
+    ("queued_bytes", Gauge, "Bytes that wait to be written", |s| s.queued_bytes),
+    ("reads", Counter, "Reads of the device", |s| s.io.reads),
+    ("writes", Counter, "Writes to the device", |s| s.io.writes),
+    ("flushes", Counter, "Flushes of the device", |s| s.io.flushes),
+    ("written_bytes", Counter, "Bytes written to the device", |s| s.io.written_bytes),
+    ("moved_bytes", Counter, "Bytes copied by reclamation", |s| s.moved_bytes),
+];
+
+/// Every metric of this process.
+#[derive(Clone)]
+pub struct Metrics(Arc<Mutex<Registry>>);
+
+impl Metrics {
+    pub fn new(daemon: Arc<Daemon>) -> Self {
+        let mut registry = Registry::with_prefix("cairn");
+        registry.register_collector(Box::new(NodeMetrics(daemon)));
+        Self(Arc::new(Mutex::new(registry)))
+    }
+
+    /// For other parts to add their own.
+    pub fn registry(&self) -> MutexGuard<'_, Registry> {
+        self.0.lock()
+    }
+
+    pub(super) fn render(&self) -> String {
+        let mut page = String::new();
+        text::encode(&mut page, &self.registry()).expect("a string takes any text");
+        page
+    }
+}
+
+struct NodeMetrics(Arc<Daemon>);
+
+impl fmt::Debug for NodeMetrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("NodeMetrics")
+    }
+}
+
+impl Collector for NodeMetrics {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        gauge(&mut out, "ready", "Whether this node serves", self.0.readiness().is_ok().into())?;
+        let Ok(host) = self.0.host() else { return Ok(()) };
+        cluster(&mut out, host)?;
+        disks(&mut out, &self.0.local_disks().unwrap_or_default())
+    }
+}
+
+fn gauge(out: &mut DescriptorEncoder, name: &str, help: &str, value: u64) -> fmt::Result {
+    out.encode_descriptor(name, help, None, Gauge)?.encode_gauge(&value)
+}
+
+fn cluster(out: &mut DescriptorEncoder, host: &Host) -> fmt::Result {
+    let map = host.node().map();
+    let registry_up = host.registry_problem().is_none();
+    gauge(
+        out,
+        "registry_up",
+        "Whether the registry answers, and agrees with this node",
+        registry_up.into(),
+    )?;
+    gauge(out, "epoch", "The epoch of this node's map", map.epoch().0)?;
+    gauge(
+        out,
+        "troubles",
+        "Reasons in the map why the cluster is not whole",
+        map.troubles().len() as u64,
+    )?;
+    gauge(out, "partitions", "Partitions in the cluster", map.partition_count().into())?;
+    gauge(
+        out,
+        "moving_partitions",
+        "Partitions being moved or rebuilt",
+        map.moving().count() as u64,
+    )?;
+    gauge(
+        out,
+        "doubted_partitions",
+        "Partitions that wait for an operator to accept a survivor",
+        map.doubted().count() as u64,
+    )?;
+    gauge(out, "cached_bytes", "Object bytes in this node's cache", host.node().cached_bytes())?;
+    for (name, help, count) in host.node().counters() {
+        out.encode_descriptor(name, help, None, Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+    }
+    Ok(())
+}
+
+fn disks(out: &mut DescriptorEncoder, disks: &[LocalDisk]) -> fmt::Result {
+    // The encoder leaves it to us to escape the values of labels.
+    let disks: Vec<_> = disks
+        .iter()
+        .map(|disk| (disk.path.to_string_lossy().replace(['"', '\\', '\n'], "_"), disk))
+        .collect();
+    let mut family = out.encode_descriptor("disk_up", "Whether the disk serves", None, Gauge)?;
+    for (path, disk) in &disks {
+        family
+            .encode_family(&[("disk", &**path)])?
+            .encode_gauge(&u64::from(disk.stats.is_some()))?;
+    }
+    for (name, kind, help, read) in DISK_METRICS {
+        let name = format!("disk_{name}");
+        let mut family = out.encode_descriptor(&name, help, None, *kind)?;
+        for (path, stats) in
+            disks.iter().filter_map(|(path, disk)| Some((&**path, disk.stats.as_ref()?)))
+        {
+            let labels = [("disk", path)];
+            let mut metric = family.encode_family(&labels)?;
+            match kind {
+                Counter => metric.encode_counter::<NoLabelSet, _, u64>(&read(stats), None)?,
+                _ => metric.encode_gauge(&read(stats))?,
+            }
+        }
+    }
+    let help = "Where the time of a disk on the hdd profile goes";
+    let mut family = out.encode_descriptor("disk_busy_seconds", help, None, Counter)?;
+    for (path, usage) in disks.iter().filter_map(|(path, disk)| Some((&**path, disk.usage?))) {
+        for (priority, time) in [("foreground", usage.foreground), ("background", usage.background)]
+        {
+            for (doing, time) in
+                [("seek", time.seek), ("transfer", time.transfer), ("flush", time.flush)]
+            {
+                let labels = [("disk", path), ("priority", priority), ("doing", doing)];
+                family
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, u64>(&time.as_secs_f64(), None)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! The admin endpoint. Health and metrics are open to all; everything else needs the token.
+
+pub mod api;
+mod commands;
+mod metrics;
+mod status;
+
+use std::sync::Arc;
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use tokio::net::TcpListener;
+
+use self::api::{COMMANDS_PATH, Command, Done, STATUS_PATH, Status};
+pub use self::metrics::Metrics;
+use crate::node::Daemon;
+
+/// Answers 200 when this node serves requests.
+pub const READY_PATH: &str = "/health/ready";
+/// Answers 200 when every partition has three good copies, and otherwise says why not.
+pub const WHOLE_PATH: &str = "/health/whole";
+
+type Shared = State<Arc<Daemon>>;
+type Answer<T> = Result<T, (StatusCode, String)>;
+
+/// Serves until the process ends.
+pub async fn serve(listener: TcpListener, daemon: Arc<Daemon>, token: String, metrics: Metrics) {
+    let guarded = Router::new()
+        .route(STATUS_PATH, get(status))
+        .route(COMMANDS_PATH, post(command))
+        .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
+        .layer(from_fn_with_state(Arc::from(format!("Bearer {token}")), guard));
+    let all = Router::new()
+        .route(READY_PATH, get(ready))
+        .route(WHOLE_PATH, get(whole))
+        .route(
+            "/metrics",
+            get(async move || ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.render())),
+        )
+        .merge(guarded)
+        .with_state(daemon);
+    if let Err(error) = axum::serve(listener, all).await {
+        tracing::error!(%error, "the admin endpoint has stopped");
+    }
+}
+
+async fn guard(State(expected): State<Arc<str>>, request: Request, next: Next) -> Response {
+    let shown =
+        request.headers().get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
+    if verify_slices_are_equal(shown, expected.as_bytes()).is_err() {
+        let advice = "send the contents of the node's `admin_token_file` as a bearer token\n";
+        return (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], advice)
+            .into_response();
+    }
+    next.run(request).await
+}
+
+fn unavailable(error: anyhow::Error) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"))
+}
+
+async fn ready(State(daemon): Shared) -> Answer<&'static str> {
+    daemon.readiness().map(|()| "ready\n").map_err(unavailable)
+}
+
+async fn whole(State(daemon): Shared) -> Answer<&'static str> {
+    let troubles = status::troubles(daemon.host().map_err(unavailable)?).await;
+    if troubles.is_empty() {
+        Ok("whole\n")
+    } else {
+        Err(unavailable(anyhow::anyhow!(troubles.join("\n"))))
+    }
+}
+
+async fn status(State(daemon): Shared) -> Answer<Json<Status>> {
+    status::gather(&daemon).await.map(Json).map_err(unavailable)
+}
+
+async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<Json<Done>> {
+    daemon.host().map_err(unavailable)?;
+    tracing::info!(?command, "an operator gave a command");
+    // In a task of its own, so that a client that hangs up does not leave it half done.
+    let done = tokio::spawn(async move { commands::execute(&daemon, command).await });
+    let done = done.await.map_err(|error| unavailable(error.into()))?;
+    done.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))
+}

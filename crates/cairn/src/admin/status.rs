@@ -1,0 +1,92 @@
+//! The map and each node's own word, put together for an operator.
+
+use anyhow::Result;
+use cairn_cluster::Host;
+use cairn_map::{Disk, Map, Presence};
+use futures::{StreamExt, stream};
+
+use super::api::{DiskState, DiskStatus, KeyStatus, NodeStatus, Status};
+use crate::node::{Daemon, Errand, LocalDisk};
+
+const NODES_AT_ONCE: usize = 128;
+
+/// Why the cluster is not whole. Without the registry, no node knows that its map is the newest.
+pub async fn troubles(host: &Host) -> Vec<String> {
+    let mut troubles = host.troubles().await;
+    troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
+    troubles
+}
+
+/// Asks the nodes rather than the registry, which may be the very thing that is wrong.
+pub async fn gather(daemon: &Daemon) -> Result<Status> {
+    let host = daemon.host()?;
+    let troubles = troubles(host).await;
+    let map = host.node().map();
+    let asked: Vec<_> = map.nodes().map(|node| node_status(daemon, &map, node)).collect();
+    let nodes = stream::iter(asked).buffered(NODES_AT_ONCE).collect().await;
+    Ok(Status {
+        epoch: map.epoch().0,
+        troubles,
+        partitions: map.partition_count(),
+        moving: map.moving().count(),
+        nodes,
+        buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
+        keys: map
+            .access_keys()
+            .map(|key| KeyStatus { id: key.id.clone(), name: key.name.clone() })
+            .collect(),
+    })
+}
+
+async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> NodeStatus {
+    let answer = daemon.send(node, Errand::Look).await;
+    let answers = answer.is_ok();
+    let mut local = answer.unwrap_or_default();
+    let mut disks = Vec::new();
+    for disk in map.disks_of(node.id) {
+        // A path that has had several disks is described by its node only for the latest.
+        let latest =
+            !map.disks_of(node.id).any(|other| other.path == disk.path && other.id > disk.id);
+        let seen = local.extract_if(.., |seen| latest && seen.path == *disk.path).next();
+        disks.push(disk_status(disk, seen));
+    }
+    disks.extend(local.into_iter().map(|seen| DiskStatus {
+        id: None,
+        path: seen.path,
+        state: DiskState::Unused,
+        problem: seen.problem,
+        partitions: 0,
+        used_bytes: None,
+        capacity_bytes: None,
+    }));
+    let cairn_map::Node { name, zone, address, .. } = node.clone();
+    NodeStatus { name, zone, address, answers, disks }
+}
+
+fn disk_status(disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
+    let (fill_bytes, mut problem) =
+        seen.map(|seen| (seen.fill_bytes, seen.problem)).unwrap_or_default();
+    let (used_bytes, capacity_bytes) = fill_bytes.unzip();
+    let state = match disk.presence {
+        Presence::Lost(loss) => {
+            problem.get_or_insert_with(|| loss.to_string());
+            DiskState::Lost
+        }
+        Presence::GivenUp => DiskState::GivenUp,
+        _ if disk.draining && disk.partitions.is_empty() => DiskState::Drained,
+        Presence::Silent => DiskState::Silent,
+        Presence::Up if used_bytes.is_none() => DiskState::Silent,
+        Presence::Up if disk.draining => DiskState::Draining,
+        Presence::Up if disk.unsynced.is_empty() && disk.behind.is_empty() => DiskState::Up,
+        Presence::Up => DiskState::CatchingUp,
+    };
+    DiskStatus {
+        id: Some(disk.id.0),
+        path: disk.path.clone().into(),
+        state,
+        problem,
+        partitions: disk.partitions.len(),
+        used_bytes,
+        capacity_bytes,
+    }
+}

@@ -1,0 +1,64 @@
+//! Writing configuration files, as `dev` and `setup` do.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use toml::{Table, Value};
+
+use super::Config;
+
+/// One setting, as given on the command line: `storage.cache_size=1GiB`.
+#[derive(Debug, Clone)]
+pub struct Setting {
+    name: String,
+    value: Value,
+}
+
+impl FromStr for Setting {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, value) = text.split_once('=').context("write it as NAME=VALUE")?;
+        // Shells eat quotes, so whatever is not a TOML value is taken for a string.
+        let value = value.parse().unwrap_or_else(|_| value.into());
+        Ok(Self { name: name.trim().into(), value })
+    }
+}
+
+/// A configuration file in the making.
+#[derive(Clone, Default)]
+pub struct Draft(Table);
+
+impl Draft {
+    /// Sets `name`, which may have a table's name and a dot before it.
+    pub fn set(&mut self, name: &str, value: impl Into<Value>) {
+        let (table, key) = match name.split_once('.') {
+            None => (&mut self.0, name),
+            Some((table, key)) => match self.0.entry(table).or_insert(Table::new().into()) {
+                Value::Table(table) => (table, key),
+                // Written with its dot, it is reported as unknown under the name it was given.
+                _ => (&mut self.0, name),
+            },
+        };
+        table.insert(key.into(), value.into());
+    }
+
+    /// Puts S3 on `port`, and the other two on the next ports.
+    pub fn listen(&mut self, ip: IpAddr, port: u16) {
+        for (service, port) in ["s3", "admin", "nodes"].into_iter().zip(port..) {
+            self.set(&format!("listen.{service}"), SocketAddr::new(ip, port).to_string());
+        }
+    }
+
+    /// The file's text, with `overrides` on top; and what a node would make of it in `folder`.
+    pub fn finish(mut self, overrides: &[Setting], folder: &Path) -> Result<(String, Config)> {
+        for Setting { name, value } in overrides {
+            self.set(name, value.clone());
+        }
+        let text = toml::to_string_pretty(&self.0)?;
+        let config = Config::parse(&text, folder)?;
+        Ok((text, config))
+    }
+}

@@ -1,0 +1,251 @@
+//! A node's configuration file. `docs/configuration.md` describes each setting.
+
+mod draft;
+mod registry;
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use cairn_cluster::Upkeep;
+use cairn_disk::{Interface, Profile};
+use cairn_map::REPLICAS;
+use cairn_net::Credentials;
+use cairn_store::Geometry;
+use serde::Deserialize;
+
+pub use self::draft::{Draft, Setting};
+pub use self::registry::RegistrySettings;
+use crate::secrets;
+
+const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
+
+/// Paths in it are absolute, and its settings agree with each other.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    #[serde(default)]
+    pub zone: String,
+    pub state_dir: PathBuf,
+    pub secret_file: PathBuf,
+    pub admin_token_file: PathBuf,
+    pub disks: Vec<PathBuf>,
+    pub threads: Option<NonZeroUsize>,
+    pub listen: Listen,
+    pub registry: RegistrySettings,
+    #[serde(default)]
+    pub storage: Storage,
+    #[serde(default)]
+    pub cluster: Cluster,
+    #[serde(default)]
+    pub s3: cairn_s3::Config,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub s3: SocketAddr,
+    pub admin: SocketAddr,
+    pub nodes: SocketAddr,
+    pub advertise: Option<SocketAddr>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Storage {
+    pub cache_size: Option<ByteSize>,
+    pub index_cache_size: Option<ByteSize>,
+    pub transfer_memory: Option<ByteSize>,
+    pub file_size: Option<ByteSize>,
+    pub extent_size: Option<ByteSize>,
+    pub format_unasked: bool,
+    pub interface: Interface,
+    pub profile: Profile,
+    pub faults: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Cluster {
+    pub first_nodes: Option<usize>,
+    #[serde(with = "humantime_serde")]
+    pub rebuild_after: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub seal_every: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub scrub_every: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub upload_lifetime: Option<Duration>,
+    pub scrub_rate: Option<ByteSize>,
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let text = std::fs::read_to_string(&path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let folder = path.parent().context("a file has a folder")?;
+        Self::parse(&text, folder).with_context(|| format!("{} is wrong", path.display()))
+    }
+
+    /// Relative paths in `text` start from `folder`.
+    fn parse(text: &str, folder: &Path) -> Result<Self> {
+        let mut config: Self = serde_path_to_error::deserialize(toml::Deserializer::parse(text)?)
+            .map_err(|error| match error.path().iter().next() {
+            Some(_) => anyhow!("`{}`: {}", error.path(), error.inner().message()),
+            None => anyhow!("{}", error.inner().message()),
+        })?;
+        let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
+        for path in files.into_iter().chain(&mut config.disks).chain(config.registry.paths_mut()) {
+            *path = folder.join(&path).components().collect();
+        }
+        config.validate()?;
+        Ok(config)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+        ensure!(
+            (1..=63).contains(&self.name.len()) && self.name.chars().all(plain),
+            "`name` must be 1 to 63 letters, digits, dots, dashes or underscores"
+        );
+        let mut seen = BTreeSet::new();
+        for disk in &self.disks {
+            ensure!(seen.insert(disk), "`disks` has {} twice", disk.display());
+        }
+        self.listen.validate()?;
+        self.registry.validate()?;
+        self.storage.validate()?;
+        self.cluster.validate()?;
+        Ok(self.s3.validate()?)
+    }
+
+    pub fn credentials(&self) -> Result<Credentials> {
+        secrets::read_credentials(&self.secret_file).context("`secret_file`")
+    }
+
+    pub fn admin_token(&self) -> Result<String> {
+        secrets::read_token(&self.admin_token_file).context("`admin_token_file`")
+    }
+
+    /// The settings of the data path.
+    pub fn data_path(&self) -> cairn_cluster::Config {
+        let mut config = cairn_cluster::Config::default();
+        set(&mut config.cache_bytes, self.storage.cache_size.map(|size| size.0));
+        set(&mut config.transfer_bytes, self.storage.transfer_memory.map(|size| size.0));
+        set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
+        config.sweep_every = config.sweep_every.min(config.upload_lifetime);
+        config
+    }
+
+    pub fn upkeep(&self) -> Upkeep {
+        let mut upkeep = Upkeep::default();
+        set(&mut upkeep.first_nodes, self.cluster.first_nodes);
+        set(&mut upkeep.rebuild_after, self.cluster.rebuild_after);
+        set(&mut upkeep.seal_every, self.cluster.seal_every);
+        set(&mut upkeep.scrub_every, self.cluster.scrub_every);
+        set(&mut upkeep.scrub_bytes_per_second, self.cluster.scrub_rate.map(|rate| rate.0));
+        upkeep
+    }
+}
+
+/// Defaults live with the code that they tune, and a setting only overrides one.
+fn set<T>(default: &mut T, setting: Option<T>) {
+    if let Some(value) = setting {
+        *default = value;
+    }
+}
+
+impl Listen {
+    /// Where other nodes reach this one.
+    pub fn advertised(&self) -> SocketAddr {
+        self.advertise.unwrap_or(self.nodes)
+    }
+
+    /// The address to dial from, so that a firewall sees one address for each node.
+    pub fn source(&self) -> Option<IpAddr> {
+        Some(self.nodes.ip()).filter(|ip| !ip.is_unspecified())
+    }
+
+    fn validate(&self) -> Result<()> {
+        let all = [("s3", self.s3), ("admin", self.admin), ("nodes", self.nodes)];
+        for (at, (name, address)) in all.iter().enumerate() {
+            ensure!(address.port() != 0, "`listen.{name}` needs a port other than 0");
+            if let Some((other, _)) = all[..at].iter().find(|(_, earlier)| earlier == address) {
+                anyhow::bail!("`listen.{name}` and `listen.{other}` are the same");
+            }
+        }
+        ensure!(
+            !self.advertised().ip().is_unspecified(),
+            "other nodes cannot dial {}; give this machine's address in `listen.nodes` or `listen.advertise`",
+            self.advertised()
+        );
+        Ok(())
+    }
+}
+
+impl Storage {
+    /// How a disk of this size is formatted.
+    pub fn geometry(&self, disk_bytes: u64) -> Geometry {
+        Geometry::new(disk_bytes, self.extent_size.map(|size| size.0 as u32))
+    }
+
+    pub fn store(&self) -> cairn_store::Config {
+        let mut config = cairn_store::Config::default();
+        set(&mut config.index_cache_bytes, self.index_cache_size.map(|size| size.0));
+        config
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(
+            self.file_size.is_none_or(|size| size >= SMALLEST_DISK),
+            "`storage.file_size` must be at least {SMALLEST_DISK}"
+        );
+        ensure!(
+            self.extent_size.is_none_or(|size| size <= ByteSize::gib(1)),
+            "`storage.extent_size` must be at most 1 GiB"
+        );
+        // With no size given, this at least finds an extent size that would suit no disk.
+        let disk_size = self.file_size.or(self.extent_size.map(|extent| extent * 1024u64));
+        if let Some(ByteSize(disk_bytes)) = disk_size {
+            self.geometry(disk_bytes).check(disk_bytes).context("`storage.extent_size`")?;
+        }
+        ensure!(
+            self.transfer_memory.is_none_or(|size| size >= ByteSize::mib(16)),
+            "`storage.transfer_memory` must be at least 16 MiB"
+        );
+        Ok(())
+    }
+}
+
+impl Cluster {
+    fn validate(&self) -> Result<()> {
+        ensure!(
+            self.first_nodes.is_none_or(|nodes| nodes >= REPLICAS),
+            "`cluster.first_nodes` must be at least {REPLICAS}: each copy of an object is on another node"
+        );
+        ensure!(
+            self.scrub_rate.is_none_or(|rate| rate >= ByteSize::kib(64)),
+            "`cluster.scrub_rate` must be at least 64 KiB"
+        );
+        let times = [
+            ("rebuild_after", self.rebuild_after),
+            ("seal_every", self.seal_every),
+            ("scrub_every", self.scrub_every),
+            ("upload_lifetime", self.upload_lifetime),
+        ];
+        let sensible = Duration::from_secs(1)..Duration::from_secs(100 * 365 * 24 * 3600);
+        for (name, time) in times {
+            ensure!(
+                time.is_none_or(|time| sensible.contains(&time)),
+                "`cluster.{name}` must be from 1s to 99y"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! The `[registry]` table.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use cairn_map::registry::{Etcd, EtcdConfig, EtcdTls, Registry};
+use cairn_net::Client;
+use serde::Deserialize;
+
+use crate::{RemoteRegistry, secrets};
+
+/// Enough for a watcher that was paused to resume, and a few megabytes at a thousand nodes.
+const ETCD_HISTORY: Duration = Duration::from_secs(60);
+
+/// Where the map is kept.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RegistrySettings {
+    pub embedded: Option<SocketAddr>,
+    pub etcd: Vec<String>,
+    pub prefix: String,
+    pub authority_file: Option<PathBuf>,
+    pub certificate_file: Option<PathBuf>,
+    pub key_file: Option<PathBuf>,
+    pub compact_history: bool,
+}
+
+impl Default for RegistrySettings {
+    fn default() -> Self {
+        Self {
+            embedded: None,
+            etcd: Vec::new(),
+            prefix: "/cairn".into(),
+            authority_file: None,
+            certificate_file: None,
+            key_file: None,
+            compact_history: true,
+        }
+    }
+}
+
+impl RegistrySettings {
+    pub(super) fn validate(&self) -> Result<()> {
+        ensure!(
+            self.embedded.is_some() == self.etcd.is_empty(),
+            "set exactly one of `registry.etcd` and `registry.embedded`"
+        );
+        ensure!(!self.prefix.is_empty(), "`registry.prefix` is empty");
+        Ok(())
+    }
+
+    pub(super) fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.authority_file, &mut self.certificate_file, &mut self.key_file]
+            .into_iter()
+            .flatten()
+    }
+
+    /// Dials nothing yet. `client` reaches an embedded registry; etcd is dialled from `source`.
+    pub fn connect(&self, client: &Client, source: Option<IpAddr>) -> Result<Arc<dyn Registry>> {
+        if let Some(address) = self.embedded {
+            return Ok(Arc::new(RemoteRegistry::new(client, address)));
+        }
+        let config = EtcdConfig {
+            endpoints: self.etcd.clone(),
+            first_endpoint: rand::random::<u16>().into(),
+            prefix: self.prefix.clone(),
+            tls: self.tls()?,
+            source,
+            keep_history: self.compact_history.then_some(ETCD_HISTORY),
+        };
+        Ok(Arc::new(Etcd::new(&config).map_err(|why| anyhow!("`registry.etcd`: {why}"))?))
+    }
+
+    fn tls(&self) -> Result<Option<EtcdTls>> {
+        let identity = match (&self.certificate_file, &self.key_file) {
+            (None, None) => None,
+            (Some(certificate), Some(key)) => Some((
+                std::fs::read(certificate).context("`registry.certificate_file`")?,
+                secrets::read_private(key).context("`registry.key_file`")?.into_bytes(),
+            )),
+            _ => bail!("set both `registry.certificate_file` and `registry.key_file`, or neither"),
+        };
+        let Some(authority) = &self.authority_file else {
+            ensure!(identity.is_none(), "a client certificate needs `registry.authority_file` too");
+            return Ok(None);
+        };
+        let authority = std::fs::read(authority).context("`registry.authority_file`")?;
+        Ok(Some(EtcdTls { authority, identity }))
+    }
+}

@@ -1,0 +1,133 @@
+//! `cairn dev`: a whole cluster on this machine, one process a node.
+
+mod folder;
+mod nodes;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use cairn_map::registry::Embedded;
+use cairn_net::{Client, Timing};
+
+use self::folder::DevFolder;
+use self::nodes::Nodes;
+use crate::config::Setting;
+use crate::manifest::Manifest;
+use crate::{RemoteRegistry, system};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The folder remembers --nodes, --disks, the sizes and --etcd. Raise --nodes or --disks to grow the cluster."
+)]
+pub struct DevArgs {
+    /// The folder for all state and logs
+    #[arg(long, value_name = "D", default_value = "cairn-data")]
+    dir: PathBuf,
+    /// How many nodes [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(3..=1000))]
+    nodes: Option<u16>,
+    /// How many disks each has [default: 2]
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u16).range(1..=256))]
+    disks: Option<u16>,
+    /// The size of each disk, which is a sparse file [default: 8GiB]
+    #[arg(long, value_name = "S")]
+    disk_size: Option<ByteSize>,
+    /// The size of an extent [default: to suit the disk]
+    #[arg(long, value_name = "S")]
+    extent_size: Option<ByteSize>,
+    /// Each node's memory for cached object bytes [default: 256MiB]
+    #[arg(long, value_name = "S")]
+    cache_size: Option<ByteSize>,
+    /// Node i serves S3 at 127.0.0.(10+i):P, and uses the next two ports too
+    #[arg(long, value_name = "P", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..=65533))]
+    port: u16,
+    /// Put the disks behind the fault layer: a SIGKILL then acts like a power cut
+    #[arg(long)]
+    faults: bool,
+    /// Make the disks as slow as hard disks
+    #[arg(long, value_name = "PROFILE", value_parser = ["native", "hdd"], default_value = "native")]
+    disk_profile: String,
+    /// Keep the map in this etcd, and not in the folder
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    etcd: Option<Vec<String>>,
+    /// Set anything else in each node's configuration, such as cluster.rebuild_after=10s
+    #[arg(long, value_name = "NAME=VALUE")]
+    set: Vec<Setting>,
+}
+
+pub fn run(args: DevArgs) -> Result<()> {
+    system::start_logging();
+    system::abort_on_panic();
+    system::allow_many_files();
+    let mut folder = DevFolder::open(&args)?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let outcome = runtime.block_on(serve(&mut folder, &args));
+    runtime.shutdown_background();
+    folder.close();
+    outcome
+}
+
+async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
+    let mut stop = pin!(system::stop_signal()?);
+    let (manifest, config) = folder.configure(args)?;
+    let credentials = config.credentials()?;
+    let _registry = match config.registry.embedded {
+        None => None,
+        Some(address) => {
+            let path = folder.registry();
+            let open = || {
+                Embedded::open(&path)
+                    .map_err(|error| std::io::Error::other(format!("{}: {error}", path.display())))
+            };
+            let served = system::patiently(async || {
+                RemoteRegistry::serve(open()?, address, credentials.clone()).await
+            });
+            Some(served.await.with_context(|| {
+                format!("cannot serve the registry at {address}; is --port free?")
+            })?)
+        }
+    };
+    let client = Client::new(credentials, None, Timing::default());
+    folder.found_once(&*config.registry.connect(&client, None)?).await?;
+
+    let nodes = Nodes::new(&manifest);
+    let running = async {
+        nodes.start().await?;
+        folder.publish(&manifest)?;
+        // Nobody may be listening any more, and that is no reason to stop.
+        let _ = write!(std::io::stdout(), "{}", greeting(&manifest, folder));
+        std::future::pending().await
+    };
+    let outcome = tokio::select! {
+        failure = running => failure,
+        () = &mut stop => Ok(()),
+    };
+    // The registry outlives the nodes, which record in it that they stopped cleanly.
+    outcome.and(nodes.stop().await)
+}
+
+fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {
+    let Manifest { access_key, secret_key, region, nodes, .. } = manifest;
+    let (endpoint, admin, folder) = (&nodes[0].s3, &nodes[0].admin, folder.path().display());
+    format!(
+        "Cairn is serving: {} nodes of {} disks, in {folder}
+
+  Endpoint    {endpoint}
+  Access key  {access_key}
+  Secret key  {secret_key}
+  Admin       {admin}
+
+Paste this into another shell, and the AWS CLI uses it:
+
+  export AWS_ENDPOINT_URL={endpoint} AWS_ACCESS_KEY_ID={access_key} AWS_SECRET_ACCESS_KEY={secret_key} AWS_DEFAULT_REGION={region}
+
+Ctrl-C stops it.
+",
+        nodes.len(),
+        nodes[0].disks.len(),
+    )
+}

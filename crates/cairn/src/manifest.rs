@@ -1,0 +1,89 @@
+//! `cluster.json`: all that a tool needs to know to use a cluster, and to break it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use cairn_map::AccessKey;
+use serde::{Deserialize, Serialize};
+
+use crate::config::Config;
+use crate::secrets;
+
+/// The contents of `cluster.json`. It holds secrets, so it has no `Debug`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The id of a key that may do anything.
+    pub access_key: String,
+    /// That key's secret.
+    pub secret_key: String,
+    /// What requests must be signed for.
+    pub region: String,
+    /// What the admin endpoint asks for.
+    pub admin_token: String,
+    /// Every node.
+    pub nodes: Vec<ManifestNode>,
+    /// Of the cluster's processes that are not nodes.
+    #[serde(default)]
+    pub other_pid_files: Vec<PathBuf>,
+}
+
+/// One node in a [`Manifest`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ManifestNode {
+    /// As the map knows it.
+    pub name: String,
+    /// The URL of its S3 endpoint.
+    pub s3: String,
+    /// The URL of its admin endpoint.
+    pub admin: String,
+    /// Where its process id is written, if it runs on this machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid_file: Option<PathBuf>,
+    /// The arguments, program first, that run it in the foreground.
+    pub command: Vec<String>,
+    /// The paths of its disks.
+    pub disks: Vec<PathBuf>,
+}
+
+impl ManifestNode {
+    /// The node that `program` runs from `file`, which holds `config`.
+    pub(crate) fn new(config: &Config, program: &str, file: &Path) -> Self {
+        Self {
+            name: config.name.clone(),
+            s3: format!("http://{}", config.listen.s3),
+            admin: format!("http://{}", config.listen.admin),
+            pid_file: None,
+            command: [program, "node", "--config", &file.to_string_lossy()]
+                .map(String::from)
+                .into(),
+            disks: config.disks.clone(),
+        }
+    }
+}
+
+impl Manifest {
+    /// What the file is called in a folder that `dev` or `setup` made.
+    pub const FILE: &str = "cluster.json";
+
+    /// `config` is that of any node.
+    pub(crate) fn new(key: &AccessKey, config: &Config, nodes: Vec<ManifestNode>) -> Result<Self> {
+        Ok(Self {
+            access_key: key.id.clone(),
+            secret_key: key.secret.clone(),
+            region: config.s3.region.clone(),
+            admin_token: config.admin_token()?,
+            nodes,
+            other_pid_files: Vec::new(),
+        })
+    }
+
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = secrets::read_private(path)?;
+        serde_json::from_str(&text).with_context(|| format!("cannot understand {}", path.display()))
+    }
+
+    pub(crate) fn save(&self, folder: &Path) -> Result<()> {
+        secrets::write_private(&folder.join(Self::FILE), serde_json::to_string_pretty(self)? + "\n")
+    }
+}

@@ -1,0 +1,164 @@
+//! Opening the configured disks. What is on them is for the cluster's logic to judge.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cairn_cluster::{DiskSpec, DiskState, Format, Host};
+use cairn_disk::{Device, Disk, Options, Usage};
+use cairn_store::Stats;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::Daemon;
+use crate::config::Config;
+
+/// A drive that hangs when it is opened must not keep the others from serving.
+const OPEN_PATIENCE: Duration = Duration::from_secs(20);
+const ADMISSION_PATIENCE: Duration = Duration::from_secs(30);
+
+/// Each configured path, and its device or why that did not open. The host owns the devices, so
+/// one that it gives up is closed, and may be pulled.
+#[derive(Default)]
+pub struct Devices(Mutex<BTreeMap<PathBuf, Result<Weak<Disk>, String>>>);
+
+/// One configured disk, as its node sees it.
+#[derive(Serialize, Deserialize)]
+pub struct LocalDisk {
+    pub path: PathBuf,
+    /// Why it does not serve.
+    pub problem: Option<String>,
+    /// Only if it serves.
+    #[serde(skip)]
+    pub stats: Option<Stats>,
+    #[serde(skip)]
+    pub usage: Option<Usage>,
+    /// What is live on it, and what may be.
+    pub fill_bytes: Option<(u64, u64)>,
+}
+
+impl Daemon {
+    /// Those that open. `format` is an operator's leave to format the blank ones.
+    pub(super) async fn open_disks(&self, format: bool) -> Vec<DiskSpec> {
+        let asked = if format { Format::Blank } else { Format::Never };
+        let opened = join_all(self.config.disks.iter().map(|path| self.open(path, asked))).await;
+        let specs = opened.into_iter().flatten();
+        specs.map(|spec| DiskSpec { format: spec.format.max(asked), ..spec }).collect()
+    }
+
+    async fn open(&self, path: &Path, asked: Format) -> Result<DiskSpec, String> {
+        let storage = &self.config.storage;
+        let format = if storage.format_unasked { Format::Anything } else { Format::Never };
+        let options = Options {
+            create_bytes: storage
+                .file_size
+                .map(|size| size.0)
+                .filter(|_| format.max(asked) > Format::Never),
+            faults: storage.faults,
+            profile: storage.profile,
+            interface: storage.interface,
+        };
+        let owned = path.to_owned();
+        let opening = tokio::task::spawn_blocking(move || {
+            if let (Format::Anything, Some(size_bytes)) = (format, options.create_bytes) {
+                lengthen(&owned, size_bytes);
+            }
+            cairn_disk::open(&owned, &options).map_err(|error| error.to_string())
+        });
+        let opened = match timeout(OPEN_PATIENCE, opening).await {
+            Ok(Ok(opened)) => opened,
+            _ => Err(format!("opening the disk {} hangs; check its drive", path.display())),
+        };
+        self.devices
+            .0
+            .lock()
+            .insert(path.into(), opened.as_ref().map(Arc::downgrade).map_err(String::clone));
+        let device = opened.inspect_err(|why| tracing::error!("{why}"))?;
+        tracing::info!("{}: opened ({})", path.display(), device.description());
+        Ok(DiskSpec {
+            path: path.to_string_lossy().into(),
+            geometry: storage.geometry(device.size_bytes()),
+            device,
+            store: storage.store(),
+            format,
+        })
+    }
+
+    /// Takes `wanted`, or else each configured disk that does not serve, into service.
+    ///
+    /// Only a path that the configuration file lists is touched. So the disk is still there after
+    /// a restart, and the admin token is no licence to overwrite any file on the machine.
+    pub(super) async fn add_disks(&self, wanted: Option<PathBuf>, asked: Format) -> Result<()> {
+        let host = self.host()?;
+        let mut paths = Config::load(&self.config_path)?.disks;
+        if let Some(wanted) = wanted {
+            ensure!(
+                paths.contains(&wanted),
+                "first add {} to `disks` in {}",
+                wanted.display(),
+                self.config_path.display()
+            );
+            paths = vec![wanted];
+        }
+        let states = host.disks();
+        paths.retain(|path| {
+            !states.iter().any(|(at, state)| path == at && matches!(state, DiskState::Serving(_)))
+        });
+        ensure!(
+            !paths.is_empty(),
+            "that is in service already; to start afresh, drain it or declare it lost first"
+        );
+        try_join_all(paths.iter().map(|path| self.add_disk(host, path, asked))).await.map(drop)
+    }
+
+    async fn add_disk(&self, host: &Arc<Host>, path: &Path, asked: Format) -> Result<()> {
+        let name = path.to_string_lossy();
+        let busy = || format!("{name} is still busy; `cairn admin status` says with what");
+        if !timeout(ADMISSION_PATIENCE, host.release_disk(&name)).await.with_context(busy)? {
+            return Ok(());
+        }
+        let spec = self.open(path, asked).await.map_err(anyhow::Error::msg)?;
+        match timeout(ADMISSION_PATIENCE, host.admit_disk(spec, asked)).await.with_context(busy)? {
+            DiskState::Serving(_) => Ok(()),
+            state => bail!("{name}: {state}"),
+        }
+    }
+
+    pub fn local_disks(&self) -> Result<Vec<LocalDisk>> {
+        let host = self.host()?;
+        let states: BTreeMap<_, _> = host.disks().into_iter().collect();
+        let devices = self.devices.0.lock().clone();
+        let disks = devices.into_iter().map(|(path, device)| {
+            let state = states.get(&*path.to_string_lossy()).unwrap_or(&DiskState::Opening);
+            let stats = match state {
+                DiskState::Serving(id) => {
+                    host.node().replica(*id).map(|replica| replica.store.stats())
+                }
+                _ => None,
+            };
+            LocalDisk {
+                path,
+                usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
+                problem: stats.is_none().then(|| device.err().unwrap_or_else(|| state.to_string())),
+                fill_bytes: stats.as_ref().map(|stats| (stats.live_bytes, stats.capacity_bytes)),
+                stats,
+            }
+        });
+        Ok(disks.collect())
+    }
+}
+
+/// A file that was cut short is then only a damaged disk, which heals. If this fails, so will the
+/// opening, and that says why.
+fn lengthen(path: &Path, size_bytes: u64) {
+    if path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() < size_bytes) {
+        let _ = std::fs::File::options()
+            .write(true)
+            .open(path)
+            .and_then(|file| file.set_len(size_bytes));
+    }
+}

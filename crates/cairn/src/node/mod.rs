@@ -1,0 +1,165 @@
+//! `cairn node`: the cluster's logic, given real time, sockets and disks.
+
+mod archive;
+mod disks;
+mod errand;
+mod runtime;
+mod transport;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cairn_cluster::{Env, Host, Setup};
+use cairn_net::{Client, Message, Responder, Timing};
+use futures::FutureExt;
+
+use self::archive::MapFile;
+use self::disks::Devices;
+pub use self::disks::LocalDisk;
+pub use self::errand::Errand;
+use self::runtime::TokioRuntime;
+use self::transport::Network;
+use crate::admin;
+use crate::config::Config;
+use crate::system::{self, FolderLock, Port, patiently};
+
+/// A hung disk must not keep the process from ending. Giving up is as safe as a crash.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// At this start, format the configured disks that are blank, and make missing disk files
+    #[arg(long)]
+    format: bool,
+}
+
+/// What a node's process shares between its ports.
+pub struct Daemon {
+    config: Config,
+    config_path: PathBuf,
+    network: Arc<Network>,
+    devices: Devices,
+    host: OnceLock<Arc<Host>>,
+    stopping: AtomicBool,
+}
+
+impl Daemon {
+    /// An error until the node has a map.
+    pub fn host(&self) -> Result<&Arc<Host>> {
+        self.host.get().context("this node is opening its disks, or waiting for the registry")
+    }
+
+    /// Whether clients should be sent here, or why not.
+    pub fn readiness(&self) -> Result<()> {
+        anyhow::ensure!(!self.stopping.load(Relaxed), "this node is stopping");
+        anyhow::ensure!(
+            self.host()?.is_ready(),
+            "this node is waiting for its disks, the registry or the cluster's first nodes"
+        );
+        Ok(())
+    }
+
+    fn answer(self: &Arc<Self>, request: Message, responder: Responder) {
+        if let Some(errand) = Errand::from_message(&request) {
+            tokio::spawn(self.clone().run_errand(errand, responder));
+        } else if let Some(host) = self.host.get() {
+            transport::serve(host.node(), request, responder);
+        }
+    }
+}
+
+/// Runs a node until it is told to stop.
+pub fn run(args: NodeArgs) -> Result<()> {
+    let config = Config::load(&args.config)?;
+    system::start_logging();
+    system::abort_on_panic();
+    system::allow_many_files();
+    let lock = FolderLock::take(&config.state_dir).context("`state_dir`")?;
+    // Held to the very end of the process, so that whoever gets it next finds the disks free.
+    std::mem::forget(lock);
+
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = config.threads {
+        builder.worker_threads(threads.get());
+    }
+    let runtime = builder.enable_all().thread_name("node").build()?;
+    let outcome = runtime.block_on(serve(config, args));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: Config, args: NodeArgs) -> Result<()> {
+    let stop = system::stop_signal()?.shared();
+    let (credentials, token) = (config.credentials()?, config.admin_token()?);
+    let client = Client::new(credentials.clone(), config.listen.source(), Timing::default());
+    let registry = config.registry.connect(&client, config.listen.source())?;
+    let daemon = Arc::new(Daemon {
+        config,
+        config_path: args.config,
+        network: Arc::new(Network::new(client)),
+        devices: Devices::default(),
+        host: OnceLock::new(),
+        stopping: AtomicBool::new(false),
+    });
+    let config = &daemon.config;
+
+    // Every port is claimed before a disk is touched, so that a wrong setting changes nothing.
+    let listen = &config.listen;
+    let refused = |name, address| move || format!("`listen.{name}`: cannot listen on {address}");
+    let s3_port =
+        patiently(async || Port::bind(listen.s3)).await.with_context(refused("s3", listen.s3))?;
+    let admin_port = patiently(async || Port::bind(listen.admin)?.listen())
+        .await
+        .with_context(refused("admin", listen.admin))?;
+    let _node_port = patiently(async || {
+        let daemon = daemon.clone();
+        let handler = move |request, responder| daemon.answer(request, responder);
+        cairn_net::Server::bind(listen.nodes, credentials.clone(), Timing::default(), handler).await
+    })
+    .await
+    .with_context(refused("nodes", listen.nodes))?;
+    let metrics = admin::Metrics::new(daemon.clone());
+    tokio::spawn(admin::serve(admin_port, daemon.clone(), token, metrics.clone()));
+
+    let start = async {
+        let setup = Setup {
+            name: config.name.clone(),
+            zone: config.zone.clone(),
+            address: listen.advertised().to_string(),
+            disks: daemon.open_disks(args.format).await,
+            upkeep: config.upkeep(),
+            archive: Arc::new(MapFile::in_folder(&config.state_dir)),
+        };
+        let env = Env {
+            runtime: Arc::new(TokioRuntime::current()),
+            transport: daemon.network.clone(),
+            registry,
+        };
+        Host::start(env, config.data_path(), setup).await
+    };
+    let host = tokio::select! {
+        host = start => host?,
+        () = stop.clone() => return Ok(()),
+    };
+    daemon.network.follow(host.node());
+    let host = daemon.host.get_or_init(|| host);
+
+    let s3 = cairn_s3::Server::new(host.node().clone(), config.s3.clone(), &mut metrics.registry());
+    tracing::info!(name = config.name, s3 = %listen.s3, admin = %listen.admin, "started");
+    let stop = stop.map(|()| {
+        tracing::info!("stopping; requests under way may finish");
+        daemon.stopping.store(true, Relaxed);
+    });
+    s3.serve(s3_port.listen().with_context(refused("s3", listen.s3))?, stop).await;
+    tokio::time::timeout(STOP_PATIENCE, host.stop())
+        .await
+        .context("not every disk closed; they will be synced with their peers at the next start")?;
+    tracing::info!("stopped");
+    Ok(())
+}

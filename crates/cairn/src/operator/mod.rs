@@ -1,0 +1,176 @@
+//! `cairn admin`: the operator's commands.
+
+mod client;
+mod tables;
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+
+pub use self::client::AdminClient;
+use crate::admin::api::{Command, DiskState, Status};
+use crate::config::Config;
+use crate::manifest::Manifest;
+
+const POLL_EVERY: Duration = Duration::from_secs(1);
+/// The controller starts moves in waves, so one quiet look does not mean that it has finished.
+const QUIET_LOOKS: u32 = 3;
+
+#[derive(clap::Args)]
+pub struct AdminArgs {
+    /// A cluster.json, or the folder that holds it, as `cairn dev` and `cairn setup` write
+    #[arg(
+        long,
+        global = true,
+        value_name = "PATH",
+        env = "CAIRN_CLUSTER",
+        default_value = "cairn-data"
+    )]
+    cluster: PathBuf,
+    /// Instead, ask the node that has this configuration file
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Do not ask before destroying anything
+    #[arg(long, global = true)]
+    yes: bool,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Shows whether the data is safe, and each node and disk
+    Status,
+    /// Lists the access keys
+    Keys,
+    /// Waits until the cluster is whole and nothing is moving
+    Wait,
+    #[command(flatten)]
+    Command(Command),
+}
+
+pub fn run(args: AdminArgs) -> Result<()> {
+    let (client, status) = connect(&args)?;
+    match &args.action {
+        Action::Status => args.show(&status, tables::status(&status)),
+        Action::Keys => args.show(&status.keys, tables::keys(&status)),
+        Action::Wait => {
+            let status = wait(&client, status)?;
+            args.show(&status, tables::headline(&status))
+        }
+        Action::Command(command) => {
+            if let Some(warning) = warning(command).filter(|_| !args.yes) {
+                confirm(&warning)?;
+            }
+            let done = client.execute(command)?;
+            args.show(&done, tables::done(&done))
+        }
+    }
+}
+
+impl AdminArgs {
+    fn show(&self, value: &impl Serialize, for_people: String) -> Result<()> {
+        let text = if self.json { serde_json::to_string_pretty(value)? } else { for_people };
+        Ok(writeln!(std::io::stdout(), "{text}")?)
+    }
+}
+
+/// Finds a node that answers. Only this harmless question is tried on one node after another.
+fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
+    let (urls, token) = match &args.config {
+        Some(path) => {
+            let config = Config::load(path)?;
+            (vec![format!("http://{}", config.listen.admin)], config.admin_token()?)
+        }
+        None => {
+            let path = &args.cluster;
+            let manifest = Manifest::load(&if path.is_dir() {
+                path.join(Manifest::FILE)
+            } else {
+                path.clone()
+            })
+            .context("say which cluster, with --cluster or --config")?;
+            (manifest.nodes.into_iter().map(|node| node.admin).collect(), manifest.admin_token)
+        }
+    };
+    let mut failures = Vec::new();
+    for url in urls {
+        let client = AdminClient::new(&url, &token);
+        match client.status() {
+            Ok(status) => return Ok((client, status)),
+            Err(error) => failures.push(format!("{error:#}")),
+        }
+    }
+    failures.dedup();
+    bail!("no node gave its status:\n  {}", failures.join("\n  "))
+}
+
+/// What a command destroys, if anything.
+fn warning(command: &Command) -> Option<String> {
+    Some(match command {
+        Command::Add(target) => format!(
+            "This formats {target}, where blank. Whatever was at such a path before is given up for ever."
+        ),
+        Command::Replace { node, disk } => format!(
+            "This erases {} on {node}, whatever is on it. The disk that was at that path before is given up for ever.",
+            disk.display()
+        ),
+        Command::DeclareLost(target) => format!(
+            "What is on {target} will never be used again. Any object with no copy elsewhere is \
+             gone. To rebuild without giving anything up for ever, use `give-up`."
+        ),
+        Command::Forget(target) => format!("This removes {target} from the cluster for ever."),
+        Command::AcceptSurvivors => "Where the survivor missed writes, overwritten and deleted \
+            objects will come back, and newer ones will be gone, without any error."
+            .into(),
+        Command::RebuildRegistry { .. } => "This replaces whatever the registry holds with the \
+            newest map that any node has. Every disk is then synced with its peers."
+            .into(),
+        Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
+        Command::Drain(_)
+        | Command::Undrain(_)
+        | Command::GiveUp(_)
+        | Command::Scrub
+        | Command::CreateKey { .. } => return None,
+    })
+}
+
+fn confirm(warning: &str) -> Result<()> {
+    ensure!(std::io::stdin().is_terminal(), "{warning}\nNothing was done. Add --yes to go ahead.");
+    eprint!("{warning}\nType yes to go ahead: ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == "yes", "nothing was done");
+    Ok(())
+}
+
+fn wait(client: &AdminClient, mut status: Status) -> Result<Status> {
+    let style =
+        ProgressStyle::with_template("{bar:30} {pos}/{len} partitions, {eta} left  {wide_msg}")?;
+    let bar = ProgressBar::new(0).with_style(style);
+    let mut quiet_looks = 0;
+    loop {
+        let leaving = status.nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
+            matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
+        });
+        let left = leaving.map(|disk| disk.partitions).sum::<usize>().max(status.moving) as u64;
+        quiet_looks = if left == 0 && status.troubles.is_empty() { quiet_looks + 1 } else { 0 };
+        if quiet_looks == QUIET_LOOKS {
+            bar.finish_and_clear();
+            return Ok(status);
+        }
+        let length = bar.length().unwrap_or(0).max(bar.position() + left);
+        bar.set_length(length);
+        bar.set_position(length - left);
+        bar.set_message(status.troubles.first().cloned().unwrap_or_default());
+        std::thread::sleep(POLL_EVERY);
+        status = client.status()?;
+    }
+}

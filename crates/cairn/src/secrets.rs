@@ -1,0 +1,78 @@
+//! Making secrets, and keeping them in files that only their owner reads.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cairn_map::AccessKey;
+use cairn_net::{Credentials, Secret};
+use rand::distr::{Alphanumeric, SampleString};
+
+/// The names of the two files, in a folder that `dev` or `setup` made.
+pub const SECRET_FILE: &str = "cluster.secret";
+pub const TOKEN_FILE: &str = "admin.token";
+
+const MIN_TOKEN_CHARS: usize = 16;
+
+/// Letters and digits from the thread's generator, which is a cryptographic one.
+pub fn random_text(chars: usize) -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), chars)
+}
+
+/// A new key, of the shape that AWS's own have, since some tools check that.
+pub fn new_access_key(name: &str) -> AccessKey {
+    let id = format!("CK{}", random_text(18).to_uppercase());
+    AccessKey { id, secret: random_text(40), name: name.into() }
+}
+
+/// Makes whichever of the cluster's secret and the admin token `folder` lacks.
+pub fn provide(folder: &Path) -> Result<()> {
+    for (name, secret) in
+        [(SECRET_FILE, Secret::generate().to_hex()), (TOKEN_FILE, random_text(40))]
+    {
+        if !folder.join(name).exists() {
+            write_private(&folder.join(name), format!("{secret}\n"))?;
+        }
+    }
+    Ok(())
+}
+
+/// Replaces the file at `path` durably and all at once, readable by its owner alone.
+pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let folder = path.parent().context("a file needs a folder")?;
+    let write = || {
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(contents.as_ref())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Reads a file, but not one that others could have read too.
+pub fn read_private(path: &Path) -> Result<String> {
+    let cannot_read = || format!("cannot read {}", path.display());
+    let mode = fs::metadata(path).with_context(cannot_read)?.mode();
+    ensure!(mode & 0o077 == 0, "others can read {0}; run `chmod 600 {0}`", path.display());
+    fs::read_to_string(path).with_context(cannot_read)
+}
+
+/// The first line is the cluster's secret. Any others are accepted too, while it is rotated.
+pub fn read_credentials(path: &Path) -> Result<Credentials> {
+    let secrets: Vec<Secret> =
+        read_private(path)?.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+    let (current, others) = secrets.split_first().context("the file is empty")?;
+    Ok(Credentials::new(current, others))
+}
+
+pub fn read_token(path: &Path) -> Result<String> {
+    let token = read_private(path)?.trim().to_owned();
+    ensure!(
+        token.len() >= MIN_TOKEN_CHARS && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "a token is {MIN_TOKEN_CHARS} or more visible characters; `openssl rand -hex 20` makes one"
+    );
+    Ok(token)
+}

@@ -1,0 +1,189 @@
+//! `cairn setup`: from a list of machines to a founded cluster, and the files that each needs.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::{IpAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use cairn_map::REPLICAS;
+use cairn_net::{Client, Timing};
+
+use crate::config::{Draft, Setting};
+use crate::founding::Founding;
+use crate::manifest::{Manifest, ManifestNode};
+use crate::secrets::{self, SECRET_FILE, TOKEN_FILE};
+use crate::system;
+
+/// Kept, so that running `setup` again after a failure, or with more machines, founds nothing new.
+const FOUNDING_FILE: &str = "founding.json";
+
+#[derive(clap::Args)]
+pub struct SetupArgs {
+    /// A file with a line for each node: HOST[:PORT] [ZONE [NAME]]
+    hosts: PathBuf,
+    /// The members of a running etcd
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
+    etcd: Vec<String>,
+    /// The paths of each node's disks. {name} stands for the node's name
+    #[arg(long, value_name = "PATH,...", value_delimiter = ',', required = true)]
+    disks: Vec<String>,
+    /// Where each node keeps its copy of the map
+    #[arg(long, value_name = "PATH", default_value = "/var/lib/cairn/{name}")]
+    state_dir: String,
+    /// The S3 port of hosts that name none. The next two are used too
+    #[arg(long, value_name = "P", default_value_t = 9000)]
+    port: u16,
+    /// The folder to write, which is then copied to every machine
+    #[arg(long, value_name = "D", default_value = "cairn-cluster")]
+    out: PathBuf,
+    /// Set anything else in each node's configuration, such as storage.cache_size=16GiB
+    #[arg(long, value_name = "NAME=VALUE")]
+    set: Vec<Setting>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Machine {
+    ip: IpAddr,
+    port: u16,
+    zone: String,
+    name: String,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: SetupArgs) -> Result<()> {
+    let hosts = fs::read_to_string(&args.hosts)
+        .with_context(|| format!("cannot read {}", args.hosts.display()))?;
+    let machines = parse_hosts(&hosts, args.port)
+        .with_context(|| format!("{} is wrong", args.hosts.display()))?;
+    let out = std::path::absolute(&args.out)?;
+    let shared = out.join("nodes");
+    let (mut files, mut nodes, mut last) = (Vec::new(), Vec::new(), None);
+    for machine in &machines {
+        let (text, config) = draft(&args, machine, machines.len())
+            .finish(&args.set, &shared)
+            .context("these options do not work")?;
+        let file = shared.join(format!("{}.toml", machine.name));
+        nodes.push(ManifestNode::new(&config, "cairn", &file));
+        files.push((file, text));
+        last = Some(config);
+    }
+    let config = last.context("a cluster has nodes")?;
+
+    system::make_private_folder(&shared)?;
+    secrets::provide(&shared)?;
+    let founding = founding(&out.join(FOUNDING_FILE))?;
+    // Once the cluster exists, an empty registry is a lost one, and must not be founded again.
+    if !out.join(Manifest::FILE).exists() {
+        let client = Client::new(config.credentials()?, None, Timing::default());
+        founding
+            .carry_out(&*config.registry.connect(&client, None)?)
+            .await
+            .context("cannot found the cluster")?;
+    }
+    // A file that is there may have been edited since.
+    for (file, text) in files.iter().filter(|(file, _)| !file.exists()) {
+        fs::write(file, text)?;
+    }
+    Manifest::new(&founding.key, &config, nodes)?.save(&out)?;
+
+    let (out, shared, first) = (out.display(), shared.display(), &machines[0].name);
+    println!(
+        "The cluster is founded. Copy {shared} to each machine, with `cp -a`, `scp -rp` or `rsync -a`,
+and start each node there. `--format` is for its first start only:
+
+  cairn node --config {shared}/{first}.toml --format
+
+Then, from here:
+
+  cairn admin --cluster {out} wait
+
+The first access key is in {out}/cluster.json."
+    );
+    Ok(())
+}
+
+fn founding(path: &Path) -> Result<Founding> {
+    if !path.exists() {
+        secrets::write_private(path, serde_json::to_vec_pretty(&Founding::new())?)?;
+    }
+    Ok(serde_json::from_str(&secrets::read_private(path)?)?)
+}
+
+fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
+    let own = |path: &String| path.replace("{name}", &machine.name);
+    let mut draft = Draft::default();
+    draft.set("name", &*machine.name);
+    draft.set("zone", &*machine.zone);
+    draft.set("state_dir", own(&args.state_dir));
+    draft.set("secret_file", SECRET_FILE);
+    draft.set("admin_token_file", TOKEN_FILE);
+    draft.set("disks", args.disks.iter().map(own).collect::<Vec<_>>());
+    draft.listen(machine.ip, machine.port);
+    draft.set("registry.etcd", args.etcd.clone());
+    draft.set("cluster.first_nodes", machines as i64);
+    draft
+}
+
+fn parse_hosts(text: &str, default_port: u16) -> Result<Vec<Machine>> {
+    let mut machines = Vec::new();
+    let (mut names, mut ports) = (BTreeSet::new(), BTreeSet::new());
+    for (number, line) in (1..).zip(text.lines()) {
+        let words: Vec<_> =
+            line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
+        let (host, zone, name) = match words[..] {
+            [] => continue,
+            [host] => (host, "", None),
+            [host, zone] => (host, zone, None),
+            [host, zone, name] => (host, zone, Some(name)),
+            _ => bail!("line {number} is not HOST[:PORT] [ZONE [NAME]]"),
+        };
+        let addresses = host.to_socket_addrs().or_else(|_| (host, default_port).to_socket_addrs());
+        let address = addresses
+            .ok()
+            .and_then(Iterator::min)
+            .with_context(|| format!("line {number}: {host} has no address"))?;
+        let (ip, port) = (address.ip(), address.port());
+        let name = name.map_or_else(|| format!("n{}", machines.len() + 1), str::to_owned);
+        ensure!(names.insert(name.clone()), "line {number}: another node is called {name}");
+        let last =
+            port.checked_add(2).with_context(|| format!("line {number}: the port is too high"))?;
+        ensure!(
+            (port..=last).all(|port| ports.insert((ip, port))),
+            "line {number}: another node uses one of the ports {port} to {last}"
+        );
+        machines.push(Machine { ip, port, zone: zone.into(), name });
+    }
+    ensure!(machines.len() >= REPLICAS, "a cluster needs at least {REPLICAS} nodes");
+    Ok(machines)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_may_have_a_port_a_zone_and_a_name() {
+        let hosts = "# machines\n10.0.0.1\n\n10.0.0.1:9100 rack-2 # shared\n::1 rack-3 cellar\n";
+        let machine = |ip: &str, port, zone: &str, name: &str| Machine {
+            ip: ip.parse().unwrap(),
+            port,
+            zone: zone.into(),
+            name: name.into(),
+        };
+        let expected = [
+            machine("10.0.0.1", 9000, "", "n1"),
+            machine("10.0.0.1", 9100, "rack-2", "n2"),
+            machine("::1", 9000, "rack-3", "cellar"),
+        ];
+        assert_eq!(parse_hosts(hosts, 9000).unwrap(), expected);
+    }
+
+    #[test]
+    fn nodes_that_would_collide_are_refused_by_line() {
+        let complaint = |hosts| parse_hosts(hosts, 9000).unwrap_err().to_string();
+        assert!(complaint("10.0.0.1\n10.0.0.1:9002").starts_with("line 2: another node uses"));
+        assert!(complaint("10.0.0.1\n10.0.0.2 z n1").starts_with("line 2: another node is called"));
+        assert!(complaint("10.0.0.1\n10.0.0.2").contains("at least 3"));
+    }
+}

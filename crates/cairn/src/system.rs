@@ -1,0 +1,145 @@
+//! What a long-running command needs from the operating system.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, IsTerminal, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// `s3s` logs every 404 as an error.
+const DEFAULT_LOG_FILTER: &str = "info,s3s=off";
+const BACKLOG: u32 = 4096;
+/// A process that was killed lets go of its files and ports a moment after the signal.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+/// Logs to standard error, as much as `CAIRN_LOG` says.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_env("CAIRN_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        // Reporting that the log cannot be written would panic, and a full log is no reason to.
+        .log_internal_errors(false)
+        .init();
+}
+
+/// Makes any panic end the process. Otherwise a node would run on with one of its tasks dead.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// The usual soft limit of 1,024 is too low for a server.
+pub fn allow_many_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Done at the first SIGINT or SIGTERM from now on. Later ones do nothing.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// A port that is ours, but refuses connections until we can serve them.
+pub struct Port(TcpSocket);
+
+impl Port {
+    pub fn bind(address: SocketAddr) -> std::io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Self(socket))
+    }
+
+    pub fn listen(self) -> std::io::Result<TcpListener> {
+        self.0.listen(BACKLOG)
+    }
+}
+
+/// Repeats `bind` for a few seconds while its address is in use.
+pub async fn patiently<T>(bind: impl AsyncFn() -> std::io::Result<T>) -> std::io::Result<T> {
+    let started = Instant::now();
+    loop {
+        match bind().await {
+            Err(error)
+                if error.kind() == ErrorKind::AddrInUse
+                    && started.elapsed() < PREDECESSOR_PATIENCE =>
+            {
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Makes a folder that only its owner can enter, unless it exists.
+pub fn make_private_folder(path: &Path) -> Result<()> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.with_context(|| format!("cannot make the folder {}", path.display()))
+}
+
+/// Says that a folder is in use, and by which process, for exactly as long as that process lives.
+pub struct FolderLock {
+    _file: File,
+}
+
+impl FolderLock {
+    const FILE: &str = "lock";
+
+    /// Makes `folder` if need be, and locks it.
+    pub fn take(folder: &Path) -> Result<Self> {
+        make_private_folder(folder)?;
+        let path = folder.join(Self::FILE);
+        let mut file = File::options()
+            .append(true)
+            .create(true)
+            .open(&path)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        let started = Instant::now();
+        while let Err(refusal) = file.try_lock() {
+            if let TryLockError::Error(error) = refusal {
+                return Err(error).with_context(|| format!("cannot lock {}", path.display()));
+            }
+            if started.elapsed() > PREDECESSOR_PATIENCE {
+                let holder = fs::read_to_string(&path).unwrap_or_default();
+                bail!(
+                    "{} is in use by process {}; stop that first",
+                    folder.display(),
+                    holder.trim()
+                );
+            }
+            std::thread::sleep(RETRY_AFTER);
+        }
+        file.set_len(0)?;
+        file.write_all(format!("{}\n", std::process::id()).as_bytes())?;
+        Ok(Self { _file: file })
+    }
+
+    /// Who has `folder` locked. Unlike a pid file, this never names a process that has ended.
+    pub fn holder(folder: &Path) -> Option<Pid> {
+        let path = folder.join(Self::FILE);
+        File::open(&path).ok()?.try_lock_shared().err()?;
+        Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse().ok()?)
+    }
+}

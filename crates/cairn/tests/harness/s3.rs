@@ -1,0 +1,72 @@
+//! The least of an S3 client. It never retries.
+
+use std::time::Duration;
+
+use cairn::Manifest;
+use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+const SIGNED_FOR: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct S3 {
+    agent: Agent,
+    bucket: Bucket,
+    credentials: Credentials,
+}
+
+impl S3 {
+    pub fn new(manifest: &Manifest, node: usize, bucket: &str) -> Self {
+        let url = manifest.nodes[node].s3.parse().unwrap();
+        Self {
+            agent: super::agent(),
+            bucket: Bucket::new(url, UrlStyle::Path, bucket.to_owned(), manifest.region.clone())
+                .unwrap(),
+            credentials: Credentials::new(&manifest.access_key, &manifest.secret_key),
+        }
+    }
+
+    pub fn with_key(self, id: &str, secret: &str) -> Self {
+        Self { credentials: Credentials::new(id, secret), ..self }
+    }
+
+    pub fn create_bucket(&self) -> Result<(), String> {
+        let url = self.bucket.create_bucket(&self.credentials).sign(SIGNED_FOR);
+        body(self.agent.put(url.as_str()).send_empty()).map(drop)
+    }
+
+    /// A presigned URL to put `key` with.
+    pub fn put_url(&self, key: &str) -> String {
+        self.bucket.put_object(Some(&self.credentials), key).sign(SIGNED_FOR).into()
+    }
+
+    pub fn put(&self, key: &str, bytes: &[u8]) -> Result<(), String> {
+        body(self.agent.put(self.put_url(key)).send(bytes)).map(drop)
+    }
+
+    /// `None` if there is no such key. No such bucket is an error.
+    pub fn get(&self, key: &str) -> Result<Option<Vec<u8>>, String> {
+        let url = self.bucket.get_object(Some(&self.credentials), key).sign(SIGNED_FOR);
+        match body(self.agent.get(url.as_str()).call()) {
+            Err(error) if error.contains("<Code>NoSuchKey<") => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    pub fn delete(&self, key: &str) -> Result<(), String> {
+        let url = self.bucket.delete_object(Some(&self.credentials), key).sign(SIGNED_FOR);
+        body(self.agent.delete(url.as_str()).call()).map(drop)
+    }
+}
+
+/// The body of a success, or what came instead.
+pub fn body(response: Result<Response<Body>, ureq::Error>) -> Result<Vec<u8>, String> {
+    let mut response = response.map_err(|error| error.to_string())?;
+    let body =
+        response.body_mut().with_config().read_to_vec().map_err(|error| error.to_string())?;
+    match response.status() {
+        status if status.is_success() => Ok(body),
+        status => Err(format!("{status}: {}", String::from_utf8_lossy(&body))),
+    }
+}

@@ -1,0 +1,69 @@
+//! The admin endpoint, and the commands that use it.
+
+use cairn::{Done, READY_PATH, WHOLE_PATH};
+
+use crate::harness::{Cluster, Signal, agent, body, cairn, eventually, succeeded};
+
+#[test]
+fn only_health_and_metrics_are_open_to_all() {
+    let cluster = Cluster::dev(&[]);
+    for path in [READY_PATH, WHOLE_PATH] {
+        cluster.admin_text(1, path).unwrap();
+    }
+    cluster.s3(1, "photos").create_bucket().unwrap();
+    let metrics = cluster.admin_text(1, "/metrics").unwrap();
+    for wanted in ["cairn_ready 1", "cairn_disk_flushes_total{disk=", "cairn_s3_requests_total{"] {
+        assert!(metrics.contains(wanted), "{wanted} is not in {metrics}");
+    }
+
+    let (url, token) = (&cluster.manifest.nodes[1].admin, &cluster.manifest.admin_token);
+    let ask = |path: &str, authorization: &str| {
+        let request = agent().post(format!("{url}{path}")).header("authorization", authorization);
+        body(request.content_type("application/json").send(r#"{"command": "scrub"}"#))
+    };
+    let nearly = format!("Bearer {}", &token[1..]);
+    for path in ["/v1/commands", "/v1/status", "/", "/health/../v1/status"] {
+        for authorization in ["", "Bearer ", &nearly, token] {
+            assert!(ask(path, authorization).unwrap_err().starts_with("401"));
+        }
+    }
+    ask("/v1/commands", &format!("Bearer {token}")).unwrap();
+}
+
+#[test]
+fn status_and_health_say_which_node_is_down() {
+    let mut cluster = Cluster::dev(&[]);
+    let by_config =
+        cairn().args(["admin", "status", "--config"]).arg(cluster.config_path(2)).output();
+    assert!(succeeded(by_config.unwrap()).unwrap().starts_with("Whole"));
+
+    cluster.end(0, Signal::KILL);
+    assert!(cluster.admin_text(1, WHOLE_PATH).is_err());
+    let table = cluster.admin(&["status"]).unwrap();
+    assert!(table.starts_with("NOT WHOLE") && table.contains("n1 (silent)"), "{table}");
+
+    cluster.start(0);
+    assert!(cluster.admin(&["wait"]).unwrap().starts_with("Whole"));
+}
+
+#[test]
+fn a_key_works_on_every_node_until_it_is_revoked() {
+    let cluster = Cluster::dev(&[]);
+    let made = cluster.admin(&["create-key", "backups", "--json"]).unwrap();
+    let key = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
+    let s3 = cluster.s3(2, "photos").with_key(&key.id, &key.secret);
+    s3.create_bucket().unwrap();
+    let listed = cluster.admin(&["keys"]).unwrap();
+    assert!(
+        listed.contains(&key.id) && listed.contains("backups") && !listed.contains(&key.secret)
+    );
+
+    assert!(cluster.admin(&["revoke-key", &key.id]).unwrap_err().contains("--yes"));
+    s3.put("still", b"allowed").unwrap();
+    cluster.admin(&["revoke-key", &key.id, "--yes"]).unwrap();
+    eventually("the key to be refused", || match s3.get("still") {
+        Err(refusal) if refusal.starts_with("403") => Ok(()),
+        other => Err(format!("{other:?}")),
+    });
+    assert!(cluster.logs().iter().all(|(_, log)| !log.contains(&key.secret)));
+}

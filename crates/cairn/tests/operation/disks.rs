@@ -1,0 +1,94 @@
+//! Disks that fail, go missing or are not ours, outside `dev`.
+
+use std::fs;
+use std::path::Path;
+
+use cairn::{DiskState, Status};
+use cairn_disk::{Control, Faults};
+
+use crate::NO_FAILURES;
+use crate::harness::{Cluster, EtcdCluster, Load, Signal};
+
+/// Of the latest disk at `path`.
+pub fn state(status: &Status, path: &Path) -> Option<(DiskState, usize)> {
+    let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
+    disks.rfind(|disk| disk.path == path).map(|disk| (disk.state, disk.partitions))
+}
+
+/// Waits until the cluster is whole, with `path` holding its part.
+pub fn wait_until_in_service(cluster: &Cluster, path: &Path) {
+    cluster.wait_for_status("a disk to be in service", |status| {
+        status.troubles.is_empty() && matches!(state(status, path), Some((DiskState::Up, 1..)))
+    });
+}
+
+#[test]
+fn one_failed_disk_does_not_take_its_node_down_and_is_replaced_online() {
+    let cluster = Cluster::dev(&["--faults"]);
+    let (pid, disk) = (cluster.pid(0), &cluster.manifest.nodes[0].disks[0]);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    let failed =
+        Control { faults: Faults { failed: true, ..Faults::default() }, ..Control::default() };
+    failed.apply_to(disk).unwrap();
+    cluster.wait_for_status("its partitions to be rebuilt on the node's other disk", |status| {
+        status.troubles.is_empty()
+            && state(status, disk)
+                .is_some_and(|(state, partitions)| state != DiskState::Up && partitions == 0)
+    });
+    load.wait_for_progress();
+
+    fs::remove_file(disk).unwrap();
+    Control::default().apply_to(disk).unwrap();
+    cluster.admin(&["replace", "n1", disk.to_str().unwrap(), "--yes"]).unwrap();
+    wait_until_in_service(&cluster, disk);
+    assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
+    assert_eq!(cluster.pid(0), pid);
+}
+
+#[test]
+fn missing_blank_and_foreign_disks_are_formatted_only_when_asked() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 4);
+    let load = Load::start(&cluster, &[0, 1]);
+    let [missing, foreign] = [0, 1].map(|disk| cluster.manifest.nodes[3].disks[disk].clone());
+    let somebody_elses = "a file system".repeat(6_000_000);
+    cluster.end(3, Signal::TERM);
+    fs::rename(&missing, missing.with_extension("unplugged")).unwrap();
+    fs::write(&foreign, &somebody_elses).unwrap();
+
+    cluster.spawn(3, &[]);
+    let says = |status: &Status, path: &Path, words: &str| {
+        let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
+        disks.any(|disk| {
+            disk.path == path && disk.problem.as_ref().is_some_and(|why| why.contains(words))
+        })
+    };
+    cluster.wait_for_status("both to be reported", |status| {
+        says(status, &missing, "does not exist") && says(status, &foreign, "not a Cairn disk")
+    });
+    assert!(!missing.exists());
+    assert!(
+        cluster
+            .admin(&["add", "n4", foreign.to_str().unwrap(), "--yes"])
+            .unwrap_err()
+            .contains("not a Cairn disk")
+    );
+    assert!(fs::read(&foreign).unwrap() == somebody_elses.as_bytes());
+
+    // A disk that was only away is taken back as it is.
+    fs::rename(missing.with_extension("unplugged"), &missing).unwrap();
+    cluster.end(3, Signal::TERM);
+    let blank = foreign;
+    fs::File::create(&blank).unwrap().set_len(128 << 20).unwrap();
+    cluster.start(3);
+    let status = cluster.wait_for_status("the blank one to be rebuilt elsewhere", |status| {
+        status.troubles.is_empty() && says(status, &blank, "blank")
+    });
+    let disks = status.nodes.iter().flat_map(|node| &node.disks);
+    assert!(disks.filter_map(|disk| disk.id).all(|id| id <= 8), "{status:#?}");
+    assert!(fs::read(&blank).unwrap().iter().all(|&byte| byte == 0));
+
+    cluster.admin(&["replace", "n4", blank.to_str().unwrap(), "--yes"]).unwrap();
+    wait_until_in_service(&cluster, &blank);
+    assert_eq!(load.finish(&cluster, 3), NO_FAILURES);
+}

@@ -1,0 +1,105 @@
+//! A cluster under load, while its etcd suffers.
+
+use cairn::{Done, WHOLE_PATH};
+
+use crate::NO_FAILURES;
+use crate::harness::{Cluster, EtcdCluster, Load, MEMBERS, Signal, eventually};
+
+/// Succeeds only by changing the map.
+fn create_bucket(cluster: &Cluster, node: usize, name: &str) {
+    eventually("a bucket to be created", || match cluster.s3(node, name).create_bucket() {
+        Err(refusal) if !refusal.contains("BucketAlready") => Err(refusal),
+        _ => Ok(()),
+    });
+}
+
+fn wait_for_complaint(cluster: &Cluster, node: usize, words: &str) {
+    eventually(words, || match cluster.admin_text(node, WHOLE_PATH) {
+        Err(why) if why.contains(words) => Ok(()),
+        other => Err(format!("{other:?}")),
+    });
+}
+
+#[test]
+fn no_request_fails_while_each_member_and_then_all_of_etcd_is_down() {
+    let mut etcd = EtcdCluster::start_with_tls();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    for member in 0..MEMBERS {
+        etcd.kill(member);
+        create_bucket(&cluster, member, &format!("without-{member}"));
+        etcd.start_all();
+    }
+    cluster.wait_until_whole();
+
+    etcd.kill_all();
+    cluster.s3(0, "refused").create_bucket().unwrap_err();
+    for node in 0..3 {
+        eventually("the outage to be noticed", || {
+            let metrics = cluster.admin_text(node, "/metrics")?;
+            if metrics.contains("cairn_registry_up 0") { Ok(()) } else { Err(metrics) }
+        });
+        load.wait_for_progress();
+    }
+    assert_eq!(load.take_failures(), NO_FAILURES);
+
+    // The cluster can change again afterwards: a crash is recorded and healed.
+    etcd.start_all();
+    cluster.end(2, Signal::KILL);
+    load.wait_for_progress();
+    cluster.start(2);
+    cluster.wait_until_whole();
+    load.finish(&cluster, 2);
+}
+
+#[test]
+fn lost_data_is_rebuilt_from_the_nodes_while_they_serve() {
+    let mut etcd = EtcdCluster::start();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    assert!(
+        cluster.admin(&["rebuild-registry", "--yes"]).is_err(),
+        "a healthy registry was replaced"
+    );
+
+    etcd.wipe();
+    (0..3).for_each(|node| wait_for_complaint(&cluster, node, "holds no map"));
+    load.wait_for_progress();
+    assert_eq!(load.take_failures(), NO_FAILURES);
+
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    cluster.wait_until_whole();
+    create_bucket(&cluster, 1, "afterwards");
+    load.finish(&cluster, 2);
+}
+
+#[test]
+fn an_old_backup_is_noticed_even_by_nodes_that_restart_and_nothing_goes_back() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    let made = cluster.admin(&["create-key", "leaked", "--json"]).unwrap();
+    let leaked = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
+    etcd.back_up();
+    create_bucket(&cluster, 0, "newer");
+    let newer = cluster.s3(0, "newer");
+    newer.put("key", b"value").unwrap();
+    cluster.admin(&["revoke-key", &leaked.id, "--yes"]).unwrap();
+
+    // A node's copy of the map may lag by a second. One that stops cleanly brings it up to date.
+    for (node, signal) in [(1, Signal::KILL), (2, Signal::KILL), (0, Signal::TERM)] {
+        cluster.end(node, signal);
+    }
+    etcd.restore();
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    wait_for_complaint(&cluster, 0, "restore");
+    cluster.wait_for_status("every node to answer", |status| {
+        status.nodes.iter().all(|node| node.answers)
+    });
+
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    cluster.wait_until_whole();
+    assert_eq!(newer.get("key"), Ok(Some(b"value".into())));
+    assert!(newer.with_key(&leaked.id, &leaked.secret).get("key").unwrap_err().starts_with("403"));
+    load.finish(&cluster, 1);
+}

@@ -1,0 +1,15 @@
+//! Starting, stopping, configuring and operating clusters of real processes.
+
+#![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
+
+mod admin;
+mod configuration;
+mod dev;
+mod disks;
+mod etcd;
+#[path = "../harness/mod.rs"]
+mod harness;
+mod membership;
+
+/// What [`harness::Load`] gives when no request failed.
+const NO_FAILURES: [String; 0] = [];
