@@ -147,6 +147,11 @@ impl Visit<'_> {
         if route.epoch > self.target.epoch && map.obeys(Rule::Fencing) {
             return Err(Refusal::Stale(route.epoch));
         }
+        // Both maps are recent enough and yet they differ, so they are of two histories: a registry
+        // was restored from a backup, and changed before that was noticed.
+        if route.epoch < self.target.epoch {
+            return Err(Refusal::Unreachable);
+        }
         // A disk that is not a member knows nothing of the key, which is not to say it is absent.
         route.seat_of(self.replica.disk).ok_or(Refusal::Unreachable)?;
         // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not.
