@@ -24,6 +24,11 @@ impl Node {
         size_bytes: u64,
     ) -> Result<Version, Error> {
         let bound = self.inquire(key, Goal::Bound).await?;
+        // Only a registry that has gone back in time can do this. The write would be superseded.
+        if bound.holding.is_some_and(|stat| stat.version.epoch > bound.route.epoch.0) {
+            tracing::error!("{key:?} is from a later epoch than the map; rebuild the registry");
+            return Err(Error::Unavailable);
+        }
         // From here on the version never changes. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
         let version = Version {

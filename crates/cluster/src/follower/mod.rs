@@ -1,10 +1,11 @@
 //! This node's copy of the map: following the registry, and proposing changes to it.
 
+mod divergence;
 mod propose;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
@@ -16,6 +17,7 @@ use tokio::sync::Notify;
 use crate::Env;
 use crate::backoff::Backoff;
 
+pub(crate) use divergence::Standing;
 pub use propose::ProposeError;
 
 /// How many deltas are kept for peers that missed them and cannot reach the registry.
@@ -34,6 +36,7 @@ pub(crate) struct Follower {
     last_read: tokio::sync::Mutex<(u64, Result<(), Error>)>,
     reads_begun: AtomicU64,
     problem: Mutex<Option<Error>>,
+    has_disowned: AtomicBool,
     proposals: propose::Queue,
 }
 
@@ -54,6 +57,7 @@ impl Follower {
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
             problem: Mutex::new(None),
+            has_disowned: AtomicBool::new(false),
             proposals: propose::Queue::default(),
         }))
     }
@@ -132,7 +136,7 @@ impl Follower {
             if entry.position.epoch <= log.head.epoch {
                 continue;
             }
-            if entry.position != log.head.after(&entry.delta) {
+            if entry.position != log.head.after(&entry.delta) || entry.delta.is_empty() {
                 break;
             }
             // Its proposer applied it to this very map, so only another release could disagree.
@@ -175,8 +179,7 @@ impl Follower {
     /// Takes in what the registry answered.
     async fn digest(&self, answer: Result<Tail, Error>) -> Result<(), Error> {
         let answer = match answer {
-            // A registry that was rebuilt from the nodes starts anew, beyond all their epochs.
-            Err(Error::Diverged(head)) if self.is_succeeded_by(head) => {
+            Err(Error::Diverged(head)) if divergence::is_successor(head, self.head().0) => {
                 self.env.registry.read(None).await
             }
             answer => answer,
@@ -198,23 +201,19 @@ impl Follower {
         outcome
     }
 
-    fn is_succeeded_by(&self, other: Position) -> bool {
-        let head = self.log.lock().head;
-        other.lineage != head.lineage && other.epoch > head.epoch
-    }
-
     async fn watch(&self) {
         let mut backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
         loop {
             let head = self.log.lock().head;
-            // After a failure a plain read shows at once that all is well again.
-            let outcome = match self.problem() {
-                Some(_) => self.refresh().await.map(drop),
-                None => self.digest(self.env.registry.watch(head).await).await,
-            };
-            match outcome {
-                Ok(()) => backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY),
-                Err(_) => self.env.runtime.sleep(backoff.next_delay()).await,
+            let watched = async { self.digest(self.env.registry.watch(head).await).await.is_ok() };
+            // After a failure, a plain read shows at once what is wrong, or that nothing is.
+            let level = (self.problem().is_none() && watched.await)
+                || self.standing().await == Some(Standing::Level);
+            if level {
+                self.has_disowned.store(false, SeqCst);
+                backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
+            } else {
+                self.env.runtime.sleep(backoff.next_delay()).await;
             }
         }
     }

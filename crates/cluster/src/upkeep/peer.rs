@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sync::{Digest, Slices};
 use super::{Host, NodeReport, OperationError};
+use crate::follower::Standing;
 use crate::message::{Refusal, Reply, Request};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,8 +41,8 @@ pub(crate) enum Answer {
     /// In key order; and where to go on from, if short of the end.
     Entries(Vec<(Key, Stat)>, Option<Key>),
     Report(NodeReport),
-    /// Whether the registry lacks something that this node has seen, and the node's epoch.
-    Standing(bool, Epoch),
+    /// With the epoch of the node's map.
+    Standing(Standing, Epoch),
     Refounded(Result<(), OperationError>),
 }
 
@@ -77,7 +78,10 @@ impl Host {
                 self.serving.lock().values().for_each(|disk| disk.scrub_now.notify_one());
                 Ok(Answer::Done)
             }
-            Question::Standing => Ok(self.standing().await),
+            Question::Standing => {
+                let standing = self.follower().standing().await.ok_or(Refusal::Unreachable)?;
+                Ok(Answer::Standing(standing, self.node.map().epoch()))
+            }
             Question::Refound { without } => Ok(Answer::Refounded(self.refound(&without).await)),
         }
     }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 
 use super::{Answer, Host, OperationError, Question};
 use crate::Env;
+use crate::follower::Standing;
 
 /// Starts a cluster with `map`. It is a [`Conflict`](Error::Conflict) if the registry has one.
 pub async fn found(env: &Env, map: &Map) -> Result<(), Error> {
@@ -28,12 +29,6 @@ impl Host {
             Some(Answer::Refounded(outcome)) => outcome,
             _ => Err(self.unanswered(best)),
         }
-    }
-
-    pub(super) async fn standing(&self) -> Answer {
-        let cut_off =
-            matches!(self.follower().refresh().await, Err(Error::Empty | Error::Diverged(_)));
-        Answer::Standing(cut_off, self.node.map().epoch())
     }
 
     /// Replaces what the registry holds by this node's map.
@@ -64,13 +59,13 @@ impl Host {
         let asked = nodes.into_iter().filter(|node| !without.contains(node));
         let standings = join_all(asked.map(|node| async move {
             match self.ask(node, Question::Standing).await {
-                Some(Answer::Standing(cut_off, epoch)) => Ok((cut_off, epoch, node)),
+                Some(Answer::Standing(standing, epoch)) => Ok((standing, epoch, node)),
                 _ => Err(self.unanswered(node)),
             }
         }));
         let standings: Result<Vec<_>, _> = standings.await.into_iter().collect();
         match standings?.into_iter().max() {
-            Some((true, _, node)) => Ok(node),
+            Some((Standing::Stalled | Standing::Ahead, _, node)) => Ok(node),
             _ => Err(OperationError::RegistryIsSound),
         }
     }
