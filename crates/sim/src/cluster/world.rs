@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::{NodeReport, Operation, Replica};
+use cairn_cluster::{NodeReport, Operation, OperationError, Replica};
 use cairn_disk::Image;
 use cairn_map::registry::{Call, Position, Snapshot};
 use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Map, NodeId, PartitionId};
@@ -176,7 +176,13 @@ impl World {
     pub async fn tend_registry(&self) {
         if self.registry.has_amnesia() {
             let rebuild = Operation::RebuildRegistry { without: Vec::new() };
-            self.operate(self.any_machine().id, rebuild).await.ok();
+            let restorations = self.registry.restorations();
+            let outcome = self.operate(self.any_machine().id, rebuild).await;
+            if outcome == Err(OperationError::RegistryIsSound.to_string())
+                && restorations == self.registry.restorations()
+            {
+                self.registry.forget_amnesia();
+            }
         }
     }
 

@@ -29,19 +29,28 @@ struct Shared {
 
 struct Contents {
     state: State,
-    /// The last map that was written, even if the registry has since lost it.
+    /// The last map that was written, even if the registry has since lost it, or gone on from an
+    /// earlier one.
     latest: Arc<Map>,
     /// The maps written since [`SimRegistry::take_maps`] was last called.
     unseen: Vec<Arc<Map>>,
     controller: Option<NodeId>,
     amnesia: bool,
+    restorations: u32,
+}
+
+impl Contents {
+    fn publish(&mut self, map: Map) {
+        self.latest = map.into();
+        self.unseen.push(self.latest.clone());
+    }
 }
 
 impl SimRegistry {
     /// One that holds no log yet. `first` is the map that is about to found it.
     pub fn new(network: Network, first: Map) -> Self {
-        let (state, unseen, controller, amnesia) = Default::default();
-        let contents = Contents { state, latest: first.into(), unseen, controller, amnesia };
+        let (state, unseen, controller, amnesia, restorations) = Default::default();
+        let contents = Contents { state, latest: first.into(), unseen, controller, amnesia, restorations };
         Self(Arc::new(Shared { network, contents: contents.into(), changed: Notify::new() }))
     }
 
@@ -75,6 +84,11 @@ impl SimRegistry {
         self.0.contents.lock().amnesia
     }
 
+    /// How often it has been [restored](Self::restore).
+    pub fn restorations(&self) -> u32 {
+        self.0.contents.lock().restorations
+    }
+
     /// What every node last reported.
     pub fn reports(&self) -> Vec<Report> {
         self.0.contents.lock().state.reports(None)
@@ -89,6 +103,7 @@ impl SimRegistry {
     pub fn restore(&self, state: State) {
         let mut contents = self.0.contents.lock();
         contents.amnesia |= contents.state.head() != state.head();
+        contents.restorations += 1;
         contents.state = state;
         self.0.changed.notify_waiters();
     }
@@ -97,14 +112,18 @@ impl SimRegistry {
     pub fn execute(&self, call: Call) -> Result<Answer, Error> {
         let mut contents = self.0.contents.lock();
         let answer = contents.state.execute(call.clone(), executor::now())?;
+        if matches!(call, Call::Found { .. } | Call::Append { .. }) {
+            self.0.changed.notify_waiters();
+        }
         let map = match (call, &answer) {
             (Call::Found { .. }, _) => {
                 contents.amnesia = false;
                 replay(&contents.state)
             }
-            (Call::Append { .. }, _) if contents.amnesia => {
-                tracing::info!(path = "a restored registry was appended to");
-                replay(&contents.state)
+            (Call::Append { after, delta }, _) if contents.amnesia => {
+                let changes = Change::decode(&delta);
+                tracing::info!(path = "a restored registry forked", "{}: {changes:?}", after.epoch);
+                return Ok(answer);
             }
             (Call::Append { delta, .. }, _) => advance(Map::clone(&contents.latest), &delta),
             (_, Answer::Holder(holder)) => {
@@ -113,11 +132,17 @@ impl SimRegistry {
             }
             _ => return Ok(answer),
         };
-        let map = Arc::new(map);
-        contents.unseen.push(map.clone());
-        contents.latest = map;
-        self.0.changed.notify_waiters();
+        contents.publish(map);
         Ok(answer)
+    }
+
+    /// No node knew of more than the restored log has, so that is the true one from now on.
+    pub fn forget_amnesia(&self) {
+        let mut contents = self.0.contents.lock();
+        if std::mem::take(&mut contents.amnesia) {
+            let map = replay(&contents.state);
+            contents.publish(map);
+        }
     }
 
     async fn exchange(self, from: NodeId, call: Call) -> Option<Result<Answer, Error>> {

@@ -17,7 +17,7 @@ impl Storm {
         let settled = self.world.map().nodes().count() == machines;
         if dice::chance(0.5) && machine.drives().len() < MAX_DRIVES && machine.host().is_some() {
             machine.add_drive();
-        } else if machines < MAX_NODES && settled && !self.registry_restored.get() {
+        } else if machines < MAX_NODES && settled && self.world.registry.restorations() == 0 {
             self.world.add_machine(self.world.layout.drives).start();
         }
     }

@@ -66,7 +66,6 @@ pub struct Storm {
     /// The longest that one fault lasts.
     longest_fault: Duration,
     casualty: Cell<Option<disks::Casualty>>,
-    registry_restored: Cell<bool>,
 }
 
 impl Storm {
@@ -82,8 +81,7 @@ impl Storm {
             world.allowances.become_reckless();
         }
         let ends_at = executor::now() + duration;
-        let (casualty, registry_restored) = Default::default();
-        let storm = Rc::new(Self { world, ends_at, longest_fault, casualty, registry_restored });
+        let storm = Rc::new(Self { world, ends_at, longest_fault, casualty: Cell::new(None) });
 
         let mut raging = Vec::new();
         while let Some(&&(name, _, strike)) = dice::pick(&weighted) {

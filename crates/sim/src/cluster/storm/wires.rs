@@ -71,7 +71,6 @@ impl Storm {
             return;
         }
         tracing::info!("the registry goes back to {:?}", state.head());
-        self.registry_restored.set(true);
         self.world.allowances.note_lost_reports();
         self.world.registry.restore(state);
         self.endure().await;
