@@ -28,6 +28,7 @@ impl Host {
                 }
                 self.sleep(step).await;
             }
+            self.gather_strays(disk).await;
         }
     }
 }

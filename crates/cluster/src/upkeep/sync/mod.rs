@@ -18,6 +18,7 @@ mod recent;
 mod round;
 mod seal;
 mod source;
+mod strays;
 
 pub(super) use digests::Digests;
 pub(crate) use digests::{Digest, Slices};
