@@ -2,20 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use cairn_cluster::key::Parsed;
 use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
+use cairn_disk::Image;
 use cairn_map::{Disk, DiskId, Partition};
 use cairn_store::Key;
 
 use super::machinery::executor::{self, Scheduling};
 use super::oracle::Autopsy;
 use super::world::{until, until_nothing};
-use super::{Value, World};
+use super::{Machine, Value, World, ms};
 use crate::Violation;
 
 /// Further ahead than any clock has jumped, so that every upload is seen to be abandoned.
 const MUCH_LATER_MS: i64 = 24 * 3_600_000;
+
+/// How long a drive that does not open is given to recover.
+const HOPE: Duration = ms(5000);
 
 impl World {
     /// Checks every promise that can only be checked at the end.
@@ -34,9 +39,15 @@ impl World {
         tracing::info!("FINALE: the cluster must heal");
         executor::set_scheduling(Scheduling { stall_chance: 0.0, ..self.layout.scheduling });
         self.machines().iter().for_each(|machine| machine.start());
+        let lifted_at = executor::now();
         until("every request has ended", || self.requests_in_flight() == 0).await?;
         until_nothing(async || {
-            self.machines().iter().for_each(|machine| machine.offer_drives());
+            for machine in self.machines() {
+                machine.offer_drives();
+                if executor::now() > lifted_at + HOPE {
+                    self.replace_dead_drives(&machine);
+                }
+            }
             self.tend_registry().await;
             let map = self.map();
             let unproven = |(id, it): (_, &Partition)| {
@@ -52,6 +63,17 @@ impl World {
                 .or_else(|| map.moving().next().map(|id| format!("{id} is still moving")))
         })
         .await
+    }
+
+    /// A drive that has rotted so far that it cannot even be opened is for people to replace.
+    fn replace_dead_drives(&self, machine: &Machine) {
+        for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
+            if state.to_string().contains("is unreadable); replace it") {
+                tracing::info!(path = "an operator had to replace a drive");
+                self.roll_back(machine.id, Machine::slot(&path), Image::default());
+                machine.start();
+            }
+        }
     }
 
     /// First gives the cluster a last chance to answer wrongly where it should refuse.

@@ -68,6 +68,11 @@ impl Machine {
         slot.to_string()
     }
 
+    /// The inverse of [`path`](Self::path).
+    pub fn slot(path: &str) -> usize {
+        path.parse().expect("a path is a slot")
+    }
+
     /// Its process, if it has one.
     pub fn life(&self) -> Option<Life> {
         self.life.borrow().clone()

@@ -109,8 +109,7 @@ impl World {
 
     /// The drive that `disk` was last seen on.
     pub fn drive(&self, disk: &Disk) -> Drive {
-        let slot: usize = disk.path.parse().expect("a path is a slot");
-        self.machine(disk.node).drives()[slot].clone()
+        self.machine(disk.node).drives()[Machine::slot(&disk.path)].clone()
     }
 
     /// `disk`, if its node serves it.

@@ -50,7 +50,8 @@ impl SimRegistry {
     /// One that holds no log yet. `first` is the map that is about to found it.
     pub fn new(network: Network, first: Map) -> Self {
         let (state, unseen, controller, amnesia, restorations) = Default::default();
-        let contents = Contents { state, latest: first.into(), unseen, controller, amnesia, restorations };
+        let contents =
+            Contents { state, latest: first.into(), unseen, controller, amnesia, restorations };
         Self(Arc::new(Shared { network, contents: contents.into(), changed: Notify::new() }))
     }
 

@@ -60,9 +60,13 @@ impl Storm {
     }
 
     pub(super) async fn registry_restore(&self) {
-        let backup = self.world.registry.backup();
+        let registry = &self.world.registry;
+        let (backup, restorations) = (registry.backup(), registry.restorations());
         self.endure().await;
-        self.restore_registry(backup).await;
+        // A backup from before another restoration could be ahead of the log that it replaces.
+        if registry.restorations() == restorations && !registry.has_amnesia() {
+            self.restore_registry(backup).await;
+        }
     }
 
     async fn restore_registry(&self, state: State) {
