@@ -121,6 +121,11 @@ impl SimRegistry {
                 contents.amnesia = false;
                 replay(&contents.state)
             }
+            // A node that knows better ends a restored log like this.
+            (Call::Append { delta, .. }, _) if delta.is_empty() => {
+                contents.amnesia = true;
+                return Ok(answer);
+            }
             (Call::Append { after, delta }, _) if contents.amnesia => {
                 let changes = Change::decode(&delta);
                 tracing::info!(path = "a restored registry forked", "{}: {changes:?}", after.epoch);
