@@ -1,0 +1,116 @@
+//! The steps from one state to the next.
+
+use crate::{Disk, Disks};
+
+/// One atomic step. A number is a client's place in [`Bounds::requests`](crate::Bounds::requests).
+///
+/// A call and its reply are one step. That loses nothing, as a coordinator that gets a reply late
+/// only takes its next step late.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    /// A client's coordinator asks a disk for its version. The first time, the request begins.
+    Ask(usize, Disk),
+    /// A request begins at the node whose map is stale.
+    BeginStale(usize),
+    /// A commit reaches a disk, which says that it has received it.
+    Deliver(usize, Disk),
+    /// A commit or a write-back reaches a disk, which flushes it and says so.
+    Store(usize, Disk),
+    /// A coordinator catches up with the map.
+    Refresh(usize),
+
+    /// A disk flushes of its own accord.
+    Flush(Disk),
+    /// A disk gets one of the writes that nobody waits for any more.
+    Straggle(Disk, usize),
+    /// A disk drops a tombstone that is below the floor.
+    DropTombstone(Disk),
+
+    /// A disk that is behind fences the partition, so that a round can clear the record.
+    BeginRound(Disk),
+    /// A disk reads the map and chooses the sources of a round.
+    StartRound(Disk, Disks),
+    /// The first disk, in its round, copies from the second.
+    Copy(Disk, Disk),
+    /// The record of a disk's round reaches the map.
+    FinishRound(Disk),
+    /// A disk gives up its round.
+    AbandonRound(Disk),
+    /// A disk that was given up is heard from.
+    Return(Disk),
+    /// The controller starts to move the seat of the first disk, which is gone, to the second.
+    Rebuild(Disk, Disk),
+    /// The controller gives away the seats of two or three lost disks to these.
+    Reseat(Disks),
+
+    /// Something that a search allows only so many times.
+    Fault(Fault),
+}
+
+/// A failure, or a change that nothing forces.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    /// A disk loses what it had not flushed, and opens again.
+    Crash(Disk),
+    /// A disk stops cleanly, and opens again.
+    Restart(Disk),
+    /// A disk opens without writes that it had flushed, but too few to be found out.
+    RollBack(Disk),
+    /// A disk fails, or opens blank or plainly old.
+    Destroy(Disk),
+    /// An operator says that a disk is lost, though it still runs.
+    Declare(Disk),
+    /// A disk is out of touch for so long that it is given up. It may still be serving.
+    GiveUp(Disk),
+    /// Some coordinator tires of waiting for a disk, and records it as behind.
+    MarkBehind(Disk),
+    /// A seat starts to move from the first disk to the second.
+    Move(Disk, Disk),
+    /// The move is cancelled.
+    CancelMove,
+    /// Every epoch so far is sealed, without the minutes of grace.
+    Seal,
+    /// The partition splits, and the key is in the new half.
+    Split,
+    /// A node stops following the map.
+    Lag,
+}
+
+/// Leave for one [`Fault`] of the same name, to any disk and at any time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, clap::ValueEnum)]
+#[expect(missing_docs, reason = "each is documented as a fault")]
+pub enum Allow {
+    Crash,
+    Restart,
+    RollBack,
+    Destroy,
+    Declare,
+    GiveUp,
+    MarkBehind,
+    Move,
+    CancelMove,
+    Seal,
+    Split,
+    Lag,
+    /// Any one of the others.
+    Any,
+}
+
+impl Fault {
+    pub(crate) fn needs(self) -> Allow {
+        match self {
+            Self::Crash(_) => Allow::Crash,
+            Self::Restart(_) => Allow::Restart,
+            Self::RollBack(_) => Allow::RollBack,
+            Self::Destroy(_) => Allow::Destroy,
+            Self::Declare(_) => Allow::Declare,
+            Self::GiveUp(_) => Allow::GiveUp,
+            Self::MarkBehind(_) => Allow::MarkBehind,
+            Self::Move(..) => Allow::Move,
+            Self::CancelMove => Allow::CancelMove,
+            Self::Seal => Allow::Seal,
+            Self::Split => Allow::Split,
+            Self::Lag => Allow::Lag,
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Gets, puts and deletes, as their coordinators carry them out.
+//!
+//! A request begins at its first step, and ends the moment that it may. Beginning earlier or ending
+//! later would only excuse more histories. A coordinator that dies is one that takes no more steps.
+
+use std::sync::Arc;
+
+use cairn_map::Rule;
+
+use crate::disk::{Holding, Record, Straggler};
+use crate::view::View;
+use crate::{Action, Disk, Disks, Value, World};
+
+/// What a client asks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, clap::ValueEnum)]
+pub enum Request {
+    /// Reads the key.
+    Get,
+    /// Writes a value that nobody else does.
+    Put,
+    /// Writes a tombstone.
+    Delete,
+}
+
+impl Request {
+    pub(crate) fn writes(self, client: usize) -> Option<Value> {
+        match self {
+            Self::Get => None,
+            Self::Put => Some(Value::Of(client as u8)),
+            Self::Delete => Some(Value::Absent),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) enum Client {
+    Waiting(Request),
+    Busy(Attempt),
+    Done,
+}
+
+/// A request's progress within one epoch.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Attempt {
+    pub request: Request,
+    pub view: Arc<View>,
+    pub phase: Phase,
+    /// The newest answer so far, and then what is being written.
+    pub record: Holding,
+    /// Those that have answered, and then those that have received the commit.
+    pub heard: Disks,
+    /// Those that have said that `record`, or something newer, is durable.
+    pub holders: Disks,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Phase {
+    Asking,
+    Committing,
+    WritingBack,
+}
+
+impl Attempt {
+    fn new(request: Request, view: Arc<View>, phase: Phase, record: Holding) -> Self {
+        Self { request, view, phase, record, heard: Disks::default(), holders: Disks::default() }
+    }
+}
+
+/// What a get that has settled on `holding` returns; `None` is an error.
+pub(crate) fn answer(view: &View, holding: Holding) -> Option<Value> {
+    let certain = view.doubt.is_none_or(|doubt| holding.is_some_and(|it| it.epoch >= doubt));
+    certain.then(|| holding.map_or(Value::Absent, |record| record.value))
+}
+
+impl World {
+    /// Whether a client's request has begun, and its coordinator is still at work on it.
+    pub fn is_under_way(&self, client: usize) -> bool {
+        matches!(self.clients[client], Client::Busy(_))
+    }
+
+    pub(crate) fn client_actions(&self, actions: &mut Vec<Action>) {
+        for (client, state) in self.clients.iter().enumerate() {
+            match state {
+                Client::Waiting(_) => {
+                    actions
+                        .extend(self.current.usable.iter().map(|disk| Action::Ask(client, disk)));
+                    actions.extend(self.stale.iter().map(|_| Action::BeginStale(client)));
+                }
+                Client::Busy(Attempt { view, phase, heard, holders, .. }) => {
+                    for disk in view.usable.iter().filter(|&disk| !holders.contains(disk)) {
+                        match (phase, heard.contains(disk)) {
+                            (Phase::Asking, false) => actions.push(Action::Ask(client, disk)),
+                            (Phase::Asking, true) => {}
+                            (Phase::Committing, false) => {
+                                actions.extend(
+                                    [Action::Deliver, Action::Store].map(|it| it(client, disk)),
+                                );
+                            }
+                            _ => actions.push(Action::Store(client, disk)),
+                        }
+                    }
+                    actions.extend(
+                        view.is_outdated_by(&self.current).then_some(Action::Refresh(client)),
+                    );
+                }
+                Client::Done => {}
+            }
+        }
+    }
+
+    pub(crate) fn begin(&mut self, client: usize, view: Arc<View>) -> Option<()> {
+        let Client::Waiting(request) = self.clients[client] else { return None };
+        Arc::make_mut(&mut self.register).begin(client, request);
+        self.advance(client, Attempt::new(request, view, Phase::Asking, None))
+    }
+
+    /// A get may take bytes from a disk that has no vote, and then counts it as a holder.
+    pub(crate) fn ask(&mut self, client: usize, disk: Disk) -> Option<()> {
+        if let Client::Waiting(_) = self.clients[client] {
+            self.begin(client, self.current.clone());
+        }
+        let mut attempt = self.attempt(client).filter(|it| it.phase == Phase::Asking)?;
+        let wanted = attempt.request == Request::Get || attempt.view.get(disk.id())?.votes;
+        self.reach(disk, &attempt.view).filter(|_| wanted)?;
+        let report = self.report(disk, &attempt.view);
+        if report > attempt.record {
+            (attempt.record, attempt.holders) = (report, Disks::default());
+        }
+        attempt.heard = attempt.heard.with(disk);
+        if report == attempt.record && attempt.request == Request::Get {
+            attempt.holders = attempt.holders.with(disk);
+        }
+        self.advance(client, attempt)
+    }
+
+    pub(crate) fn write(&mut self, client: usize, disk: Disk, flush: bool) -> Option<()> {
+        let mut attempt = self.attempt(client).filter(|it| it.phase != Phase::Asking)?;
+        let replica = self.reach(disk, &attempt.view)?;
+        replica.receive(attempt.record);
+        attempt.heard = attempt.heard.with(disk);
+        if flush {
+            replica.store(attempt.record);
+            attempt.holders = attempt.holders.with(disk);
+        }
+        self.advance(client, attempt)
+    }
+
+    /// Only a commit keeps anything: its version, and within one epoch its acknowledgements.
+    pub(crate) fn refresh(&mut self, client: usize) -> Option<()> {
+        let (attempt, view) = (self.attempt(client)?, self.current.clone());
+        if attempt.phase == Phase::Committing && attempt.view.epoch == view.epoch {
+            return self.advance(client, Attempt { view, ..attempt });
+        }
+        self.leave_stragglers(&attempt);
+        let next = match attempt.phase {
+            Phase::Committing => Attempt::new(attempt.request, view, attempt.phase, attempt.record),
+            _ => Attempt::new(attempt.request, view, Phase::Asking, None),
+        };
+        self.advance(client, next)
+    }
+
+    /// An attempt from an earlier epoch that too many disks would refuse can only start over.
+    pub(crate) fn retry_hopeless_attempts(&mut self) {
+        for client in 0..self.clients.len() {
+            let Client::Busy(Attempt { view, phase, heard, holders, .. }) = &self.clients[client]
+            else {
+                continue;
+            };
+            let willing = self.willing(view);
+            let (heard, holders) = (heard.union(willing), holders.union(willing));
+            let hopeful = match phase {
+                Phase::Asking => view.can_vouch(heard),
+                Phase::Committing => view.can_hold(holders) && view.excuses_all_but(heard),
+                Phase::WritingBack => view.can_hold(holders),
+            };
+            if !hopeful && view.epoch < self.current.epoch {
+                self.refresh(client);
+            }
+        }
+    }
+
+    fn attempt(&self, client: usize) -> Option<Attempt> {
+        let Client::Busy(attempt) = &self.clients[client] else { return None };
+        Some(attempt.clone())
+    }
+
+    /// Takes a request as far as it can go without another message.
+    fn advance(&mut self, client: usize, attempt: Attempt) -> Option<()> {
+        let Attempt { request, ref view, phase, record, heard, holders } = attempt;
+        self.clients[client] = match phase {
+            Phase::Asking if view.can_vouch(heard) => {
+                let next = match request.writes(client) {
+                    Some(value) => {
+                        let counter = record.map_or(0, |record| record.counter) + 1;
+                        let record =
+                            Record { epoch: view.epoch, counter, writer: client as u8, value };
+                        Attempt::new(request, view.clone(), Phase::Committing, Some(record))
+                    }
+                    None => Attempt { phase: Phase::WritingBack, heard: holders, ..attempt },
+                };
+                return self.advance(client, next);
+            }
+            Phase::WritingBack if view.can_hold(holders) || !self.obeys(Rule::WriteBack) => {
+                let value = answer(view, record);
+                self.past.glimpsed = self.past.glimpsed.max(value.and(record));
+                self.end(client, &attempt, value)
+            }
+            // Every replica would refuse it. Its outcome stays unknown.
+            Phase::Committing if record?.epoch < view.seal => Client::Done,
+            Phase::Committing if view.can_hold(holders) && view.excuses_all_but(heard) => {
+                self.past.acknowledged = self.past.acknowledged.max(record);
+                self.end(client, &attempt, request.writes(client))
+            }
+            _ => Client::Busy(attempt),
+        };
+        Some(())
+    }
+
+    fn end(&mut self, client: usize, attempt: &Attempt, value: Option<Value>) -> Client {
+        Arc::make_mut(&mut self.register).end(client, value);
+        self.leave_stragglers(attempt);
+        self.past.glimpsed.take_if(|&mut record| Some(record) <= self.past.acknowledged);
+        Client::Done
+    }
+
+    fn leave_stragglers(&mut self, attempt: &Attempt) {
+        if let Some(record) = attempt.record.filter(|_| attempt.phase != Phase::Asking) {
+            for disk in attempt.view.usable.iter() {
+                self[disk].stragglers.push(Straggler { record, sent_in: attempt.view.epoch });
+            }
+        }
+    }
+}

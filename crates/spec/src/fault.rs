@@ -1,0 +1,91 @@
+//! What goes wrong, and what operators and the controller change of their own accord.
+//!
+//! No state is needed for a disk that is down or cut off: it is one that takes no steps. So a crash
+//! happens at the moment at which the disk opens again.
+
+use std::sync::Arc;
+
+use cairn_map::{Change, Loss, Presence, Rule};
+
+use crate::disk::Replica;
+use crate::view::View;
+use crate::{Action, Allow, Disk, Fault, World};
+
+impl World {
+    pub(crate) fn fault_actions(&self, actions: &mut Vec<Action>) {
+        use Fault::*;
+        let mut offer = |fault: Fault| {
+            actions.extend(self.leave_for(fault.needs()).map(|_| Action::Fault(fault)))
+        };
+        [CancelMove, Seal, Split, Lag].into_iter().for_each(&mut offer);
+        for disk in self.current.usable.iter() {
+            let kinds = [Crash, Restart, RollBack, Destroy, Declare, GiveUp, MarkBehind];
+            kinds.into_iter().for_each(|kind| offer(kind(disk)));
+            self.spares().for_each(|to| offer(Move(disk, to)));
+        }
+    }
+
+    /// Which of the faults that are still allowed one of this kind would use up.
+    pub(crate) fn leave_for(&self, kind: Allow) -> Option<usize> {
+        self.allowed.iter().position(|&allowed| allowed == kind || allowed == Allow::Any)
+    }
+
+    pub(crate) fn suffer(&mut self, fault: Fault) -> Option<()> {
+        let view = self.current.clone();
+        self.allowed.remove(self.leave_for(fault.needs())?);
+        match fault {
+            Fault::Crash(disk) => {
+                self.past.crashed |= self[disk].unflushed.is_some();
+                self.reopen(disk, None)
+            }
+            Fault::Restart(disk) => {
+                self[disk].flush();
+                let opened_at = view.disk(disk).opened_at;
+                self.propose(Change::StopDisk { disk: disk.id(), opened_at, flush_count: 0 })?;
+                self.reopen(disk, Some(0))
+            }
+            Fault::RollBack(disk) if self[disk].durable == self[disk].stamped => None,
+            Fault::RollBack(disk) => {
+                self.past.roll_backs += 1;
+                self[disk].durable = self[disk].stamped;
+                self.reopen(disk, None)
+            }
+            Fault::Destroy(disk) => {
+                self.past.losses += 1;
+                self[disk] =
+                    Replica { destroyed: self.obeys(Rule::OldDisks), ..Replica::default() };
+                if !self[disk].destroyed {
+                    return self.reopen(disk, None);
+                }
+                self.rounds[disk as usize].take_if(|round| round.uncopied.len() > 0);
+                self.propose(Change::LoseDisk { disk: disk.id(), loss: Loss::Blank })
+            }
+            Fault::Declare(disk) => {
+                self.past.losses += 1;
+                self.past.declarations += 1;
+                self.propose(Change::LoseDisk { disk: disk.id(), loss: Loss::Declared })
+            }
+            Fault::GiveUp(disk) => self.set_presence(disk, Presence::GivenUp),
+            Fault::MarkBehind(disk) => self.propose(Change::MarkBehind { disk: disk.id() }),
+            Fault::Move(from, to) => self.start_move(from, to),
+            Fault::CancelMove => self.propose(Change::CancelMove { partition: view.partition }),
+            Fault::Seal => {
+                self.current = Arc::new(View::of(view.map.successor()));
+                let seal = self.current.map.epoch();
+                self.propose(Change::Seal { partition: view.partition, seal })
+            }
+            Fault::Split => self.propose(Change::Split { count: view.map.partition_count() }),
+            Fault::Lag => self.stale.replace(view).is_none().then_some(()),
+        }
+    }
+
+    fn reopen(&mut self, disk: Disk, closed: Option<u64>) -> Option<()> {
+        let stamp = self.current.disk(disk).stamp + 1;
+        self.propose(Change::OpenDisk { disk: disk.id(), path: String::new(), stamp, closed })?;
+        self.rounds[disk as usize].take_if(|round| round.uncopied.len() > 0);
+        let epoch = self.current.epoch;
+        let replica = &mut self[disk];
+        (replica.epoch, replica.unflushed, replica.stamped) = (epoch, None, replica.durable);
+        Some(())
+    }
+}

@@ -1,0 +1,175 @@
+//! Which states count as one.
+//!
+//! The search tells states apart by their hashes, so this is where it is kept small. Two states
+//! hash alike if they differ only in what can never affect a later step:
+//!
+//! - **The names of the disks.** Disks are hashed in the order of their own hashes.
+//! - **The numbers of epochs.** Epochs are only ever compared, so each is replaced by its rank, or by
+//!   the outcomes of the only comparisons that it will take part in.
+//!
+//! Leaving out something that does matter would hide states, though never invent a violation. A
+//! test therefore checks, on random walks, that states that hash alike have successors that do.
+
+use std::hash::{BuildHasher, Hash, Hasher};
+
+use cairn_map::Epoch;
+use foldhash::quality::{FixedState, FoldHasher};
+use smallvec::SmallVec;
+
+use crate::client::{Attempt, Client};
+use crate::disk::{Holding, Record};
+use crate::repair::Round;
+use crate::view::View;
+use crate::world::Past;
+use crate::{Disk, World};
+
+impl Hash for World {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let print = Print::new(self);
+        let own = Disk::ALL.map(|disk| digest(|out| print.disk(disk, out)));
+        let tie =
+            |round: &Round, disk| (round.sources.contains(disk), round.uncopied.contains(disk));
+        // Disks that are alike in themselves may still play different parts in a round.
+        let order = |disk| {
+            let ties = self.running_rounds().map(|(owner, round)| {
+                digest(|out| (own[owner as usize], tie(round, disk)).hash(out))
+            });
+            (ties.fold(own[disk as usize], u64::wrapping_add), disk)
+        };
+        let mut disks = Disk::ALL.map(order);
+        disks.sort_unstable();
+        state.write_u64(digest(|out| {
+            print.shared(out);
+            for (hash, disk) in disks {
+                hash.hash(out);
+                if let Some(round) = &self.rounds[disk as usize] {
+                    disks.map(|(_, source)| tie(round, source)).hash(out);
+                }
+            }
+        }));
+    }
+}
+
+type Digest = FoldHasher<'static>;
+
+fn digest(write: impl FnOnce(&mut Digest)) -> u64 {
+    let mut digest = FixedState::default().build_hasher();
+    write(&mut digest);
+    digest.finish()
+}
+
+type Epochs = SmallVec<[Epoch; 32]>;
+
+struct Print<'a> {
+    world: &'a World,
+    /// Every view that a request is made under, or may yet be.
+    views: SmallVec<[&'a View; 8]>,
+    /// The epochs in which requests can still arrive at a replica.
+    requests: Epochs,
+    /// Those, and the epochs of versions, seals, floors and doubts.
+    all: Epochs,
+}
+
+impl<'a> Print<'a> {
+    fn new(world: &'a World) -> Self {
+        let attempts = || attempts(world).map(|attempt| &attempt.view);
+        let views = [&world.current].into_iter().chain(&world.stale).chain(attempts());
+        let views: SmallVec<[&View; 8]> = views.map(|view| &**view).collect();
+        let rounds = || world.running_rounds().map(|(_, round)| round);
+        let stragglers = || world.replicas.iter().flat_map(|replica| &replica.stragglers);
+
+        let every_view = || views.iter().copied().chain(rounds().map(|round| &*round.began));
+        let mut requests: Epochs = every_view().map(|view| view.epoch).collect();
+        requests.extend(stragglers().map(|straggler| straggler.sent_in));
+
+        let mut all = requests.clone();
+        let held = world.replicas.iter().flat_map(|it| [it.durable, it.unflushed, it.stamped]);
+        let records = held
+            .chain(self::attempts(world).map(|attempt| attempt.record))
+            .chain(rounds().map(|round| round.stamped))
+            .chain(stragglers().map(|straggler| Some(straggler.record)))
+            .chain([world.past.acknowledged, world.past.glimpsed]);
+        all.extend(records.flatten().map(|record| record.epoch));
+        for view in every_view() {
+            all.extend([view.entry.seal, view.floor].into_iter().chain(view.doubt));
+        }
+        all.extend(world.current.entry.settled);
+        for epochs in [&mut requests, &mut all] {
+            epochs.sort_unstable();
+            epochs.dedup();
+        }
+        Self { world, views, requests, all }
+    }
+
+    fn rank(&self, epoch: Epoch) -> u8 {
+        self.all.iter().filter(|&&other| other < epoch).count() as u8
+    }
+
+    fn holding(&self, holding: Holding) -> impl Hash {
+        holding.map(|Record { epoch, counter, writer, value }| {
+            (self.rank(epoch), counter, writer, value)
+        })
+    }
+
+    fn view(&self, view: &View) -> impl Hash {
+        (
+            [view.epoch, view.entry.seal, view.floor].map(|it| self.rank(it)),
+            view.doubt.map(|it| self.rank(it)),
+        )
+    }
+
+    fn shared(&self, out: &mut Digest) {
+        let World { current, stale, clients, register, past, .. } = self.world;
+        let Past { acknowledged, glimpsed, crashed, roll_backs, losses, .. } = *past;
+        register.hash(out);
+        [acknowledged, glimpsed].map(|holding| self.holding(holding)).hash(out);
+        (&self.world.allowed, crashed, roll_backs, losses, past.declarations).hash(out);
+        (past.merged, past.merged_with_behind).hash(out);
+        (stale.is_some(), current.entry.promoted).hash(out);
+        self.views.iter().for_each(|view| self.view(view).hash(out));
+        for client in clients {
+            std::mem::discriminant(client).hash(out);
+            if let Client::Busy(attempt) = client {
+                (attempt.phase, self.holding(attempt.record)).hash(out);
+            }
+        }
+    }
+
+    fn disk(&self, disk: Disk, out: &mut Digest) {
+        let (world, replica) = (self.world, &self.world[disk]);
+        let (view, id) = (&world.current, world.current.partition);
+        let marks = view.disk(disk);
+        let sets = [&marks.unsynced, &marks.voteless, &marks.behind, &marks.leftover];
+        (sets.map(|set| set.contains(id)), marks.catching_up_since.is_some()).hash(out);
+        (marks.is_lost(), marks.is_gone(), replica.destroyed).hash(out);
+        let seat = view.entry.seat_of(disk.id());
+        seat.map(|at| (self.rank(view.entry.settled[at]), view.entry.newcomers[at])).hash(out);
+
+        self.requests.partition_point(|&epoch| epoch < replica.epoch).hash(out);
+        [replica.durable, replica.unflushed, replica.stamped].map(|it| self.holding(it)).hash(out);
+        replica.stragglers.len().hash(out);
+        for straggler in &replica.stragglers {
+            (self.holding(Some(straggler.record)), self.rank(straggler.sent_in)).hash(out);
+        }
+        for view in &self.views {
+            let moving = view.entry.moving.map(|it| [it.from, it.to].map(|end| end == disk.id()));
+            view.get(disk.id()).map(|it| (it.votes, it.excused, it.is_lost(), moving)).hash(out);
+        }
+        for attempt in attempts(world) {
+            (attempt.heard.contains(disk), attempt.holders.contains(disk)).hash(out);
+        }
+
+        let Some(round) = &world.rounds[disk as usize] else { return };
+        let began = round.began.map.epoch();
+        let catches_up = marks.catching_up_since.is_some_and(|since| since <= began);
+        (round.grade as u8, round.uncopied.len(), catches_up, round.has_behind_source()).hash(out);
+        (self.view(&round.began), self.holding(round.stamped)).hash(out);
+    }
+}
+
+fn attempts(world: &World) -> impl Iterator<Item = &Attempt> {
+    world.clients.iter().filter_map(|client| match client {
+        Client::Busy(attempt) => Some(attempt),
+        _ => None,
+    })
+}

@@ -1,0 +1,215 @@
+//! What the cluster does by itself: sync rounds, and the controller's rebuilds.
+
+use std::sync::Arc;
+
+use cairn_map::{Change, DiskId, Grade, Presence, Synced};
+use smallvec::SmallVec;
+
+use crate::disk::Holding;
+use crate::view::View;
+use crate::{Action, Disk, Disks, World};
+
+/// One disk's round, from reading the map until its record arrives there.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Round {
+    pub began: Arc<View>,
+    pub grade: Grade,
+    pub sources: Disks,
+    /// Once none are left, the record is on its way, whatever becomes of the disk.
+    pub uncopied: Disks,
+    /// What the disk held after its last copy, and so when it raised its stamp.
+    pub stamped: Holding,
+}
+
+impl Round {
+    pub fn has_behind_source(&self) -> bool {
+        self.sources
+            .iter()
+            .any(|source| self.began.disk(source).behind.contains(self.began.partition))
+    }
+}
+
+impl World {
+    /// In such an order that taking the first that applies, again and again, heals the cluster.
+    pub(crate) fn repair_actions(&self, rounds_at_once: usize, actions: &mut Vec<Action>) {
+        let view = &self.current;
+        for (disk, round) in self.running_rounds() {
+            match round.uncopied.len() {
+                0 => actions.push(Action::FinishRound(disk)),
+                _ => actions.extend(round.uncopied.iter().map(|from| Action::Copy(disk, from))),
+            }
+            actions.push(Action::AbandonRound(disk));
+        }
+        let given_up = |&disk: &Disk| view.disk(disk).presence == Presence::GivenUp;
+        actions.extend(view.usable.iter().filter(given_up).map(Action::Return));
+        let behind = |&disk: &Disk| view.disk(disk).catching_up_since.is_none();
+        actions.extend(view.usable.iter().filter(behind).map(Action::BeginRound));
+
+        if self.running_rounds().count() < rounds_at_once {
+            for disk in view.usable.iter().filter(|&disk| self.rounds[disk as usize].is_none()) {
+                let Some(least) = self.least_useful_grade(disk) else { continue };
+                let useful = |&sources: &Disks| self.grade(disk, sources) >= Some(least);
+                let sources = view.seats().without(disk).subsets().filter(useful);
+                actions.extend(sources.map(|sources| Action::StartRound(disk, sources)));
+            }
+        }
+        let losses = view.map.losses(view.partition);
+        if losses > 1 {
+            let spares = self.spares().collect::<Disks>().subsets();
+            actions.extend(spares.filter(|spares| spares.len() == losses).map(Action::Reseat));
+        } else if view.entry.moving.is_none() {
+            for from in view.seats().iter().filter(|&seat| view.disk(seat).is_gone()) {
+                actions.extend(self.spares().map(|to| Action::Rebuild(from, to)));
+            }
+        }
+    }
+
+    pub(crate) fn running_rounds(&self) -> impl Iterator<Item = (Disk, &Round)> {
+        Disk::ALL.into_iter().filter_map(|disk| Some((disk, self.rounds[disk as usize].as_ref()?)))
+    }
+
+    /// The disks that could join.
+    pub(crate) fn spares(&self) -> impl Iterator<Item = Disk> {
+        let view = &self.current;
+        let spare = |&disk: &Disk| !view.usable.contains(disk) && !view.disk(disk).is_gone();
+        Disk::ALL.into_iter().filter(spare)
+    }
+
+    /// What a round of `disk` has to prove to change anything.
+    fn least_useful_grade(&self, disk: Disk) -> Option<Grade> {
+        let (view, id) = (&self.current, self.current.partition);
+        let (marks, entry) = (view.disk(disk), &view.entry);
+        if view.map.losses(id) > 1 {
+            (!entry.promoted).then_some(Grade::Promoted)
+        } else if marks.voteless.contains(id) {
+            Some(Grade::Merged)
+        } else if marks.behind.contains(id) && marks.catching_up_since.is_some() {
+            Some(Grade::CaughtUp)
+        } else {
+            let due = marks.unsynced.contains(id)
+                || entry.is_joined_by(disk.id())
+                || entry.awaits_settling(disk.id());
+            due.then_some(Grade::Synced)
+        }
+    }
+
+    fn grade(&self, disk: Disk, sources: Disks) -> Option<Grade> {
+        self.current.map.grade(self.current.partition, disk.id(), &ids(sources))
+    }
+
+    pub(crate) fn begin_round(&mut self, disk: Disk) -> Option<()> {
+        let opened_at = self.current.disk(disk).opened_at;
+        self.propose(Change::BeginRound { disk: disk.id(), opened_at })
+    }
+
+    pub(crate) fn start_round(&mut self, disk: Disk, sources: Disks) -> Option<()> {
+        let (began, grade) = (self.current.clone(), self.grade(disk, sources)?);
+        self.reach(disk, &began)?.flush();
+        let stamped = self[disk].durable;
+        self.rounds[disk as usize] =
+            Some(Round { began, grade, sources, uncopied: sources, stamped });
+        Some(())
+    }
+
+    /// The source catches up with the round and finishes what it had accepted. The copy is then
+    /// made within one epoch, which may be a later one, at both ends.
+    pub(crate) fn copy(&mut self, disk: Disk, source: Disk) -> Option<()> {
+        let round = self.rounds[disk as usize].take().filter(|it| it.uncopied.contains(source))?;
+        let level = [disk, source].iter().all(|&end| self.admits(end, round.began.epoch));
+        let view = if level { round.began.clone() } else { self.current.clone() };
+        self.reach(source, &view)?.flush();
+        let copied = self.report(source, &view);
+        self.reach(disk, &view)?.store(copied);
+        let (uncopied, stamped) = (round.uncopied.without(source), self[disk].durable);
+        self.rounds[disk as usize] = Some(Round { uncopied, stamped, ..round });
+        Some(())
+    }
+
+    pub(crate) fn finish_round(&mut self, disk: Disk) -> Option<()> {
+        let round = self.rounds[disk as usize].take().filter(|it| it.uncopied.len() == 0)?;
+        self.propose(self.record_of(disk, &round))?;
+        self[disk].stamped = round.stamped;
+        if round.grade == Grade::Merged && self.past.roll_backs > 0 {
+            self.past.merged = true;
+            self.past.merged_with_behind |= round.has_behind_source();
+        }
+        Some(())
+    }
+
+    fn record_of(&self, disk: Disk, Round { began, grade, sources, .. }: &Round) -> Change {
+        let synced = Synced {
+            partition: began.partition,
+            began: began.map.epoch(),
+            sources: ids(*sources),
+            grade: *grade,
+            seal: began.entry.seal,
+        };
+        let (opened_at, stamp) = (began.disk(disk).opened_at, self.current.disk(disk).stamp + 1);
+        Change::FinishRound { disk: disk.id(), opened_at, stamp, synced: vec![synced] }
+    }
+
+    /// The map is asked, so that a record which it would wrongly accept stays on its way.
+    pub(crate) fn drop_overtaken_rounds(&mut self) {
+        let refused = |&(disk, round): &_| {
+            self.current.map.successor().amend(&self.record_of(disk, round)).is_err()
+        };
+        for disk in
+            self.running_rounds().filter(refused).map(|(disk, _)| disk).collect::<Disks>().iter()
+        {
+            self.rounds[disk as usize] = None;
+        }
+    }
+
+    pub(crate) fn hear_from(&mut self, disk: Disk) -> Option<()> {
+        self.set_presence(disk, Presence::Up)
+    }
+
+    pub(crate) fn set_presence(&mut self, disk: Disk, presence: Presence) -> Option<()> {
+        let opened_at = self.current.disk(disk).opened_at;
+        self.propose(Change::SetPresence { disk: disk.id(), opened_at, presence })
+    }
+
+    pub(crate) fn rebuild(&mut self, from: Disk, to: Disk) -> Option<()> {
+        self.current.disk(from).is_gone().then(|| self.start_move(from, to))?
+    }
+
+    pub(crate) fn start_move(&mut self, from: Disk, to: Disk) -> Option<()> {
+        self.forget(to)?;
+        let partition = self.current.partition;
+        self.propose(Change::StartMove { partition, from: from.id(), to: to.id() })
+    }
+
+    pub(crate) fn reseat(&mut self, spares: Disks) -> Option<()> {
+        let (view, mut spares) = (self.current.clone(), spares.iter());
+        let mut seats = view.entry.seats;
+        for seat in seats.iter_mut().filter(|seat| view.map.seated(**seat).is_lost()) {
+            let spare = spares.next()?;
+            self.forget(spare)?;
+            *seat = spare.id();
+        }
+        self.propose(Change::Reseat { partition: view.partition, seats })
+    }
+
+    /// A disk that left keeps the key, and its stale map, until it is wanted again.
+    fn forget(&mut self, disk: Disk) -> Option<()> {
+        let view = self.current.clone();
+        let marks = view.disk(disk);
+        if !marks.leftover.contains(view.partition) {
+            return Some(());
+        }
+        let replica = &mut self[disk];
+        (replica.durable, replica.unflushed, replica.stamped) = (None, None, None);
+        replica.epoch = view.epoch;
+        self.propose(Change::Forgot {
+            disk: disk.id(),
+            opened_at: marks.opened_at,
+            stamp: marks.stamp + 1,
+            began: view.map.epoch(),
+            partitions: vec![view.partition],
+        })
+    }
+}
+
+fn ids(disks: Disks) -> SmallVec<[DiskId; 3]> {
+    disks.iter().map(Disk::id).collect()
+}

@@ -1,0 +1,38 @@
+//! The searches that are run again and again.
+//!
+//! Each fault multiplies the states by ten to a hundred, so each search spends them on one question.
+
+use crate::Allow::*;
+use crate::Bounds;
+use crate::Request::*;
+
+/// Those that the tests run: a minute or two of one core in all.
+pub fn quick() -> Vec<Bounds> {
+    vec![
+        Bounds::new(&[Put], &[Any]),
+        Bounds::new(&[Put, Delete, Get], &[]),
+        Bounds::new(&[Put, Get, Get], &[]),
+        Bounds::new(&[Put, Get], &[Crash]),
+        Bounds::new(&[Put, Get], &[RollBack]),
+        Bounds::new(&[Put], &[MarkBehind, RollBack]),
+        Bounds::new(&[Put], &[MarkBehind, Lag]),
+        Bounds::new(&[Put], &[Move, Lag]),
+        Bounds::new(&[Put], &[Move, CancelMove]),
+        Bounds::new(&[Put], &[Crash, Split]),
+        Bounds::new(&[Put], &[Destroy, Destroy, Destroy]),
+        Bounds::new(&[Put, Delete], &[Seal]),
+        Bounds::new(&[Delete, Get], &[Seal]),
+        Bounds::new(&[Delete], &[Seal, MarkBehind]),
+        Bounds { rounds_at_once: 2, ..Bounds::new(&[Put], &[Crash, RollBack]) },
+    ]
+}
+
+/// Those that `cairn-spec` runs.
+pub fn deep() -> Vec<Bounds> {
+    vec![
+        Bounds::new(&[Put], &[Any, Any]),
+        Bounds::new(&[Put, Delete], &[Crash]),
+        Bounds::new(&[Put], &[MarkBehind, Destroy, Destroy]),
+        Bounds::new(&[Put], &[Crash, Destroy, Destroy]),
+    ]
+}

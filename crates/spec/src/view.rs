@@ -1,0 +1,70 @@
+//! The key's partition, as one version of the map shows it.
+
+use std::ops::Deref;
+
+use cairn_map::{Map, Member, Members, Partition, PartitionId};
+
+use crate::{Disk, Disks};
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct View {
+    pub map: Map,
+    members: Members,
+    pub entry: Partition,
+    /// Its members and the disk that is joining, unless they are lost.
+    pub usable: Disks,
+}
+
+impl View {
+    /// The key is in the last partition, so that each split moves it to a new one.
+    pub fn of(map: Map) -> Self {
+        let id = PartitionId(map.partition_count() - 1);
+        let (members, entry) =
+            map.members(id).zip(map.partition(id).cloned()).expect("it is placed");
+        let usable = members.disks.iter().filter(|member| !member.is_lost());
+        let usable = usable.map(|member| Disk::of(member.disk)).collect();
+        Self { map, members, entry, usable }
+    }
+
+    pub fn disk(&self, disk: Disk) -> &cairn_map::Disk {
+        self.map.seated(disk.id())
+    }
+
+    pub fn seats(&self) -> Disks {
+        self.entry.seats.into_iter().map(Disk::of).collect()
+    }
+
+    /// Whether `newer` would make a coordinator act differently.
+    pub fn is_outdated_by(&self, newer: &Self) -> bool {
+        let standing = |member: &Member| (member.votes, member.excused);
+        self.epoch != newer.epoch
+            || self.disks.iter().map(standing).ne(newer.disks.iter().map(standing))
+    }
+
+    /// Whether flushes by `disks` make a write durable.
+    pub fn can_hold(&self, disks: Disks) -> bool {
+        self.is_quorum(|member| among(disks, member))
+    }
+
+    /// Whether the answers of `disks` make a quorum of votes.
+    pub fn can_vouch(&self, disks: Disks) -> bool {
+        self.is_quorum(|member| member.votes && among(disks, member))
+    }
+
+    /// Whether a write may be acknowledged that only `disks` have received.
+    pub fn excuses_all_but(&self, disks: Disks) -> bool {
+        self.disks.iter().all(|member| member.excused || among(disks, member))
+    }
+}
+
+fn among(disks: Disks, member: &Member) -> bool {
+    disks.contains(Disk::of(member.disk))
+}
+
+impl Deref for View {
+    type Target = Members;
+
+    fn deref(&self) -> &Members {
+        &self.members
+    }
+}

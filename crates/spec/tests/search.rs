@@ -1,0 +1,74 @@
+//! Exhaustive searches: with every rule they find nothing, and without any one they find a fault.
+
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
+
+use cairn_map::Rule;
+use cairn_spec::Allow::*;
+use cairn_spec::Request::*;
+use cairn_spec::{Bounds, World, suite};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use stateright::Model;
+
+#[test]
+fn the_promises_hold_in_every_state_of_the_quick_suite() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    for bounds in suite::quick() {
+        let outcome = bounds.search(threads);
+        println!("{bounds:?}: {} states", outcome.states);
+        if let Some(counterexample) = outcome.counterexample {
+            panic!("{counterexample}");
+        }
+    }
+}
+
+/// Bounds within which `rule` matters. A new rule does not compile until it has some.
+fn bounds_for(rule: Rule) -> Bounds {
+    match rule {
+        Rule::WriteBack => Bounds::new(&[Put, Get], &[]),
+        Rule::Fencing => Bounds::new(&[Put], &[Move]),
+        Rule::DurableVersions => Bounds::new(&[Put, Get], &[Crash]),
+        Rule::JointQuorums => Bounds::new(&[Put], &[Move]),
+        Rule::UnsyncedDoNotVote => Bounds::new(&[Put], &[RollBack]),
+        Rule::BehindRecords => Bounds::new(&[Put], &[Destroy, Destroy]),
+        Rule::Seal => Bounds::new(&[Delete], &[Seal]),
+        Rule::OldDisks => Bounds::new(&[Put], &[Destroy, Destroy]),
+    }
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for rule in Rule::ALL {
+        let bounds = bounds_for(rule);
+        assert!(bounds.search(1).counterexample.is_none(), "{rule:?} is not to blame");
+        let outcome = Bounds { omitted: Some(rule), ..bounds }.search_for_shortest(1);
+        let Some(counterexample) = outcome.counterexample else { panic!("{rule:?} is not missed") };
+        println!("without {rule:?}, after {} states: {counterexample}", outcome.states);
+    }
+}
+
+#[test]
+fn states_that_hash_alike_have_successors_that_hash_alike() {
+    let (hasher, mut random) = (RandomState::new(), Xoshiro256PlusPlus::seed_from_u64(1));
+    let mut met_again = 0;
+    for bounds in suite::quick().into_iter().chain(suite::deep()) {
+        let mut seen = HashMap::new();
+        for _ in 0..200 {
+            let (mut world, mut path) = (World::new(&bounds), Vec::new());
+            for _ in 0..30 {
+                let (hash, steps) = (hasher.hash_one(&world), bounds.next_steps(&world));
+                let hashes = steps.iter().map(|(_, next)| hasher.hash_one(next));
+                let hashes: BTreeSet<_> = hashes.filter(|&next| next != hash).collect();
+                let (first, expected) = seen.entry(hash).or_insert((path.clone(), hashes.clone()));
+                assert!(hashes == *expected, "{bounds:?} after {first:?} and after {path:?}");
+                met_again += usize::from(*first != path);
+                let Some((action, next)) = steps.choose(&mut random).cloned() else { break };
+                path.push(action);
+                world = next;
+            }
+        }
+    }
+    assert!(met_again > 10_000, "only {met_again} states were compared");
+}

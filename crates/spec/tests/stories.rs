@@ -1,0 +1,224 @@
+//! Runs that broke earlier drafts of the protocol, and runs that lie beyond its promises.
+
+use cairn_map::Rule;
+use cairn_spec::Action::*;
+use cairn_spec::Disk::*;
+use cairn_spec::Fault::*;
+use cairn_spec::{Action, Allow, Bounds, Disk, Disks, Limit, Request, Value, World};
+
+/// What client 0 puts.
+const NEW: Option<Value> = Some(Value::Of(0));
+const ERROR: Option<Value> = None;
+
+fn set(disks: &[Disk]) -> Disks {
+    disks.iter().copied().collect()
+}
+
+/// One run, told step by step.
+#[derive(Clone)]
+struct Story {
+    world: World,
+    violated: bool,
+}
+
+impl Story {
+    fn new(requests: &[Request], omitted: Option<Rule>) -> Self {
+        let bounds = Bounds { omitted, ..Bounds::new(requests, &[Allow::Any; 8]) };
+        Self { world: World::new(&bounds), violated: false }
+    }
+
+    /// Client 0 has chosen the version for its write.
+    fn writing(request: Request, omitted: Option<Rule>) -> Self {
+        Self::new(&[request, Request::Get], omitted).then([Ask(0, A), Ask(0, B)])
+    }
+
+    /// Client 0's put is acknowledged. Two have flushed it, and the third has only received it.
+    fn put([first, second, third]: [Disk; 3], omitted: Option<Rule>) -> Self {
+        Self::writing(Request::Put, omitted).then([
+            Store(0, first),
+            Store(0, second),
+            Deliver(0, third),
+        ])
+    }
+
+    /// The same, but the third is on record as behind and has nothing.
+    fn put_without([first, second, third]: [Disk; 3], omitted: Option<Rule>) -> Self {
+        let story =
+            Self::writing(Request::Put, omitted).then([Fault(MarkBehind(third)), Refresh(0)]);
+        story.then([Store(0, first), Store(0, second)])
+    }
+
+    fn then(mut self, actions: impl IntoIterator<Item = Action>) -> Self {
+        for action in actions {
+            self.world =
+                self.world.after(action).unwrap_or_else(|| panic!("{action:?} is refused"));
+            self.violated |= self.world.violation().is_some();
+        }
+        self
+    }
+
+    fn copies(self, disk: Disk, sources: &[Disk]) -> Self {
+        let story = self.then([StartRound(disk, set(sources))]);
+        story.then(sources.iter().map(|&source| Copy(disk, source)))
+    }
+
+    fn round(self, disk: Disk, sources: &[Disk]) -> Self {
+        self.copies(disk, sources).then([FinishRound(disk)])
+    }
+
+    fn raise_floor(self) -> Self {
+        self.then([Fault(Seal)]).round(A, &[B, C]).round(B, &[A, C]).round(C, &[A, B])
+    }
+
+    fn refuses(&self, action: Action) -> bool {
+        self.world.after(action).is_none()
+    }
+
+    /// Nothing went wrong, and once the cluster has healed every get gives `value`.
+    fn ends_with(&self, value: Option<Value>) {
+        assert!(!self.violated);
+        assert_eq!(self.world.healed().readable(), [value]);
+    }
+
+    fn goes_wrong(&self, excuse: Option<Limit>) {
+        assert!(self.violated);
+        assert_eq!(self.world.limit(), excuse);
+    }
+}
+
+#[test]
+fn a_delete_that_waits_out_the_floor_is_refused() {
+    let story = |omitted| Story::writing(Request::Delete, omitted).raise_floor();
+    assert!(story(None).refuses(Store(0, A)));
+    story(None).ends_with(Some(Value::Initial));
+    story(Some(Rule::Seal)).then([Store(0, A), Store(0, B), Deliver(0, C)]).goes_wrong(None);
+}
+
+#[test]
+fn an_old_disk_does_not_get_its_vote_by_restarting() {
+    let story =
+        |omitted| Story::put([A, B, C], omitted).then([Fault(RollBack(A)), Fault(Restart(A))]);
+    story(None).ends_with(NEW);
+    story(Some(Rule::UnsyncedDoNotVote)).goes_wrong(None);
+}
+
+#[test]
+fn two_old_disks_do_not_agree_with_the_one_that_missed_a_write() {
+    let story = |omitted| {
+        Story::put_without([A, B, C], omitted).then([Fault(Destroy(A)), Fault(Destroy(B))])
+    };
+    assert!(story(None).refuses(StartRound(A, set(&[B, C]))));
+    story(None).ends_with(ERROR);
+    story(Some(Rule::OldDisks)).round(A, &[B, C]).goes_wrong(None);
+}
+
+#[test]
+fn an_old_disk_is_not_promoted_as_the_last_survivor() {
+    let story = Story::put([A, B, C], None).then([RollBack(A), Destroy(B), Destroy(C)].map(Fault));
+    story.ends_with(ERROR);
+}
+
+#[test]
+fn a_disk_cannot_go_back_unnoticed_to_a_value_whose_tombstone_is_dropped() {
+    let deleted =
+        Story::writing(Request::Delete, None).then([Store(0, A), Store(0, B), Deliver(0, C)]);
+    let dropped = deleted.raise_floor().then([A, B, C].map(DropTombstone));
+    dropped.then([Fault(RollBack(A))]).ends_with(Some(Value::Absent));
+}
+
+#[test]
+fn a_newcomer_does_not_take_its_seat_from_an_old_disk_and_one_that_missed_a_write() {
+    let story =
+        |omitted| Story::put_without([B, C, A], omitted).then([RollBack(B), Move(C, D)].map(Fault));
+    assert!(story(None).refuses(StartRound(D, set(&[A, B]))));
+    story(None).ends_with(NEW);
+    story(Some(Rule::UnsyncedDoNotVote)).round(D, &[A, B]).goes_wrong(None);
+}
+
+#[test]
+fn a_behind_record_that_comes_after_the_promotion_acknowledges_nothing() {
+    let flushed = Story::writing(Request::Put, None).then([Store(0, A), Store(0, B)]);
+    let promoted = flushed.then([Destroy(A), Destroy(B)].map(Fault)).round(C, &[]);
+    let story = promoted.then([Fault(MarkBehind(C)), Refresh(0)]);
+    assert!(story.world.is_under_way(0));
+    story.ends_with(Some(Value::Initial));
+}
+
+#[test]
+fn a_put_cannot_rely_on_a_behind_record_that_a_round_is_clearing() {
+    let story = |omitted| {
+        let excused =
+            Story::writing(Request::Put, omitted).then([Fault(MarkBehind(C)), Refresh(0)]);
+        excused.then([BeginRound(C)]).round(C, &[A, B]).then([Store(0, A), Store(0, B)])
+    };
+    assert!(story(None).world.is_under_way(0));
+    story(Some(Rule::Fencing)).then([Destroy(A), Destroy(B)].map(Fault)).goes_wrong(None);
+}
+
+#[test]
+fn the_late_record_of_a_round_does_nothing_for_a_disk_that_has_reopened() {
+    let copied = Story::put_without([B, C, A], None).then([BeginRound(A)]).copies(A, &[B, C]);
+    assert!(!copied.refuses(FinishRound(A)));
+    let story = copied.then([Fault(RollBack(A))]);
+    assert!(story.refuses(FinishRound(A)));
+    story.ends_with(NEW);
+}
+
+#[test]
+fn a_survivor_is_promoted_with_what_it_received_unless_it_crashed_since() {
+    let losses = [Destroy(A), Destroy(B)].map(Fault);
+    let story = Story::put([A, B, C], None);
+    story.clone().then(losses).ends_with(NEW);
+    story.clone().then([Fault(Restart(C))]).then(losses).ends_with(NEW);
+    story.then([Fault(Crash(C))]).then(losses).ends_with(ERROR);
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_disk_reopened_is_not_counted() {
+    let forgotten = Story::writing(Request::Put, None).then([Store(0, A), Fault(RollBack(A))]);
+    let story = forgotten.round(A, &[B, C]).then([Store(0, B), Deliver(0, C)]);
+    assert!(story.world.is_under_way(0));
+    story.then([Store(0, A)]).ends_with(NEW);
+}
+
+#[test]
+fn after_a_power_cut_two_disks_serve_without_the_third() {
+    let story = Story::put([A, B, C], None).then([A, B, C].map(|disk| Fault(Crash(disk))));
+    assert_eq!(story.world.readable(), []);
+    assert_eq!(story.round(B, &[C]).round(C, &[B]).world.readable(), [NEW]);
+}
+
+/// Client 1 has read client 0's put from A and B. C has not heard of it.
+fn read_but_not_acknowledged() -> Story {
+    Story::writing(Request::Put, None).then([Store(0, A), Store(0, B), Ask(1, A), Ask(1, B)])
+}
+
+#[test]
+fn limit_a_write_that_was_only_read_goes_with_the_two_disks_that_had_it() {
+    let story = read_but_not_acknowledged().then([Destroy(A), Destroy(B)].map(Fault));
+    story
+        .round(C, &[])
+        .then([Reseat(set(&[D, E]))])
+        .round(D, &[C])
+        .goes_wrong(Some(Limit::UnacknowledgedWriteLost));
+}
+
+#[test]
+fn limit_an_unnoticed_roll_back_loses_what_only_the_absent_peer_still_has() {
+    let crashed = Story::put([A, B, C], None).then([Fault(Crash(C))]);
+    let behind = Story::put_without([A, B, C], None).then([Fault(GiveUp(B))]);
+    let merged = |story: Story| story.then([Fault(RollBack(A))]).round(A, &[C]);
+    for story in
+        [merged(crashed).round(C, &[A]), merged(behind), merged(read_but_not_acknowledged())]
+    {
+        story.goes_wrong(Some(Limit::RollBackUnnoticed));
+    }
+}
+
+#[test]
+fn limit_two_disks_that_are_wrongly_declared_lost_go_on_answering_a_node_that_lags() {
+    let declared = Story::new(&[Request::Put], None).then([Lag, Declare(A), Declare(B)].map(Fault));
+    let rebuilt = declared.round(C, &[]).then([Reseat(set(&[D, E]))]).round(D, &[C]);
+    let story = rebuilt.then([Ask(0, C), Ask(0, D), Store(0, C), Store(0, D), Deliver(0, E)]);
+    story.goes_wrong(Some(Limit::TwoFalseLosses));
+}
