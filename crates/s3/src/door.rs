@@ -6,14 +6,14 @@ use std::time::Instant;
 
 use cairn_cluster::Node;
 use hyper::body::{Body as _, Incoming};
-use hyper::header::{CONNECTION, CONTENT_RANGE, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT, HeaderName, HeaderValue};
 use hyper::{Request, StatusCode};
 use s3s::header::X_AMZ_BUCKET_REGION;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{HttpResponse, S3Error};
+use s3s::{Body, HttpResponse, S3Error};
 
 use crate::budget::Budget;
-use crate::guard::{Guard, Head, Submission};
+use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
 use crate::{Config, text};
@@ -46,6 +46,7 @@ impl Door {
         let id = format!("{:016X}", self.next_request_id.fetch_add(1, Ordering::Relaxed));
         let (parts, body) = request.into_parts();
         let has_body = !body.is_end_stream();
+        let expects_continue = parts.headers.contains_key(EXPECT);
         let uri = parts.uri.clone();
         let head = self.guard.read_head(parts);
         let operation = head.as_ref().ok().and_then(|head| head.operation);
@@ -68,7 +69,12 @@ impl Door {
         } else if response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
-        if has_body && !read_all {
+        if !operation.is_some_and(Operation::returns_object) {
+            escape_carriage_returns(response.body_mut());
+        }
+        // hyper sends no `100 Continue` for an empty body. The AWS CLI 1 asks for one all the same,
+        // and without it misreads the next answer on that connection.
+        if (has_body && !read_all) || (!has_body && expects_continue) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response.headers_mut().insert(REQUEST_ID, text::header_value(id));
@@ -92,6 +98,13 @@ impl Door {
 
 fn refusal(error: S3Error) -> HttpResponse {
     error.to_http_response().expect("an error can be written into memory")
+}
+
+/// `s3s` writes them into XML as they are, and a parser then reads a line feed: another key.
+fn escape_carriage_returns(body: &mut Body) {
+    if let Some(xml) = body.bytes().filter(|xml| xml.contains(&b'\r')) {
+        *body = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+    }
 }
 
 /// Adds to an error's XML what `s3s` leaves out, and returns it: the request's id, and the right

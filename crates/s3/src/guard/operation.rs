@@ -214,6 +214,11 @@ impl Operation {
         })
     }
 
+    /// Whether the body of its answer is an object's, rather than XML or nothing.
+    pub fn returns_object(&self) -> bool {
+        self.name == READ.name
+    }
+
     /// Refuses a request that asks for anything which this operation would not do.
     pub fn check(&self, query: &Query, headers: &HeaderMap) -> S3Result<()> {
         let parameter = query.iter().find(|(name, value)| !self.knows_parameter(name, value));

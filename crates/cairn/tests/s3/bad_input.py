@@ -1,0 +1,360 @@
+"""Bad input gets S3's own error code, nothing of it becomes visible, and the earlier value stays."""
+
+import datetime
+import hashlib
+import os
+import socket
+import time
+from unittest import mock
+
+from botocore.config import Config
+from support import KIB, MIB, BucketTest, b64, client
+from wire import (
+    SIGNED_CHUNKS,
+    SIGNED_CHUNKS_AND_TRAILER,
+    UNSIGNED_CHUNKS,
+    Answer,
+    Chunked,
+    Request,
+    Signed,
+    crc32,
+    sha256,
+)
+
+CHUNK_MODES = UNSIGNED_CHUNKS, SIGNED_CHUNKS, SIGNED_CHUNKS_AND_TRAILER
+UNSIGNED = {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"}
+WEEK_S = 7 * 24 * 3600
+
+# One is sent to the replicas in a single call, and the other is streamed to them.
+BODIES = os.urandom(3000), os.urandom(3 * MIB)
+
+
+def thirds(body):
+    size = len(body) // 3
+    return [body[:size], body[size : 2 * size], body[2 * size :]]
+
+
+def clock_moved_by(**amount):
+    """For as long as this is entered, botocore signs with a wrong time."""
+    then = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(**amount)
+    return mock.patch("botocore.auth.get_current_datetime", return_value=then)
+
+
+class WithEarlierValue(BucketTest):
+    def setUp(self):
+        super().setUp()
+        self.path = f"/{self.bucket}/key"
+        self.put("key", b"earlier")
+
+    def assert_unchanged(self):
+        self.assert_holds("key", b"earlier")
+        self.assertEqual(self.keys(), ["key"])
+
+    def assert_refused(self, request, status, code, body_bytes=None):
+        self.assertEqual(request.send(body_bytes).outcome, (status, code))
+        self.assert_unchanged()
+
+
+class Signatures(WithEarlierValue):
+    version_4 = client(config=Config(signature_version="s3v4"))
+
+    def presigned(self, presigner, seconds=60):
+        return Request(
+            "PUT", presigner.generate_presigned_url("put_object", self.at("key"), seconds), b"new"
+        )
+
+    def test_a_wrong_key_scope_or_time(self):
+        put = lambda **wrong: Signed("PUT", self.path, b"new", **wrong)
+        self.assert_refused(put(secret_key="wrong"), 403, "SignatureDoesNotMatch")
+        self.assert_refused(put(access_key="unknown"), 403, "InvalidAccessKeyId")
+        self.assert_refused(put(region="eu-west-1"), 400, "AuthorizationHeaderMalformed")
+        self.assert_refused(put(service="sts"), 400, "AuthorizationHeaderMalformed")
+        for minutes in -20, 20:
+            with clock_moved_by(minutes=minutes):
+                request = put()
+            self.assert_refused(request, 403, "RequestTimeTooSkewed")
+
+    def test_no_signature_or_one_of_version_2_in_a_header(self):
+        for authorization, status, code in (
+            (None, 403, "AccessDenied"),
+            ("AWS key:c2ln", 400, "InvalidRequest"),
+        ):
+            request = Signed("PUT", self.path, b"new")
+            request.headers["Authorization"] = authorization
+            self.assert_refused(request, status, code)
+
+    def test_a_request_changed_after_it_was_signed(self):
+        for change in [
+            lambda request: setattr(request, "method", "DELETE"),
+            lambda request: setattr(request, "target", self.path + "2"),
+            lambda request: setattr(request, "target", self.path + "?x-id=PutObject"),
+            lambda request: request.headers.update({"x-amz-meta-a": "c"}),
+            lambda request: request.headers.update({"X-Amz-Meta-A": "twice"}),
+            lambda request: request.headers.update({"Host": "elsewhere"}),
+            lambda request: request.headers.update(
+                {"Authorization": request.headers["Authorization"][:-2]}
+            ),
+        ]:
+            request = Signed("PUT", self.path, headers={"x-amz-meta-a": "b"})
+            change(request)
+            self.assert_refused(request, 403, "SignatureDoesNotMatch")
+
+    def test_an_unsigned_header_cannot_turn_a_put_into_a_copy(self):
+        secret = f"{self.bucket}-secret"
+        self.s3.create_bucket(Bucket=secret)
+        self.s3.put_object(Bucket=secret, Key="key", Body=b"secret")
+        for request, code in [
+            (Signed("PUT", self.path), "AccessDenied"),
+            (self.presigned(self.version_4), "AccessDenied"),
+            (self.presigned(self.s3), "SignatureDoesNotMatch"),
+        ]:
+            request.body = b""
+            request.headers["x-amz-copy-source"] = f"{secret}/key"
+            self.assert_refused(request, 403, code)
+
+    def test_a_presigned_url_cannot_be_changed(self):
+        for presigner in self.s3, self.version_4:
+            for old, new in (
+                ("/key?", "/other?"),
+                ("?", "?x-amz-meta-a=b&"),
+                ("?", "?partNumber=1&uploadId=1&"),
+            ):
+                request = self.presigned(presigner)
+                request.target = request.target.replace(old, new)
+                self.assert_refused(request, 403, "SignatureDoesNotMatch")
+
+    def test_a_presigned_url_expires_and_lasts_a_week_at_most(self):
+        expiring = self.presigned(self.version_4, 1), self.presigned(self.s3, 1)
+        time.sleep(2.1)
+        for request in expiring:
+            self.assert_refused(request, 403, "AccessDenied")
+        for request in (
+            self.presigned(self.version_4, WEEK_S + 1),
+            self.presigned(self.s3, WEEK_S + 3600),
+        ):
+            self.assert_refused(request, 400, "AuthorizationQueryParametersError")
+        for presigner in self.s3, self.version_4:
+            self.assertEqual(self.presigned(presigner, WEEK_S).send().status, 200)
+
+
+class Bodies(WithEarlierValue):
+    def test_a_wrong_digest_or_checksum(self):
+        for headers, code in [
+            ({"X-Amz-Content-SHA256": sha256(b"other")}, "XAmzContentSHA256Mismatch"),
+            ({"X-Amz-Content-SHA256": "nonsense"}, "InvalidArgument"),
+            ({"Content-MD5": b64(hashlib.md5(b"other").digest())}, "BadDigest"),
+            ({"Content-MD5": "c2hvcnQ="}, "InvalidDigest"),
+            ({"x-amz-checksum-crc32": b64(b"x" * 4)}, "BadDigest"),
+            ({"x-amz-checksum-crc32c": b64(b"x" * 4)}, "BadDigest"),
+            ({"x-amz-checksum-crc64nvme": b64(b"x" * 8)}, "BadDigest"),
+            ({"x-amz-checksum-sha1": b64(bytes(20))}, "BadDigest"),
+            ({"x-amz-checksum-sha256": b64(bytes(32))}, "BadDigest"),
+            ({"x-amz-checksum-sha256": b64(bytes(4))}, "InvalidRequest"),
+            ({"x-amz-trailer": "x-amz-checksum-crc32"}, "MalformedTrailerError"),
+        ]:
+            for body in b"", *BODIES:
+                with self.subTest(headers, size=len(body)):
+                    self.assert_refused(Signed("PUT", self.path, body, headers), 400, code)
+
+    def test_a_bad_part_leaves_the_earlier_part(self):
+        upload = self.at("key") | {
+            "UploadId": self.s3.create_multipart_upload(**self.at("key"))["UploadId"]
+        }
+        tag = self.s3.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
+        path = f"{self.path}?partNumber=1&uploadId={upload['UploadId']}"
+        for body in BODIES:
+            self.assert_refused(
+                Signed("PUT", path, body, {"x-amz-checksum-crc32": crc32(b"")}), 400, "BadDigest"
+            )
+            self.assert_refused(
+                Signed("PUT", path, body, UNSIGNED), 400, "IncompleteBody", len(body) - 1
+            )
+        self.assertEqual([part["ETag"] for part in self.s3.list_parts(**upload)["Parts"]], [tag])
+
+    def test_a_body_cut_short(self):
+        for body in BODIES:
+            for sent in 0, len(body) // 2, len(body) - 1:
+                self.assert_refused(
+                    Signed("PUT", self.path, body, UNSIGNED), 400, "IncompleteBody", sent
+                )
+                Signed("PUT", self.path + "-new", body, UNSIGNED).begin(sent).close()
+                self.assert_unchanged()
+
+    def test_a_body_without_a_length(self):
+        for framing, body in (None, b""), ("chunked", b"3\r\nnew\r\n0\r\n\r\n"):
+            request = Signed("PUT", self.path, body, UNSIGNED)
+            request.headers |= {"Content-Length": None, "Transfer-Encoding": framing}
+            self.assert_refused(request, 411, "MissingContentLength")
+
+    def test_aws_chunked_bodies_that_are_right_are_stored_without_their_framing(self):
+        for mode in CHUNK_MODES:
+            for body in BODIES:
+                self.put("key", b"earlier")
+                self.assertEqual(Chunked(self.path, thirds(body), mode).send().status, 200)
+                self.assert_holds("key", body)
+
+    def test_an_aws_chunked_body_cut_short_inside_a_whole_http_body(self):
+        for mode in CHUNK_MODES:
+            for body in BODIES:
+                request = Chunked(self.path, thirds(body), mode)
+                for frames in range(len(request.frames)):
+                    for more in b"", request.frames[frames][:2]:
+                        request.body = b"".join(request.frames[:frames]) + more
+                        self.assert_refused(request, 400, "IncompleteBody")
+
+    def test_an_aws_chunked_body_of_another_length_than_declared(self):
+        for mode in CHUNK_MODES:
+            for body in BODIES:
+                for declared in len(body) - 1, len(body) + 1:
+                    self.assert_refused(
+                        Chunked(self.path, thirds(body), mode, declared), 400, "IncompleteBody"
+                    )
+
+    def test_a_wrong_or_missing_trailing_checksum(self):
+        for body in BODIES:
+            for mode in UNSIGNED_CHUNKS, SIGNED_CHUNKS_AND_TRAILER:
+                self.assert_refused(
+                    Chunked(self.path, [body], mode, checksum=crc32(b"")), 400, "BadDigest"
+                )
+                request = Chunked(self.path, [body], mode)
+                request.body = request.body.partition(b"x-amz-checksum-crc32:")[0] + b"\r\n"
+                self.assert_refused(request, 400, "MalformedTrailerError")
+
+    def test_signed_chunks_cannot_be_changed_or_reordered(self):
+        for body in BODIES:
+            request = Chunked(self.path, thirds(body), SIGNED_CHUNKS_AND_TRAILER)
+            one, two, three, ending = request.frames
+            flipped = two[:-3] + bytes([two[-3] ^ 1]) + two[-2:]
+            unsigned = two.partition(b";")[0] + b"\r\n" + two.partition(b"\r\n")[2]
+            other_trailer = ending.replace(crc32(body).encode(), crc32(b"").encode())
+            for frames in (
+                (one, flipped, three, ending),
+                (two, one, three, ending),
+                (one, unsigned, three, ending),
+            ):
+                request.body = b"".join(frames)
+                self.assert_refused(request, 403, "SignatureDoesNotMatch")
+            request.body = one + two + three + other_trailer
+            self.assert_refused(request, 403, "SignatureDoesNotMatch")
+
+
+class Requests(WithEarlierValue):
+    def test_a_key_over_1024_bytes(self):
+        for key in "k" * 1025, "%C3%A9" * 513:
+            self.assert_refused(
+                Signed("PUT", f"/{self.bucket}/{key}", b"new"), 400, "KeyTooLongError"
+            )
+
+    def test_a_key_that_is_not_utf8(self):
+        self.assert_refused(Signed("PUT", f"/{self.bucket}/%FF", b"new"), 400, "InvalidURI")
+
+    def test_too_much_metadata(self):
+        request = Signed("PUT", self.path, b"new", {"x-amz-meta-a": "v" * 2 * KIB})
+        self.assert_refused(request, 400, "MetadataTooLarge")
+
+    def test_malformed_xml(self):
+        upload = self.s3.create_multipart_upload(**self.at("key"))["UploadId"]
+        delete = b"<Delete><Object><Key>key</Key></Object></Delete>"
+        for xml in b"nonsense", b"\xff", delete[:-3], delete + b"<More/>", b"<a>" * 100_000:
+            self.assert_refused(Signed("POST", f"/{self.bucket}?delete", xml), 400, "MalformedXML")
+            self.assert_refused(
+                Signed("POST", f"{self.path}?uploadId={upload}", xml), 400, "MalformedXML"
+            )
+            self.assert_refused(Signed("PUT", "/never-made", xml), 400, "MalformedXML")
+
+    def test_a_batch_delete_that_is_not_what_was_meant(self):
+        path, delete = f"/{self.bucket}?delete", b"<Delete><Object><Key>key</Key></Object></Delete>"
+        self.assert_refused(
+            Signed("POST", path, delete, {"Content-MD5": b64(bytes(16))}), 400, "BadDigest"
+        )
+        self.assert_refused(
+            Signed("POST", path, delete, {"x-amz-checksum-crc32": crc32(b"")}), 400, "BadDigest"
+        )
+        self.assert_refused(
+            Signed("POST", path, delete + bytes(5 * MIB)), 400, "MaxMessageLengthExceeded"
+        )
+        self.assert_refused(
+            Signed("POST", path, delete.replace(b"key", b"key<![CDATA[2]]>")), 501, "NotImplemented"
+        )
+
+    def test_a_bad_range(self):
+        for asked in "bytes=7-", "bytes=7-9", "bytes=-0", "bytes=3-2", "bytes=a-b", "lines=1-2":
+            self.assert_refused(
+                Signed("GET", self.path, headers={"Range": asked}), 416, "InvalidRange"
+            )
+        answer = Signed("GET", self.path, headers={"Range": "bytes=7-"}).send()
+        self.assertEqual(answer.headers["Content-Range"], "bytes */7")
+
+    def test_a_resumed_download_is_never_given_the_rest_of_another_object(self):
+        tag = self.s3.head_object(**self.at("key"))["ETag"]
+        resume = Signed("GET", self.path, headers={"Range": "bytes=3-", "If-Range": tag})
+        self.assertEqual(resume.send().body, b"lier")
+        self.put("key", b"another")
+        answer = resume.send()
+        self.assertEqual((answer.status, answer.body), (200, b"another"))
+
+    def test_a_request_is_never_taken_for_a_simpler_one(self):
+        for method, query in (
+            ("DELETE", "acl"),
+            ("PUT", "uploadId=1"),
+            ("PUT", "partNumber=1"),
+            ("PATCH", ""),
+        ):
+            self.assert_refused(Signed(method, f"{self.path}?{query}"), 501, "NotImplemented")
+        self.assert_refused(Signed("DELETE", f"/{self.bucket}%2Fkey"), 400, "InvalidBucketName")
+        form = {"Content-Type": "multipart/form-data; boundary=b"}
+        self.assert_refused(
+            Signed("POST", f"/{self.bucket}", b"--b--", form), 501, "NotImplemented"
+        )
+
+    def test_a_possibly_stale_read_of_a_healthy_cluster_is_fresh(self):
+        self.assertEqual(
+            Signed("GET", self.path, headers={"x-cairn-read": "possibly-stale"}).send().body,
+            b"earlier",
+        )
+        self.assert_refused(
+            Signed("GET", self.path, headers={"x-cairn-read": "typo"}), 400, "InvalidArgument"
+        )
+
+    def test_garbage_closes_only_its_own_connection(self):
+        get = Signed("GET", self.path)
+        with get.begin() as bystander:
+            Answer(bystander, "GET")
+            for garbage in b"\x00" + os.urandom(1000), b"GET / HTTP/1.1\r\nHost: " + b"a" * MIB:
+                with socket.create_connection(get.address, timeout=120) as connection:
+                    try:
+                        connection.sendall(garbage)
+                        self.assertIn(Answer(connection, "GET").status, (400, 431))
+                    except ConnectionError:
+                        pass
+            bystander.sendall(get.head())
+            self.assertEqual(Answer(bystander, "GET").body, b"earlier")
+
+
+class Stalls(WithEarlierValue):
+    def test_clients_that_stall_are_dropped_while_others_are_served(self):
+        large = os.urandom(32 * MIB)
+        self.s3.put_object(Bucket=self.bucket, Key="large", Body=large)
+        reader = Signed("GET", f"/{self.bucket}/large").begin()
+        stalled = [Signed("PUT", self.path, body, UNSIGNED).begin(len(body) - 1) for body in BODIES]
+        stalled.append(Signed("POST", f"/{self.bucket}?delete", b"<Delete>").begin(1))
+        trickling = Signed("PUT", self.path, BODIES[1], UNSIGNED).begin(0)
+
+        trickling.settimeout(1)
+        for _ in range(120):
+            self.assert_holds("key", b"earlier")
+            try:
+                trickling.recv(1, socket.MSG_PEEK)
+                break
+            except TimeoutError:
+                trickling.sendall(b"x")
+        for connection in [trickling, *stalled]:
+            with connection:
+                self.assertEqual(Answer(connection, "PUT").outcome, (400, "RequestTimeout"))
+        self.assert_holds("key", b"earlier")
+
+        # A client learns that it was dropped only when it sends something.
+        with reader, self.assertRaises(ConnectionError):
+            for _ in range(120):
+                reader.sendall(b"\r\n")
+                time.sleep(1)

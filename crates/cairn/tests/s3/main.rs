@@ -1,0 +1,102 @@
+//! Real S3 clients against real clusters. The tests themselves are the Python modules beside this.
+
+#![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+use std::fs;
+use std::io::Write;
+use std::process::Command;
+
+use cairn_xtask::python::Client;
+use harness::Cluster;
+
+/// Small, so that it cannot hide the growth that some tests measure.
+const CACHE_MIB: u32 = 16;
+
+fn cluster(options: &[&str]) -> Cluster {
+    Cluster::dev(&[&["--cache-size", &format!("{CACHE_MIB}MiB")], options].concat())
+}
+
+/// Runs a module, class or method with `unittest`.
+fn run(tests: &str, cluster: &Cluster) {
+    // The clients must have their default settings, whatever this machine's user has chosen.
+    let home = tempfile::tempdir().unwrap();
+    let certificate = home.path().join("proxy.pem");
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    fs::write(&certificate, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
+
+    let output = Command::new(Client::Boto3.programs().unwrap().join("python"))
+        .args(["-B", "-X", "utf8", "-m", "unittest", "--verbose", tests])
+        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"))
+        .env_clear()
+        .env("HOME", home.path())
+        .env("LANG", "C.UTF-8")
+        .env("CAIRN_CLUSTER", cluster.manifest_path())
+        .env("CAIRN_AWS_CLI", Client::AwsCli.programs().unwrap().join("aws"))
+        .env("CAIRN_CERTIFICATE", certificate)
+        .env("CAIRN_CACHE_MIB", CACHE_MIB.to_string())
+        .output()
+        .unwrap();
+    // Past the capturing, so that measurements show even when the test passes.
+    std::io::stderr().write_all(&output.stdout).unwrap();
+    let report = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !report.contains("Ran 0 tests"), "{report}");
+}
+
+#[test]
+fn boto3_can_use_buckets_objects_and_listings() {
+    run("with_boto3", &cluster(&[]));
+}
+
+#[test]
+fn boto3_can_upload_in_parts() {
+    run("multipart", &cluster(&[]));
+}
+
+#[test]
+fn the_aws_cli_works() {
+    run("with_aws_cli", &cluster(&[]));
+}
+
+#[test]
+fn both_clients_can_send_aws_chunked_bodies() {
+    run("behind_tls", &cluster(&[]));
+}
+
+#[test]
+fn bad_input_is_refused_and_the_earlier_value_stays() {
+    run("bad_input", &cluster(&[]));
+}
+
+#[test]
+fn the_space_of_a_failed_put_comes_back() {
+    run("space.Space", &cluster(&["--disks", "1", "--disk-size", "256MiB"]));
+}
+
+#[test]
+fn one_huge_chunk_is_not_held_in_memory() {
+    run("large_object.HugeChunk", &cluster(&["--disks", "1", "--disk-size", "1GiB"]));
+}
+
+/// One after the other, since each takes 6 GB of disk.
+#[test]
+fn a_2_gb_object_goes_in_and_comes_out_in_bounded_memory() {
+    for way in ["as_one_put", "in_parts"] {
+        let cluster = cluster(&["--disks", "1", "--disk-size", "3GiB"]);
+        run(&format!("large_object.LargeObject.test_{way}"), &cluster);
+    }
+}
+
+#[test]
+fn the_settings_take_effect() {
+    let settings = [
+        "s3.domain=cairn.test",
+        "s3.presigned_v2=false",
+        "s3.max_connections=20",
+        "s3.upload_memory_mib=8",
+        "s3.idle_timeout_s=5",
+    ];
+    run("settings", &cluster(&settings.map(|setting| ["--set", setting]).concat()));
+}

@@ -1,0 +1,85 @@
+"""On a cluster whose [s3] settings are not the defaults. main.rs has their values."""
+
+import os
+import signal
+import socket
+import time
+
+from botocore.config import Config
+from support import CLUSTER, MIB, BucketTest, client
+from wire import Answer, Request, Signed
+
+MAX_CONNECTIONS = 20
+
+
+class Settings(BucketTest):
+    def wait_for(self, what, condition):
+        deadline = time.monotonic() + 120
+        while not condition():
+            self.assertLess(time.monotonic(), deadline, f"gave up waiting for {what}")
+            time.sleep(0.05)
+
+    def begin_upload(self, key):
+        """Returns once the node has admitted it and asks for the body, which is not sent."""
+        request = Signed("PUT", f"/{self.bucket}/{key}", bytes(4 * MIB), {"Expect": "100-continue"})
+        connection = request.begin(0)
+        self.addCleanup(connection.close)
+        self.assertEqual(connection.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
+        return connection, request.body
+
+    def test_the_host_may_name_the_bucket(self):
+        host = {"Host": f"{self.bucket}.cairn.test:9000"}
+        self.assertEqual(Signed("PUT", "/a/b%20c", b"value", host).send().status, 200)
+        self.assert_holds("a/b c", b"value")
+        self.assertIn(b"<Key>a/b c</Key>", Signed("GET", "/?prefix=a", headers=host).send().body)
+
+    def test_version_2_is_turned_off(self):
+        self.put("key")
+        get = lambda s3: Request("GET", s3.generate_presigned_url("get_object", self.at("key")))
+        self.assertEqual(get(self.s3).send().outcome, (400, "InvalidRequest"))
+        self.assertEqual(get(client(config=Config(signature_version="s3v4"))).send().body, b"value")
+
+    def test_uploads_beyond_the_memory_are_told_to_slow_down(self):
+        uploads = [self.begin_upload(number) for number in range(4)]
+        put = Signed("PUT", f"/{self.bucket}/key", b"value")
+        self.assertEqual(put.send().outcome, (503, "SlowDown"))
+        for connection, body in uploads:
+            connection.sendall(body)
+            self.assertEqual(Answer(connection, "PUT").status, 200)
+        self.assertEqual(put.send().status, 200)
+
+    def test_a_connection_beyond_the_limit_waits_until_an_idle_one_is_closed(self):
+        self.s3.close()
+        request, began = Signed("GET", "/"), time.monotonic()
+        idle = [socket.create_connection(request.address, 120) for _ in range(MAX_CONNECTIONS)]
+        for connection in idle:
+            connection.sendall(request.head()[:20])
+        self.assertEqual(request.send().status, 200)
+        self.assertGreaterEqual(time.monotonic() - began, 5)
+        for connection in idle:
+            with connection:
+                self.assertEqual(connection.recv(1), b"")
+
+    def test_requests_are_counted(self):
+        self.put("key")
+        metrics = Request("GET", CLUSTER["nodes"][0]["admin"] + "/metrics").begin()
+        with metrics:
+            text = Answer(metrics, "GET").body.decode()
+        self.assertRegex(text, r'cairn_s3_requests_total{operation="PutObject",status="2xx"} [1-9]')
+        self.assertRegex(text, r"cairn_s3_received_bytes_total [1-9]")
+
+    def test_when_a_node_stops_a_running_upload_finishes(self):
+        """It stops the node, so its name must sort last."""
+        connection, body = self.begin_upload("key")
+        address = connection.getpeername()
+        with open(CLUSTER["nodes"][0]["pid_file"]) as pid:
+            os.kill(int(pid.read()), signal.SIGTERM)
+
+        def is_refused():
+            with socket.socket() as probe:
+                return probe.connect_ex(address) != 0
+
+        self.wait_for("the listener to close", is_refused)
+        connection.sendall(body)
+        self.assertEqual(Answer(connection, "PUT").status, 200)
+        self.assert_holds("key", body)
