@@ -22,6 +22,10 @@ impl Budget {
         Self { used: Arc::default(), limit }
     }
 
+    pub fn used(&self) -> u64 {
+        self.used.load(Relaxed)
+    }
+
     /// The last share may overshoot the limit, so that none is too large ever to be had.
     pub fn take(&self, amount: u64) -> Option<Share> {
         let before = self.used.fetch_add(amount, Relaxed);

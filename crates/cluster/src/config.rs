@@ -14,7 +14,8 @@ pub struct Config {
     /// Memory for the bodies that this node is passing to or from its clients. Requests beyond it
     /// are refused as overload.
     pub transfer_bytes: u64,
-    /// How much may wait to be written to one disk before its replica refuses more.
+    /// How much may wait for one disk before its replica refuses more. A call counts as 16 KiB
+    /// and its payload.
     pub disk_queue_bytes: u64,
     /// How much of an object travels in one call. Objects up to this size are not streamed.
     pub window_bytes: u64,

@@ -245,6 +245,19 @@ pub(crate) fn length(blocks: &[Block]) -> u64 {
     blocks.iter().map(|block| block.bytes().len() as u64).sum()
 }
 
+impl Op {
+    /// The part of an object's body that it carries.
+    pub fn blocks(&self) -> &[Block] {
+        match self {
+            Self::Append { blocks, .. }
+            | Self::Commit {
+                content: Content::Object { body: Source::Inline(blocks), .. }, ..
+            } => blocks,
+            _ => &[],
+        }
+    }
+}
+
 impl Request {
     pub fn lane(&self) -> Lane {
         let op = match self {
@@ -255,9 +268,7 @@ impl Request {
         match op {
             Op::Read { .. } | Op::Append { .. } | Op::Scan(_) => Lane::Bulk,
             Op::Open { background: true, .. } => Lane::Bulk,
-            Op::Commit {
-                content: Content::Object { body: Source::Inline(blocks), .. }, ..
-            } if length(blocks) > SMALL_LANE_BYTES => Lane::Bulk,
+            _ if length(op.blocks()) > SMALL_LANE_BYTES => Lane::Bulk,
             _ => Lane::Small,
         }
     }

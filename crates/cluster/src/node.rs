@@ -123,7 +123,7 @@ impl Node {
 
     /// Starts serving `disk`. This node's map must already show that it has opened.
     pub(crate) fn attach(self: &Arc<Self>, disk: DiskId, store: Handle) -> Arc<Replica> {
-        let replica = Arc::new(Replica::new(disk, store));
+        let replica = Arc::new(Replica::new(disk, store, &self.config));
         self.change_replicas(|replicas| drop(replicas.insert(disk, replica.clone())));
         self.spawn(self.clone().tend(replica.clone()));
         replica

@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, MaybeDone};
 use smallvec::SmallVec;
 
 use crate::health::{Cost, Gauge};
-use crate::message::{LeaseId, Op, Refusal, Reply, Request, Response};
+use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Request, Response};
 use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Instant, Node};
 
@@ -182,6 +182,26 @@ impl Calls {
                 }
                 return Poll::Ready(News::Late);
             }
+        }
+    }
+}
+
+impl Drop for Calls {
+    /// An `Open` that lost a race may yet grant a lease, which would hold memory until it expired.
+    fn drop(&mut self) {
+        for Flight { seat, purpose, mut answer, .. } in self.flights.drain(..) {
+            if purpose != Purpose::Open {
+                continue;
+            }
+            let (node, route) = (self.node.clone(), self.route.clone());
+            self.node.spawn(async move {
+                node.env.runtime.within(node.config.quorum_timeout, &mut answer).await;
+                if let Some(Ok(Reply::Opened(_, Some(Contents { lease: Some(lease), .. })))) =
+                    Pin::new(&mut answer).take_output()
+                {
+                    node.release(&route, seat, lease);
+                }
+            });
         }
     }
 }

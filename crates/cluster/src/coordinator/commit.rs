@@ -86,8 +86,9 @@ impl Commit<'_> {
             };
             self.calls.send(seat, Purpose::Commit, commit);
         }
+        let sent = self.calls.node.now();
         self.await_quorum().await?;
-        self.await_receipts().await;
+        self.await_receipts(sent).await;
         if self.absentees().next().is_some() {
             Box::pin(self.await_excuses()).await?;
         }
@@ -145,13 +146,15 @@ impl Commit<'_> {
 
     /// Gives the rest a short time to receive the commit. Their flush is not waited for: they are
     /// asked whether they have it, but not at once, since on fast disks the flush comes first.
-    async fn await_receipts(&mut self) {
+    async fn await_receipts(&mut self, sent: Instant) {
         let node = self.calls.node.clone();
         let mut limit = node.config.behind_after;
         let mut pauses = Backoff::new(limit / 256, limit);
         if self.absentees().any(|seat| self.calls.is_shunned(seat)) {
             limit /= 4;
         }
+        // When everything is slow, a record and the round that follows it only add to the load.
+        limit += (node.now() - sent).min(2 * limit);
         let (end, mut alarm) = (node.now() + limit, node.now() + pauses.next_delay());
         while self.absentees().next().is_some()
             && self.absentees().all(|seat| self.progress[seat] == Progress::Sent)

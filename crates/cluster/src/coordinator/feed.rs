@@ -121,10 +121,11 @@ impl Feed {
     }
 
     fn grace(&self, laggard: Seat, now: Instant) -> Duration {
-        if self.calls.route.disks[laggard].excused || self.calls.is_shunned(laggard) {
-            return Duration::ZERO;
-        }
-        let at_once = self.calls.node.config.behind_after;
+        let at_once = match self.calls.node.config.behind_after {
+            _ if self.calls.route.disks[laggard].excused => return Duration::ZERO,
+            limit if self.calls.is_shunned(laggard) => limit / 4,
+            limit => limit,
+        };
         (at_once + (now - self.began) / LAGGARD_SHARE)
             .saturating_sub(self.indulged)
             .min(at_once * 2)

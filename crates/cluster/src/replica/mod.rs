@@ -1,5 +1,6 @@
 //! One disk's side of the protocol: its store, behind the fence of the map.
 
+mod backlog;
 mod copy;
 mod leases;
 mod loss;
@@ -17,14 +18,10 @@ use cairn_store::{Handle, Key, Stat, Version};
 use parking_lot::RwLock;
 
 use self::leases::Leases;
-use crate::budget::Budget;
 use crate::counters::Event;
-use crate::message::{Op, Refusal, Reply, Response, Target};
+use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::route::Route;
-use crate::{Node, key};
-
-/// How many reads may wait for one disk. More than this is seconds of work for a hard disk.
-const MAX_READS: u64 = 2048;
+use crate::{Config, Node, key};
 
 /// A disk that this node serves.
 pub struct Replica {
@@ -35,7 +32,7 @@ pub struct Replica {
     /// Held shared from checking a request against the map until the store has it.
     fence: RwLock<()>,
     pub(crate) pace: pace::Pace,
-    reads: Budget,
+    backlog: backlog::Backlog,
     readers: Leases<Arc<read::Opened>>,
     uploads: Leases<write::Incoming>,
     copies: copy::InFlight,
@@ -43,13 +40,13 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub(crate) fn new(disk: DiskId, store: Handle) -> Self {
+    pub(crate) fn new(disk: DiskId, store: Handle, config: &Config) -> Self {
         Self {
             disk,
             store,
             fence: RwLock::new(()),
             pace: pace::Pace::default(),
-            reads: Budget::new(MAX_READS),
+            backlog: backlog::Backlog::new(config),
             readers: Leases::new(),
             uploads: Leases::new(),
             copies: copy::InFlight::default(),
@@ -81,26 +78,7 @@ impl Node {
         op: Op,
     ) -> Response {
         let replica = self.replica(target.disk).ok_or(Refusal::Unreachable)?;
-        let visit = Visit { node: self, replica: &replica, from, target };
-        // Rare requests are boxed, to keep the state of the common ones small.
-        let response = match op {
-            Op::Stat { key } => visit.stat(&key).await.map(Reply::Stat),
-            Op::Attest { key } => Box::pin(visit.attest(&key)).await.map(Reply::Stat),
-            Op::Open { key, range, background } => visit.open(key, range, background).await,
-            Op::Read { lease, range } => visit.read(lease, range).await,
-            Op::Append { lease, size_bytes, offset, blocks } => {
-                visit.append(lease, size_bytes, offset, blocks).await
-            }
-            Op::Release { lease } => {
-                replica.readers.release(lease);
-                replica.uploads.release(lease);
-                Ok(Reply::Done)
-            }
-            Op::Commit { key, version, content } => visit.commit(key, version, content).await,
-            Op::Received { key, version } => visit.received(&key, version).await,
-            Op::Pull { key, version, from } => Box::pin(visit.pull(key, version, from)).await,
-            Op::Scan(scan) => Box::pin(visit.scan(scan)).await,
-        };
+        let response = Visit { node: self, replica: &replica, from, target }.serve(op).await;
         match response {
             Err(Refusal::Busy) => self.counters.note(Event::Overload),
             Err(Refusal::Sealed) => self.counters.note(Event::Sealed),
@@ -121,6 +99,38 @@ impl Node {
 }
 
 impl Visit<'_> {
+    async fn serve(&self, op: Op) -> Response {
+        let (replica, began) = (self.replica, self.node.now());
+        let writes = matches!(op, Op::Append { .. } | Op::Commit { .. });
+        let _waiting = match &op {
+            Op::Release { .. } => None,
+            op => Some(replica.backlog.enter(length(op.blocks()), began)?),
+        };
+        // Rare requests are boxed, to keep the state of the common ones small.
+        let reply = match op {
+            Op::Stat { key } => Reply::Stat(self.stat(&key).await?),
+            Op::Attest { key } => Reply::Stat(Box::pin(self.attest(&key)).await?),
+            Op::Open { key, range, background } => self.open(key, range, background).await?,
+            Op::Read { lease, range } => self.read(lease, range).await?,
+            Op::Append { lease, size_bytes, offset, blocks } => {
+                self.append(lease, size_bytes, offset, blocks).await?
+            }
+            Op::Release { lease } => {
+                replica.readers.release(lease);
+                replica.uploads.release(lease);
+                Reply::Done
+            }
+            Op::Commit { key, version, content } => self.commit(key, version, content).await?,
+            Op::Received { key, version } => self.received(&key, version).await?,
+            Op::Pull { key, version, from } => Box::pin(self.pull(key, version, from)).await?,
+            Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
+        };
+        if writes {
+            replica.backlog.wrote(began, self.node.now());
+        }
+        Ok(reply)
+    }
+
     /// Runs `submit` if the caller is in the same epoch of `key`'s partition as this replica.
     ///
     /// The check and `submit` are one step as far as [`Replica::drain`] can tell. So whatever was

@@ -6,10 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_store::{Key, Reader, Span};
+use parking_lot::Mutex;
 
 use super::{Visit, counts, is_damaged};
 use crate::ByteRange;
-use crate::message::{Contents, LeaseId, Refusal, Reply, Response, SMALL_LANE_BYTES, Window};
+use crate::budget::Share;
+use crate::message::{
+    Contents, LeaseId, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
+};
 use crate::route::Route;
 
 /// An object that is being read. It stays readable, whatever is written to its key meanwhile.
@@ -18,7 +22,7 @@ pub(super) struct Opened {
     reader: Reader,
     priority: Priority,
     /// What was read on opening, but did not fit in the answer.
-    surplus: Window,
+    surplus: Mutex<Option<(Window, Share)>>,
 }
 
 impl Visit<'_> {
@@ -35,7 +39,7 @@ impl Visit<'_> {
         }
         let range = range.clip(object.size_bytes);
         let priority = if background { Priority::Background } else { Priority::Foreground };
-        let mut opened = Opened { key, reader, priority, surplus: Default::default() };
+        let opened = Opened { key, reader, priority, surplus: Default::default() };
         let first = self.node.config.first_window(&range);
         let mut contents = match self.window(&opened, first, true).await {
             Err(Refusal::Damaged) => return Ok(Reply::Opened(Some(stat), None)),
@@ -43,7 +47,11 @@ impl Visit<'_> {
         };
         // The caller could not know the size, so the answer goes where small calls must not wait.
         if !background && self.from != self.node.id {
-            opened.surplus = contents.window.split_off(SMALL_LANE_BYTES);
+            let surplus = contents.window.split_off(SMALL_LANE_BYTES);
+            if !surplus.blocks.is_empty() {
+                let share = self.node.transfers.take(length(&surplus.blocks));
+                *opened.surplus.lock() = share.map(|share| (surplus, share));
+            }
         }
         if !contents.window.covers(&range) {
             let lease = LeaseId(self.node.env.runtime.random());
@@ -55,9 +63,9 @@ impl Visit<'_> {
 
     pub(super) async fn read(&self, lease: LeaseId, range: Range<u64>) -> Response {
         let opened = self.replica.readers.renew(lease, self.node.now())?;
-        let surplus = opened.surplus.narrowed(&range);
+        let surplus = opened.surplus.lock().take_if(|(window, _)| window.covers(&range));
         Ok(Reply::Window(match surplus {
-            Some(window) => window,
+            Some((window, _)) => window,
             None => {
                 self.window(&opened, self.node.config.first_window(&range), false).await?.window
             }
@@ -79,7 +87,6 @@ impl Visit<'_> {
             contents.hot = entry.hit();
             return Ok(contents);
         }
-        let _reading = self.replica.reads.take(1).ok_or(Refusal::Busy)?;
         let (pace, read) = (&self.replica.pace, opened.read_disk(&range, with_metadata));
         let (metadata, window) = match opened.priority {
             Priority::Foreground => pace.time(self.node, read).await?,

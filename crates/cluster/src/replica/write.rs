@@ -68,7 +68,10 @@ impl Visit<'_> {
         let header = Header { key: key.clone(), version, attributes, metadata };
         let response = match body {
             Source::Inline(blocks) => {
-                if self.replica.store.stats().queued_bytes > self.node.config.disk_queue_bytes {
+                // A call from this very node leaves the backlog when its coordinator stops waiting.
+                if self.from == self.node.id
+                    && self.replica.store.stats().queued_bytes > self.node.config.disk_queue_bytes
+                {
                     return Err(Refusal::Busy);
                 }
                 return self.write(&key, version, |store| Some(store.put(header, blocks))).await;

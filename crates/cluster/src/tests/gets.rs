@@ -93,6 +93,17 @@ async fn a_paused_replica_delays_a_few_gets_by_a_hedge_and_then_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_loser_of_a_hedge_is_told_to_let_go() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 9 * WINDOW)).await.unwrap();
+    let reader = stage.reader_of("k").await;
+    stage.slow_disk(reader, Duration::from_millis(100));
+    assert_eq!(stage.get("k").await, Ok(body(1, 9 * WINDOW)));
+    let released = stage.calls("Release").await;
+    assert!(released.len() == 2 && released.contains(&(reader, 0)), "{released:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_broken_stream_goes_on_from_another_replica() {
     for fate in [Fate::Refused, Fate::Ignored] {
         let stage = Stage::new().await;

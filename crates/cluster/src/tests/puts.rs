@@ -91,6 +91,19 @@ async fn a_slow_third_replica_is_left_behind_and_a_slightly_slower_one_is_not() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stalled_disk_soon_refuses_work_rather_than_hold_up_its_connections() {
+    let config = Config { disk_queue_bytes: 16 << 20, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    stage.slow_disk(3, Duration::from_secs(3600));
+    for index in 0..500 {
+        stage.put(&index.to_string(), &body(index, 10)).await.unwrap();
+        sleep(Duration::from_millis(20)).await;
+    }
+    let refused = stage.calls("Commit").await.iter().filter(|(node, _)| *node == 3).count();
+    assert!(refused > 300 && stage.is_behind(3), "{refused}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_is_held_back_while_the_quorum_is_slow() {
     let stage = Stage::new().await;
     stage.obstruct(&[(1, "Append", Fate::Ignored), (2, "Append", Fate::Ignored)]);
