@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cairn_map::REPLICAS;
 use cairn_net::{Client, Timing};
 
-use crate::config::{Draft, Setting};
+use crate::config::{Config, Draft, Setting};
 use crate::founding::Founding;
 use crate::manifest::{Manifest, ManifestNode};
 use crate::secrets::{self, SECRET_FILE, TOKEN_FILE};
@@ -64,8 +64,19 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             .finish(&args.set, &shared)
             .context("these options do not work")?;
         let file = shared.join(format!("{}.toml", machine.name));
+        // A file that is there may have been edited since.
+        let config = if file.exists() {
+            Config::load(&file)?
+        } else {
+            files.push((file.clone(), text));
+            config
+        };
+        ensure!(
+            config.listen.advertised().ip() == machine.ip,
+            "{} is for another machine; add new hosts at the end of the list, or name them",
+            file.display()
+        );
         nodes.push(ManifestNode::new(&config, "cairn", &file));
-        files.push((file, text));
         last = Some(config);
     }
     let config = last.context("a cluster has nodes")?;
@@ -81,8 +92,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             .await
             .context("cannot found the cluster")?;
     }
-    // A file that is there may have been edited since.
-    for (file, text) in files.iter().filter(|(file, _)| !file.exists()) {
+    for (file, text) in files {
         fs::write(file, text)?;
     }
     Manifest::new(&founding.key, &config, nodes)?.save(&out)?;
@@ -155,6 +165,12 @@ fn parse_hosts(text: &str, default_port: u16) -> Result<Vec<Machine>> {
         machines.push(Machine { ip, port, zone: zone.into(), name });
     }
     ensure!(machines.len() >= REPLICAS, "a cluster needs at least {REPLICAS} nodes");
+    // Many systems resolve their own name to a loopback address.
+    let (local, remote): (Vec<_>, Vec<_>) =
+        machines.iter().partition(|machine| machine.ip.is_loopback());
+    if let ([Machine { name, ip, .. }, ..], [_, ..]) = (&local[..], &remote[..]) {
+        bail!("other machines cannot reach {name} at {ip}; give its address instead of its name");
+    }
     Ok(machines)
 }
 
@@ -164,7 +180,8 @@ mod tests {
 
     #[test]
     fn a_host_may_have_a_port_a_zone_and_a_name() {
-        let hosts = "# machines\n10.0.0.1\n\n10.0.0.1:9100 rack-2 # shared\n::1 rack-3 cellar\n";
+        let hosts =
+            "# machines\n10.0.0.1\n\n10.0.0.1:9100 rack-2 # shared\nfd00::1 rack-3 cellar\n";
         let machine = |ip: &str, port, zone: &str, name: &str| Machine {
             ip: ip.parse().unwrap(),
             port,
@@ -174,16 +191,17 @@ mod tests {
         let expected = [
             machine("10.0.0.1", 9000, "", "n1"),
             machine("10.0.0.1", 9100, "rack-2", "n2"),
-            machine("::1", 9000, "rack-3", "cellar"),
+            machine("fd00::1", 9000, "rack-3", "cellar"),
         ];
         assert_eq!(parse_hosts(hosts, 9000).unwrap(), expected);
     }
 
     #[test]
-    fn nodes_that_would_collide_are_refused_by_line() {
+    fn a_list_that_could_not_form_a_cluster_is_refused() {
         let complaint = |hosts| parse_hosts(hosts, 9000).unwrap_err().to_string();
         assert!(complaint("10.0.0.1\n10.0.0.1:9002").starts_with("line 2: another node uses"));
         assert!(complaint("10.0.0.1\n10.0.0.2 z n1").starts_with("line 2: another node is called"));
         assert!(complaint("10.0.0.1\n10.0.0.2").contains("at least 3"));
+        assert!(complaint("10.0.0.1\n10.0.0.2\nlocalhost").contains("cannot reach n3"));
     }
 }

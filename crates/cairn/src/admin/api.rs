@@ -93,7 +93,7 @@ pub struct Status {
     pub partitions: u32,
     /// How many partitions are being moved or rebuilt.
     pub moving: usize,
-    /// In the order in which they joined.
+    /// By name.
     pub nodes: Vec<NodeStatus>,
     /// Their names.
     pub buckets: Vec<String>,
@@ -121,7 +121,7 @@ pub struct NodeStatus {
     pub address: String,
     /// Whether it answered just now.
     pub answers: bool,
-    /// Those in the map, and then those that are only in its configuration.
+    /// Those in the map or in its configuration, by path and then by age.
     pub disks: Vec<DiskStatus>,
 }
 

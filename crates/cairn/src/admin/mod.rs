@@ -69,7 +69,7 @@ async fn ready(State(daemon): Shared) -> Answer<&'static str> {
 }
 
 async fn whole(State(daemon): Shared) -> Answer<&'static str> {
-    let troubles = status::troubles(daemon.host().map_err(unavailable)?).await;
+    let troubles = daemon.troubles().await.map_err(unavailable)?;
     if troubles.is_empty() {
         Ok("whole\n")
     } else {

@@ -1,7 +1,6 @@
 //! The map and each node's own word, put together for an operator.
 
 use anyhow::Result;
-use cairn_cluster::Host;
 use cairn_map::{Disk, Map, Presence};
 use futures::{StreamExt, stream};
 
@@ -10,20 +9,13 @@ use crate::node::{Daemon, Errand, LocalDisk};
 
 const NODES_AT_ONCE: usize = 128;
 
-/// Why the cluster is not whole. Without the registry, no node knows that its map is the newest.
-pub async fn troubles(host: &Host) -> Vec<String> {
-    let mut troubles = host.troubles().await;
-    troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
-    troubles
-}
-
 /// Asks the nodes rather than the registry, which may be the very thing that is wrong.
 pub async fn gather(daemon: &Daemon) -> Result<Status> {
-    let host = daemon.host()?;
-    let troubles = troubles(host).await;
-    let map = host.node().map();
+    let troubles = daemon.troubles().await?;
+    let map = daemon.host()?.node().map();
     let asked: Vec<_> = map.nodes().map(|node| node_status(daemon, &map, node)).collect();
-    let nodes = stream::iter(asked).buffered(NODES_AT_ONCE).collect().await;
+    let mut nodes: Vec<_> = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect().await;
+    nodes.sort_by_key(|node| shortest_first(&node.name));
     Ok(Status {
         epoch: map.epoch().0,
         troubles,
@@ -59,8 +51,14 @@ async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> Node
         used_bytes: None,
         capacity_bytes: None,
     }));
+    disks.sort_by_key(|disk| shortest_first(&disk.path.to_string_lossy()));
     let cairn_map::Node { name, zone, address, .. } = node.clone();
     NodeStatus { name, zone, address, answers, disks }
+}
+
+/// Puts `n9` before `n10`, and `sdz` before `sdaa`.
+fn shortest_first(name: &str) -> (usize, String) {
+    (name.len(), name.into())
 }
 
 fn disk_status(disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {

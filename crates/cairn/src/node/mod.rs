@@ -9,9 +9,9 @@ mod transport;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use cairn_cluster::{Env, Host, Setup};
 use cairn_net::{Client, Message, Responder, Timing};
 use futures::FutureExt;
@@ -47,6 +47,7 @@ pub struct Daemon {
     devices: Devices,
     host: OnceLock<Arc<Host>>,
     stopping: AtomicBool,
+    last_troubles: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
 }
 
 impl Daemon {
@@ -57,12 +58,33 @@ impl Daemon {
 
     /// Whether clients should be sent here, or why not.
     pub fn readiness(&self) -> Result<()> {
-        anyhow::ensure!(!self.stopping.load(Relaxed), "this node is stopping");
-        anyhow::ensure!(
-            self.host()?.is_ready(),
-            "this node is waiting for its disks, the registry or the cluster's first nodes"
-        );
-        Ok(())
+        ensure!(!self.stopping.load(Relaxed), "this node is stopping");
+        let host = self.host()?;
+        match host.registry_problem() {
+            _ if host.is_ready() => Ok(()),
+            Some(problem) => Err(problem.into()),
+            None if host.node().map().partition_count() > 0 => {
+                bail!("this node is opening its disks")
+            }
+            None => bail!(
+                "the cluster waits until `cluster.first_nodes` nodes each have a disk in service"
+            ),
+        }
+    }
+
+    /// Why the cluster is not whole, as of some moment during this call.
+    pub async fn troubles(&self) -> Result<Vec<String>> {
+        let (host, asked) = (self.host()?, Instant::now());
+        // Anybody may ask this, and finding out troubles every node, so callers share the work.
+        let mut last = self.last_troubles.lock().await;
+        if let Some((_, troubles)) = last.as_ref().filter(|(began, _)| *began > asked) {
+            return Ok(troubles.clone());
+        }
+        let (began, mut troubles) = (Instant::now(), host.troubles().await);
+        // Without the registry, no node knows that its map is the newest.
+        troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
+        *last = Some((began, troubles.clone()));
+        Ok(troubles)
     }
 
     fn answer(self: &Arc<Self>, request: Message, responder: Responder) {
@@ -106,6 +128,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         devices: Devices::default(),
         host: OnceLock::new(),
         stopping: AtomicBool::new(false),
+        last_troubles: Default::default(),
     });
     let config = &daemon.config;
 

@@ -192,6 +192,14 @@ impl Cluster {
         eventually("the cluster to be whole", || self.admin_text(0, WHOLE_PATH));
     }
 
+    /// Waits until a health check fails, with `words` among its reasons.
+    pub fn wait_for_complaint(&self, node: usize, path: &str, words: &str) {
+        eventually(words, || match self.admin_text(node, path) {
+            Err(why) if why.contains(words) => Ok(()),
+            other => Err(format!("{other:?}")),
+        });
+    }
+
     /// What a node's admin endpoint has at a path that needs no token, or why not.
     pub fn admin_text(&self, node: usize, path: &str) -> Result<String, String> {
         AdminClient::new(&self.manifest.nodes[node].admin, "")

@@ -5,10 +5,12 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::MetadataExt;
 
-use cairn::READY_PATH;
+use cairn::{READY_PATH, WHOLE_PATH};
 
 use crate::NO_FAILURES;
-use crate::harness::{Cluster, Load, Signal, eventually, is_running, succeeded};
+use crate::harness::{
+    Cluster, EtcdCluster, Load, Process, Signal, cairn, eventually, is_running, succeeded,
+};
 
 #[test]
 fn a_restart_keeps_the_data_and_the_keys_and_may_grow_the_cluster() {
@@ -133,10 +135,7 @@ fn a_stopping_node_finishes_the_put_that_it_has_begun() {
     connection.read_exact(&mut go_on).unwrap();
 
     cluster.signal(2, Signal::TERM);
-    eventually("the node to turn clients away", || match cluster.admin_text(2, READY_PATH) {
-        Err(why) if why.contains("stopping") => Ok(()),
-        other => Err(format!("{other:?}")),
-    });
+    cluster.wait_for_complaint(2, READY_PATH, "stopping");
     let pid = cluster.pid(2);
     connection.write_all(b"late").unwrap();
     let mut answer = String::new();
@@ -147,4 +146,38 @@ fn a_stopping_node_finishes_the_put_that_it_has_begun() {
     assert_eq!(cluster.s3(0, "photos").get("slow"), Ok(Some(b"late".into())));
     assert!(fs::read_to_string(cluster.folder().join("n3/log")).unwrap().contains("stopped"));
     cluster.stop_dev();
+}
+
+#[test]
+fn a_deleted_registry_is_not_founded_again_but_rebuilt_from_the_nodes() {
+    let mut cluster = Cluster::dev(&[]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("key", b"value").unwrap();
+    cluster.stop_dev();
+    fs::remove_dir_all(cluster.folder().join("registry")).unwrap();
+
+    let _dev = Process::spawn(&mut cluster.dev_command(), &cluster.folder().join("dev.log"));
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, READY_PATH, "holds no map"));
+    let mut rebuild = cairn();
+    rebuild.args(["admin", "rebuild-registry", "--yes", "--config"]).arg(cluster.config_path(1));
+    succeeded(rebuild.output().unwrap()).unwrap();
+    cluster.wait_until_whole();
+    assert_eq!(s3.get("key"), Ok(Some(b"value".into())));
+}
+
+#[test]
+fn it_keeps_its_map_in_etcd_if_asked_and_remembers_that() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::dev(&["--etcd", &etcd.endpoints().join(",")]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("key", b"value").unwrap();
+    cluster.stop_dev();
+
+    cluster.start_dev(&[]);
+    assert_eq!(s3.get("key"), Ok(Some(b"value".into())));
+    etcd.kill_all();
+    cluster.wait_for_complaint(0, WHOLE_PATH, "registry cannot be reached");
+    assert!(!cluster.folder().join("registry").exists());
 }

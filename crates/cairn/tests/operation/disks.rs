@@ -1,4 +1,4 @@
-//! Disks that fail, go missing or are not ours, outside `dev`.
+//! Disks that fail, go missing or are not ours.
 
 use std::fs;
 use std::path::Path;
@@ -22,11 +22,7 @@ pub fn wait_until_in_service(cluster: &Cluster, path: &Path) {
     });
 }
 
-#[test]
-fn one_failed_disk_does_not_take_its_node_down_and_is_replaced_online() {
-    let cluster = Cluster::dev(&["--faults"]);
-    let (pid, disk) = (cluster.pid(0), &cluster.manifest.nodes[0].disks[0]);
-    let load = Load::start(&cluster, &[0, 1, 2]);
+fn fail_and_wait_for_the_rebuild(cluster: &Cluster, disk: &Path) {
     let failed =
         Control { faults: Faults { failed: true, ..Faults::default() }, ..Control::default() };
     failed.apply_to(disk).unwrap();
@@ -35,6 +31,21 @@ fn one_failed_disk_does_not_take_its_node_down_and_is_replaced_online() {
             && state(status, disk)
                 .is_some_and(|(state, partitions)| state != DiskState::Up && partitions == 0)
     });
+}
+
+fn says(status: &Status, path: &Path, words: &str) -> bool {
+    let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
+    disks.any(|disk| {
+        disk.path == path && disk.problem.as_ref().is_some_and(|why| why.contains(words))
+    })
+}
+
+#[test]
+fn one_failed_disk_does_not_take_its_node_down_and_is_replaced_online() {
+    let cluster = Cluster::dev(&["--faults"]);
+    let (pid, disk) = (cluster.pid(0), &cluster.manifest.nodes[0].disks[0]);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    fail_and_wait_for_the_rebuild(&cluster, disk);
     load.wait_for_progress();
 
     fs::remove_file(disk).unwrap();
@@ -43,6 +54,29 @@ fn one_failed_disk_does_not_take_its_node_down_and_is_replaced_online() {
     wait_until_in_service(&cluster, disk);
     assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
     assert_eq!(cluster.pid(0), pid);
+}
+
+#[test]
+fn outside_dev_a_failed_disk_stays_out_until_it_is_replaced_each_time() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up(&etcd, 3);
+    let config = fs::read_to_string(cluster.config_path(0)).unwrap();
+    fs::write(cluster.config_path(0), config.replace("[storage]", "[storage]\nfaults = true"))
+        .unwrap();
+    (0..3).for_each(|node| cluster.spawn(node, &["--format"]));
+    (0..3).for_each(|node| cluster.wait_until_ready(node));
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    let disk = &cluster.manifest.nodes[0].disks[0];
+    for _ in 0..2 {
+        fail_and_wait_for_the_rebuild(&cluster, disk);
+        Control::default().apply_to(disk).unwrap();
+        cluster.wait_for_status("it to be read again, and refused", |status| {
+            says(status, disk, "is no longer in the cluster") || says(status, disk, "is lost")
+        });
+        cluster.admin(&["replace", "n1", disk.to_str().unwrap(), "--yes"]).unwrap();
+        wait_until_in_service(&cluster, disk);
+    }
+    assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
 }
 
 #[test]
@@ -57,12 +91,6 @@ fn missing_blank_and_foreign_disks_are_formatted_only_when_asked() {
     fs::write(&foreign, &somebody_elses).unwrap();
 
     cluster.spawn(3, &[]);
-    let says = |status: &Status, path: &Path, words: &str| {
-        let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
-        disks.any(|disk| {
-            disk.path == path && disk.problem.as_ref().is_some_and(|why| why.contains(words))
-        })
-    };
     cluster.wait_for_status("both to be reported", |status| {
         says(status, &missing, "does not exist") && says(status, &foreign, "not a Cairn disk")
     });

@@ -13,13 +13,6 @@ fn create_bucket(cluster: &Cluster, node: usize, name: &str) {
     });
 }
 
-fn wait_for_complaint(cluster: &Cluster, node: usize, words: &str) {
-    eventually(words, || match cluster.admin_text(node, WHOLE_PATH) {
-        Err(why) if why.contains(words) => Ok(()),
-        other => Err(format!("{other:?}")),
-    });
-}
-
 #[test]
 fn no_request_fails_while_each_member_and_then_all_of_etcd_is_down() {
     let mut etcd = EtcdCluster::start_with_tls();
@@ -63,7 +56,7 @@ fn lost_data_is_rebuilt_from_the_nodes_while_they_serve() {
     );
 
     etcd.wipe();
-    (0..3).for_each(|node| wait_for_complaint(&cluster, node, "holds no map"));
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
     load.wait_for_progress();
     assert_eq!(load.take_failures(), NO_FAILURES);
 
@@ -92,7 +85,7 @@ fn an_old_backup_is_noticed_even_by_nodes_that_restart_and_nothing_goes_back() {
     }
     etcd.restore();
     (0..3).for_each(|node| cluster.spawn(node, &[]));
-    wait_for_complaint(&cluster, 0, "restore");
+    cluster.wait_for_complaint(0, WHOLE_PATH, "restore");
     cluster.wait_for_status("every node to answer", |status| {
         status.nodes.iter().all(|node| node.answers)
     });

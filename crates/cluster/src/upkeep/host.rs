@@ -133,7 +133,9 @@ impl Host {
         self.phase.update(|phase| *phase = Phase::Stopping.max(*phase));
         let runtime = &self.node.env.runtime;
         let closed = self.bays.until(|bays| bays.values().all(|bay| !bay.kept));
-        runtime.within(self.upkeep.work_timeout(), closed).await;
+        if runtime.within(self.upkeep.work_timeout(), closed).await.is_none() {
+            tracing::warn!("a disk or the registry is too slow; the next start may need a round");
+        }
         runtime.within(self.upkeep.peer_timeout, self.node.env.registry.resign(self.id())).await;
         self.archive_through(self.node.map().epoch()).await.ok();
         self.phase.update(|phase| *phase = Phase::Stopped);
