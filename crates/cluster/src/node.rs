@@ -131,6 +131,9 @@ impl Node {
 
     /// Stops serving `disk`. Requests that have begun may still reach its store.
     pub(crate) fn detach(&self, disk: DiskId) {
+        if let Some(replica) = self.replica(disk) {
+            replica.detached.notify_one();
+        }
         self.change_replicas(|replicas| drop(replicas.remove(&disk)));
     }
 

@@ -37,6 +37,8 @@ pub struct Replica {
     uploads: Leases<write::Incoming>,
     copies: copy::InFlight,
     damage: repair::Damage,
+    /// Told when the node stops serving it.
+    pub(crate) detached: tokio::sync::Notify,
 }
 
 impl Replica {
@@ -51,6 +53,7 @@ impl Replica {
             uploads: Leases::new(),
             copies: copy::InFlight::default(),
             damage: repair::Damage::default(),
+            detached: tokio::sync::Notify::new(),
         }
     }
 

@@ -19,8 +19,8 @@ impl Node {
     pub(crate) async fn tend(self: Arc<Self>, replica: Arc<Replica>) {
         let (runtime, config) = (&self.env.runtime, &self.config);
         let leases = async {
-            while self.serves(&replica) {
-                runtime.sleep(config.lease / 4).await;
+            // Ending at once frees the device, which an operator may be waiting to replace.
+            while runtime.within(config.lease / 4, replica.detached.notified()).await.is_none() {
                 replica.readers.expire(self.now(), config.lease);
                 replica.uploads.expire(self.now(), config.lease);
             }
