@@ -1,3 +1,7 @@
-//! The reference model that Cairn is checked against.
+//! The reference models that Cairn is checked against. They share no code with it.
+//!
+//! [`store`] says what one disk may answer, and what a crash may leave on it. [`register`] says
+//! what a whole cluster may answer.
 
 pub mod register;
+pub mod store;

@@ -5,6 +5,7 @@
 mod campaign;
 pub mod cluster;
 mod outcome;
+pub mod store;
 
 pub use campaign::{Campaign, Summary};
 pub use outcome::{Counters, Run, Simulation, Violation};

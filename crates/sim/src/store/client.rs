@@ -1,0 +1,312 @@
+//! Requests to the store, each of which checks its answer.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use cairn_disk::Priority;
+use cairn_model::store::{Value, Write};
+use cairn_store::{
+    Block, Error, Handle, Key, Observer, Reader, Span, Stat, Version, Written as Answer,
+};
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+
+use super::Pace;
+use super::oracle::{self, Object, Oracle, Written};
+use crate::Violation;
+
+pub type Checked = Result<(), Violation>;
+
+/// Ends a request on an error, which the disk's faults must excuse.
+macro_rules! or_excuse {
+    ($client:expr, $result:expr) => {
+        match $result {
+            Ok(value) => value,
+            Err(error) => return $client.excuse(&error),
+        }
+    };
+}
+
+/// Speaks to one process.
+#[derive(Clone)]
+pub struct Client {
+    pub store: Handle,
+    pub oracle: Rc<RefCell<Oracle>>,
+    /// Slow clients, waiting to be told to go on.
+    pub dawdlers: Rc<RefCell<Vec<oneshot::Sender<()>>>>,
+    pub closing: Rc<std::cell::Cell<bool>>,
+}
+
+impl Client {
+    /// Submits a put or a delete in one piece.
+    pub async fn write(self, key: Key, write: Written) -> Checked {
+        let answer = match &write.value {
+            Value::Object(object) => {
+                let body = object.body.iter().cloned().flat_map(Block::split).collect();
+                self.store.put(oracle::header(&key, write.version, object), body)
+            }
+            _ => self.store.delete(key.clone(), oracle::version(write.version)),
+        };
+        self.check_write(&key, &write, answer).await
+    }
+
+    pub async fn stream(
+        self,
+        key: Key,
+        write: Written,
+        (piece_bytes, pace, cut): (u32, Pace, bool),
+    ) -> Checked {
+        let Value::Object(object) = &write.value else { return self.write(key, write).await };
+        let pieces = object
+            .body
+            .iter()
+            .flat_map(|part| part.chunks(piece_bytes as usize).map(|piece| part.slice_ref(piece)));
+        let pieces: Vec<_> = pieces.collect();
+        let sent = async {
+            let mut upload = self.store.upload(object.size_bytes() + u64::from(cut)).await?;
+            for (nth, piece) in pieces.iter().enumerate() {
+                upload.append(Block::split(piece.clone()).collect()).await?;
+                if nth == pieces.len() * 2 / 3 {
+                    self.dawdle(pace).await;
+                }
+            }
+            Ok(upload)
+        };
+        let upload = match sent.await {
+            Err(Error::Full | Error::TooLarge) => return Ok(()),
+            sent => or_excuse!(self, sent),
+        };
+        let header = oracle::header(&key, write.version, object);
+        if self.oracle.borrow().is_forgotten(&key, write.version) {
+            Ok(())
+        } else if cut {
+            match upload.commit(header).await {
+                Err(Error::WrongLength) => Ok(()),
+                Err(error) => self.excuse(&error),
+                Ok(_) => {
+                    Err(Violation(format!("an upload of {key:?} was cut short, and accepted")))
+                }
+            }
+        } else {
+            self.check_write(&key, &write, upload.commit(header)).await
+        }
+    }
+
+    pub async fn link(self, key: Key, parts: Vec<Key>) -> Checked {
+        let (write, named) = {
+            let mut oracle = self.oracle.borrow_mut();
+            let (mut body, mut named) = (Vec::new(), Vec::new());
+            for part in parts {
+                if let Write { version, value: Value::Object(object) } =
+                    oracle.model.promised(&part)
+                {
+                    body.extend(object.body.iter().cloned());
+                    named.push((part, oracle::version(version)));
+                }
+            }
+            let metadata = oracle.noise(named.len() as u32 % 2 * 20);
+            (oracle.make(&key, 0, Value::Object(Rc::new(Object { body, metadata }))), named)
+        };
+        let Value::Object(object) = &write.value else { unreachable!("its version is new") };
+        let answer = self.store.link(oracle::header(&key, write.version, object), named);
+        self.check_write(&key, &write, answer).await
+    }
+
+    async fn check_write(
+        &self,
+        key: &Key,
+        write: &Written,
+        answer: impl Future<Output = Result<Answer, Error>>,
+    ) -> Checked {
+        let (since, count_before) = (self.promised(key), self.flush_count());
+        self.oracle.borrow_mut().begin(key, write);
+        let answer = answer.await;
+        let (mut oracle, flush_count) = (self.oracle.borrow_mut(), self.flush_count());
+        oracle.end(key, write);
+        let holds = match answer {
+            Ok(Answer::Applied) => {
+                oracle.vouched_count = oracle.vouched_count.max(count_before);
+                oracle::version(write.version)
+            }
+            Ok(Answer::Superseded(version)) if version >= oracle::version(write.version) => version,
+            Ok(answer) => return Err(Violation(format!("{write:?} of {key:?} got {answer:?}"))),
+            Err(Error::Full)
+                if write.value == Value::Tombstone
+                    && since.value != Value::Absent
+                    && !oracle.is_forgotten(key, since.version) =>
+            {
+                return Err(Violation(format!("a delete of {key:?} was refused for lack of room")));
+            }
+            Err(error @ (Error::Full | Error::TooLarge | Error::MissingPart(_))) => {
+                oracle.counters.add("puts refused by a full disk", u64::from(error == Error::Full));
+                oracle.model.refuse(key, write);
+                return Ok(());
+            }
+            Err(error) => {
+                drop(oracle);
+                return self.excuse(&error);
+            }
+        };
+        oracle.counters.hit("writes acknowledged");
+        let is_it = |other: &Written| {
+            oracle::version(other.version) == holds && other.value != Value::Absent
+        };
+        let allowed = oracle.observe(key, &since, flush_count, is_it).is_some();
+        allowed.then_some(()).ok_or_else(|| {
+            Violation(format!("{write:?} of {key:?} got {answer:?}, after a promise of {since:?}"))
+        })
+    }
+
+    pub async fn forget(self, key: Key, wrong_version: bool) -> Checked {
+        let since = self.promised(&key);
+        if wrong_version {
+            let version = Version { step: 1, ..oracle::version(since.version) };
+            let forgot = or_excuse!(self, self.store.forget(key.clone(), version).await);
+            return (!forgot)
+                .then_some(())
+                .ok_or(Violation(format!("{key:?} was forgotten wrongly")));
+        }
+        let Some(write) = self.oracle.borrow_mut().make_forget(&key) else { return Ok(()) };
+        self.oracle.borrow_mut().begin(&key, &write);
+        let forgot = self.store.forget(key.clone(), oracle::version(write.version)).await;
+        self.oracle.borrow_mut().end(&key, &write);
+        // If it did not, something at least as high was there already.
+        let forgot = or_excuse!(self, forgot);
+        let is_it =
+            |other: &Written| if forgot { *other == write } else { other.rank() >= write.rank() };
+        let seen = self.oracle.borrow_mut().observe(&key, &since, self.flush_count(), is_it);
+        seen.map(drop).ok_or(Violation(format!("forgetting {key:?} gave {forgot}")))
+    }
+
+    /// Reads `range` of the object, in 256ths of its size, and its metadata.
+    pub async fn get(self, key: Key, range: (u8, u8), pace: Pace) -> Checked {
+        let since = self.promised(&key);
+        let reader = or_excuse!(self, self.store.open(key.clone()).await);
+        let seen = self.observe(&key, &since, reader.as_ref().map(Reader::stat))?;
+        let (Some(reader), Value::Object(object)) = (reader, &seen.value) else { return Ok(()) };
+        self.dawdle(pace).await;
+
+        let size_bytes = object.size_bytes();
+        let mut range =
+            size_bytes * u64::from(range.0) / 255..size_bytes * u64::from(range.1) / 254;
+        let wrong =
+            |what| Err(Violation(format!("{seen:?} of {key:?} was read with wrong {what}")));
+        let mut metadata = true;
+        while metadata || range.start < range.end.min(size_bytes) {
+            let span = Span { range: range.clone(), metadata, priority: Priority::Foreground };
+            let piece = or_excuse!(self, reader.read(span).await);
+            if piece.metadata.as_ref() != Some(&object.metadata).filter(|_| metadata) {
+                return wrong("metadata");
+            }
+            let mut offset = piece.offset;
+            for block in &piece.blocks {
+                if !object.has(offset as usize, block.bytes()) {
+                    return wrong("bytes");
+                }
+                offset += block.bytes().len() as u64;
+            }
+            if range.start < range.end.min(size_bytes)
+                && !(piece.offset..offset).contains(&range.start)
+            {
+                return wrong("offsets");
+            }
+            (range.start, metadata) = (offset, false);
+        }
+        self.oracle.borrow_mut().counters.hit("objects read and verified");
+        Ok(())
+    }
+
+    /// Lists `start..end`, and checks what is there and what is not.
+    pub async fn scan(self, mut start: Key, end: Option<Key>, limit: usize) -> Checked {
+        let in_range = |key: &&Key, start: &Key, end: &Option<Key>| {
+            *key >= start && end.as_ref().is_none_or(|end| *key < end)
+        };
+        let mut since: BTreeMap<Key, Written> = {
+            let model = &self.oracle.borrow().model;
+            let keys = model.keys().filter(|key| in_range(key, &start, &end));
+            keys.map(|key| (key.clone(), model.promised(key))).collect()
+        };
+        loop {
+            let page = or_excuse!(self, self.store.scan(start.clone(), end.clone(), limit).await);
+            let until = page.next.clone().or(end.clone());
+            if page.entries.len() > limit
+                || !page.entries.is_sorted_by(|a, b| a.0 < b.0)
+                || !page.entries.iter().all(|(key, _)| in_range(&key, &start, &until))
+            {
+                return Err(Violation(format!("a scan from {start:?} gave {page:?}")));
+            }
+            for (key, stat) in &page.entries {
+                self.observe(key, &since.remove(key).unwrap_or(Write::NOTHING), Some(stat))?;
+            }
+            let passed = |key: &Key| until.as_ref().is_none_or(|until| key < until);
+            while let Some(entry) = since.first_entry().filter(|entry| passed(entry.key())) {
+                let (key, since) = entry.remove_entry();
+                self.observe(&key, &since, None)?;
+            }
+            let Some(next) = page.next else { return Ok(()) };
+            start = next;
+        }
+    }
+
+    pub async fn audit(self) -> Checked {
+        let problems = or_excuse!(self, self.store.audit().await);
+        problems.is_empty().then_some(()).ok_or_else(|| Violation(problems.join("\n")))
+    }
+
+    /// For requests whose answer says nothing that the model knows of.
+    pub async fn await_done<T>(self, answer: impl Future<Output = Result<T, Error>>) -> Checked {
+        or_excuse!(self, answer.await);
+        Ok(())
+    }
+
+    fn promised(&self, key: &Key) -> Written {
+        self.oracle.borrow().model.promised(key)
+    }
+
+    fn flush_count(&self) -> u64 {
+        self.store.stats().flush_count
+    }
+
+    fn observe(
+        &self,
+        key: &Key,
+        since: &Written,
+        stat: Option<&Stat>,
+    ) -> Result<Written, Violation> {
+        self.oracle.borrow_mut().observe_stat(key, since, self.flush_count(), stat)
+    }
+
+    fn excuse(&self, error: &Error) -> Checked {
+        if *error == Error::Closed && self.closing.get() {
+            return Ok(());
+        }
+        self.oracle.borrow_mut().excuse(error)
+    }
+
+    async fn dawdle(&self, pace: Pace) {
+        if pace == Pace::Slow {
+            let (go_on, told) = oneshot::channel();
+            self.dawdlers.borrow_mut().push(go_on);
+            told.await.ok();
+        }
+    }
+}
+
+/// What an observer has been told, or `None` once that has contradicted itself.
+#[derive(Clone)]
+pub struct Follower(pub Arc<Mutex<Option<BTreeMap<Key, Version>>>>);
+
+impl Observer for Follower {
+    fn changed(&mut self, key: &[u8], old: Option<&Stat>, new: Option<&Stat>) {
+        let mut told = self.0.lock();
+        let known = told.as_mut().and_then(|versions| match new {
+            Some(new) => versions.insert(Key::copy_from_slice(key), new.version),
+            None => versions.remove(key),
+        });
+        if known != old.map(|old| old.version) {
+            *told = None;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! A simulated disk whose I/O completes one at a time, when told, and in a random order.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use cairn_disk::{Device, Io, IoId, SimDisk, Sink};
+use cairn_store::Geometry;
+use futures::FutureExt;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::Crash;
+
+/// See the [module](self).
+#[derive(Clone)]
+pub struct Rig(Arc<Mutex<State>>);
+
+struct State {
+    disk: SimDisk,
+    /// What is in flight, by when it is due.
+    due: BinaryHeap<Reverse<(u64, IoId)>>,
+    sink: Option<Sink>,
+    now: u64,
+    /// Counts processes, so that one that has crashed can do no more.
+    process: u64,
+    stragglers: u32,
+    rng: Xoshiro256PlusPlus,
+}
+
+/// One process's way to the disk.
+struct Cable {
+    rig: Rig,
+    process: u64,
+}
+
+impl Rig {
+    /// A blank disk, on which `stragglers` in a hundred I/Os are overtaken by many others.
+    pub fn new(geometry: Geometry, stragglers: u32, seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            disk: SimDisk::new(geometry.disk_bytes, geometry.sector_bytes as usize, seed),
+            due: BinaryHeap::new(),
+            sink: None,
+            now: 0,
+            process: 0,
+            stragglers,
+            rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
+        })))
+    }
+
+    /// The disk itself, to be looked at or harmed.
+    pub fn disk(&self) -> MappedMutexGuard<'_, SimDisk> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.disk)
+    }
+
+    /// The disk as the current process sees it.
+    pub fn device(&self) -> Arc<dyn Device> {
+        Arc::new(Cable { rig: self.clone(), process: self.0.lock().process })
+    }
+
+    /// Completes the next I/O. Returns whether there was one.
+    pub fn step(&self) -> bool {
+        let mut state = self.0.lock();
+        let Some(Reverse((due, id))) = state.due.pop() else { return false };
+        state.now = due;
+        let (completion, sink) = (state.disk.complete(id), state.sink.clone());
+        drop(state);
+        sink.expect("it came with the request")(completion);
+        true
+    }
+
+    /// Completes up to `steps` I/Os until `future` is ready. Gives up if there are no more.
+    pub fn drive<T>(&self, future: impl Future<Output = T>, steps: u64) -> Option<T> {
+        let mut future = std::pin::pin!(future);
+        for _ in 0..steps {
+            if let Some(output) = future.as_mut().now_or_never() {
+                return Some(output);
+            } else if !self.step() {
+                break;
+            }
+        }
+        None
+    }
+
+    /// Ends the current process.
+    pub fn crash(&self, crash: Crash) {
+        let mut state = self.0.lock();
+        state.process += 1;
+        state.due.clear();
+        match crash {
+            Crash::Process => state.disk.kill_process(),
+            Crash::Power => state.disk.lose_power(),
+        }
+    }
+}
+
+impl Device for Cable {
+    fn size_bytes(&self) -> u64 {
+        self.rig.disk().size_bytes()
+    }
+
+    fn submit(&self, io: Io, sink: &Sink) {
+        let state = &mut *self.rig.0.lock();
+        if state.process == self.process {
+            let straggles = state.rng.random_ratio(state.stragglers, 100);
+            let delay = state.rng.random_range(0..if straggles { 3_000 } else { 30 });
+            state.due.push(Reverse((state.now + delay, io.id)));
+            state.sink = Some(sink.clone());
+            state.disk.submit(io);
+        }
+    }
+}

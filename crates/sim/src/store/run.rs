@@ -1,0 +1,491 @@
+//! Carries a scenario out: starts and crashes the store, and submits what the operations say.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use cairn_disk::Faults;
+use cairn_model::store::Value;
+use cairn_store::{Error, Handle, Key, Label, OpenError, Opened, Start, Stats, Tail};
+use futures::FutureExt;
+use futures::executor::LocalPool;
+use futures::task::LocalSpawnExt;
+use parking_lot::Mutex;
+use rand::Rng;
+
+use super::client::{Checked, Client, Follower};
+use super::oracle::{self, Object, Oracle};
+use super::rig::Rig;
+use super::{Aim, Crash, Hazard, Op, Pace, Put, Scenario, Setup};
+use crate::{Counters, Violation};
+
+/// More I/O than this without a pause is a livelock.
+const MOST_STEPS: u64 = 50_000_000;
+
+impl Scenario {
+    /// Runs it to the end, where the store must empty itself completely.
+    pub fn run(&self, trace: bool) -> Result<Counters, Violation> {
+        if trace {
+            println!("{:?}", self.setup);
+        }
+        let mut run = Conformance::new(self.setup.clone())?;
+        for op in &self.ops {
+            if trace {
+                println!("  {op:?}");
+            }
+            run.apply(op)?;
+        }
+        run.finish()
+    }
+}
+
+/// One life of the store, and the requests that it has not answered.
+struct Process {
+    client: Client,
+    pool: LocalPool,
+    unanswered: Rc<Cell<usize>>,
+    violation: Rc<RefCell<Option<Violation>>>,
+    follower: Option<Follower>,
+    opened: Opened,
+}
+
+/// A store under test, beside its model.
+pub struct Conformance {
+    setup: Setup,
+    rig: Rig,
+    oracle: Rc<RefCell<Oracle>>,
+    /// `None` once the disk has been given up, which only heavy faults excuse.
+    process: Option<Process>,
+    /// [`Hazard::OneSector`] has struck since the disk was last mended.
+    rotted: bool,
+}
+
+impl Conformance {
+    /// Formats the disk.
+    pub fn new(setup: Setup) -> Result<Self, Violation> {
+        let (rig, oracle) = (
+            Rig::new(setup.geometry, setup.stragglers, setup.seed),
+            Rc::new(RefCell::new(Oracle::new(&setup))),
+        );
+        let format = Start::Format { label: Label([7; 32]), geometry: setup.geometry };
+        let mut run = Self { setup, rig, oracle, process: None, rotted: false };
+        let started = run.start(format, u64::MAX).expect("it was given all the time it needs");
+        run.adopt(started.map_err(|error| Violation(format!("formatting failed: {error}")))?);
+        run.set_faults();
+        Ok(run)
+    }
+
+    /// How the store stands.
+    pub fn stats(&self) -> Stats {
+        self.process.as_ref().map(|process| process.client.store.stats()).unwrap_or_default()
+    }
+
+    /// How many requests are in flight.
+    pub fn unanswered(&self) -> usize {
+        self.process.as_ref().map_or(0, |process| process.unanswered.get())
+    }
+
+    /// How many writes the disk has been given and has not made durable.
+    pub fn volatile_writes(&self) -> usize {
+        let disk = self.rig.disk();
+        disk.unflushed_writes() + disk.in_flight().len()
+    }
+
+    /// Takes one step, and checks every answer that comes of it.
+    pub fn apply(&mut self, op: &Op) -> Checked {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let client = process.client.clone();
+        let key = |number: &u32| oracle::key(number % self.setup.keys);
+        match op {
+            Op::Put(put) => self.put(put),
+            Op::Burst(count) => {
+                return (0..*count).try_for_each(|_| self.apply(&self.any_request()));
+            }
+            Op::Link(to, parts) => {
+                process.spawn(client.link(key(to), parts.iter().map(key).collect()))
+            }
+            Op::Delete(number, staleness) => {
+                let write =
+                    self.oracle.borrow_mut().make(&key(number), *staleness, Value::Tombstone);
+                process.spawn(client.write(key(number), write));
+            }
+            Op::Forget(number, wrong) => process.spawn(client.forget(key(number), *wrong)),
+            Op::Get(number, range, pace) => process.spawn(client.get(key(number), *range, *pace)),
+            Op::Scan(from, to, limit) => {
+                let end = Some(key(to)).filter(|end| *end > key(from));
+                process.spawn(client.scan(key(from), end, *limit));
+            }
+            Op::Resume => client.dawdlers.borrow_mut().clear(),
+            Op::Flush => process.spawn(client.clone().await_done(client.store.flush())),
+            Op::Checkpoint => process.spawn(client.clone().await_done(client.store.checkpoint())),
+            Op::Scrub(bytes) => {
+                process.spawn(client.clone().await_done(client.store.scrub(*bytes)))
+            }
+            Op::Audit => process.spawn(client.audit()),
+            Op::Observe => {
+                let follower = Follower(Arc::new(Mutex::new(Some(BTreeMap::new()))));
+                drop(client.store.observe(Box::new(follower.clone())));
+                process.follower = Some(follower);
+            }
+            Op::Compact => client.store.compact(),
+            Op::Reclaim => client.store.reclaim(),
+            Op::Tick => client.store.tick(),
+            Op::Io(count) => return self.run_until((*count).into(), |_| false),
+            Op::Settle => return self.settle(),
+            Op::Rot(spoil) => self.rot(*spoil),
+            Op::Restart => return self.restart(),
+            Op::Crash(aim, crash, again) => return self.crash(*aim, *crash, again),
+        }
+        self.run_until(0, |_| false)
+    }
+
+    fn put(&mut self, put: &Put) {
+        let Some(process) = &mut self.process else { return };
+        let (key, mut oracle) = (oracle::key(put.key % self.setup.keys), self.oracle.borrow_mut());
+        let (body, metadata) =
+            (oracle.noise(self.setup.size(put.size)), oracle.noise(put.metadata_bytes));
+        let object = Value::Object(Rc::new(Object { body: vec![body], metadata }));
+        let (write, client) = (oracle.make(&key, put.staleness, object), process.client.clone());
+        match put.stream {
+            Some(stream) => process.spawn(client.stream(key, write, stream)),
+            None => process.spawn(client.write(key, write)),
+        }
+    }
+
+    fn any_request(&self) -> Op {
+        let rng = &mut self.oracle.borrow_mut().rng;
+        let key = rng.random();
+        match rng.random_range(0..10) {
+            0 => Op::Delete(key, 0),
+            1..4 => Op::Get(key, (0, 255), Pace::Quick),
+            _ => Op::Put(Put {
+                key,
+                size: rng.random(),
+                metadata_bytes: 9,
+                staleness: 0,
+                stream: None,
+            }),
+        }
+    }
+
+    /// Completes up to `steps` I/Os, stopping early if there are none or `stop` says so.
+    fn run_until(&mut self, steps: u64, stop: impl Fn(&Stats) -> bool) -> Checked {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        process.pool.run_until_stalled();
+        for step in 0..steps {
+            if stop(&process.client.store.stats()) || !self.rig.step() {
+                break;
+            } else if step == MOST_STEPS {
+                return Err(Violation("the store never comes to rest".into()));
+            }
+            process.pool.run_until_stalled();
+        }
+        process.violation.take().map_or(Ok(()), Err)
+    }
+
+    /// Forward progress: once the disk has nothing left to do, only slow clients are unanswered.
+    fn settle(&mut self) -> Checked {
+        self.run_until(u64::MAX, |_| false)?;
+        let Some(process) = &self.process else { return Ok(()) };
+        let hanging = process.unanswered.get() - process.client.dawdlers.borrow().len();
+        let hang = || Violation(format!("{hanging} requests hang: {:?}", self.stats()));
+        (hanging == 0).then_some(()).ok_or_else(hang)
+    }
+
+    fn run_task<F: Future<Output = Checked> + 'static>(
+        &mut self,
+        task: impl FnOnce(Client) -> F,
+    ) -> Checked {
+        if let Some(process) = &mut self.process {
+            process.spawn(task(process.client.clone()));
+        }
+        self.settle()
+    }
+
+    fn rot(&mut self, spoil: bool) {
+        let allowed = match self.setup.hazard {
+            Hazard::OneSector => !std::mem::replace(&mut self.rotted, true),
+            hazard => matches!(hazard, Hazard::Rotting(_)),
+        };
+        let mut disk = self.rig.disk();
+        if let Some(offset) = disk.random_written_offset().filter(|_| allowed) {
+            if spoil {
+                disk.spoil_sector(offset)
+            } else {
+                disk.flip_bit(offset)
+            }
+            let mut oracle = self.oracle.borrow_mut();
+            oracle.harmed = true;
+            oracle.counters.hit("sectors rotted");
+        }
+    }
+
+    fn set_faults(&self) {
+        let healthy = Faults::default();
+        self.rig.disk().set_faults(match self.setup.hazard {
+            Hazard::Healthy | Hazard::OneSector => healthy,
+            Hazard::Failing(rate) => Faults { write_error: rate, flush_error: rate, ..healthy },
+            Hazard::Flaky(rate) => Faults { read_error: rate, read_flip: rate, ..healthy },
+            Hazard::Rotting(rate) => {
+                Faults { write_flip: rate, misdirected_write: rate, ..healthy }
+            }
+        });
+    }
+
+    fn restart(&mut self) -> Checked {
+        let Some(process) = &self.process else { return Ok(()) };
+        process.client.closing.set(true);
+        let mut closed = process.client.store.close();
+        self.settle()?;
+        let closed = match (&mut closed).now_or_never() {
+            Some(Ok(flush_count)) => Some(flush_count),
+            Some(Err(error)) => self.oracle.borrow_mut().excuse(&error).map(|()| None)?,
+            None => return Err(Violation("the store does not close".into())),
+        };
+        self.recover(Crash::Power, &[])?;
+        let opened = self.process.as_ref().map(|process| process.opened);
+        match (closed, opened) {
+            (Some(count), Some(opened))
+                if matches!(self.setup.hazard, Hazard::Healthy | Hazard::OneSector)
+                    && (opened.tail, opened.flush_count) != (Tail::Clean, count) =>
+            {
+                Err(Violation(format!("closed at {count}, and opened as {opened:?}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn crash(&mut self, aim: Aim, crash: Crash, again: &[(u32, Crash)]) -> Checked {
+        let resets = self.stats().io.resets;
+        let (provocation, steps) = match aim {
+            Aim::Now => (None, 0),
+            Aim::Move(steps) | Aim::Reset(steps) => (Some(Op::Reclaim), steps),
+            Aim::Checkpoint(steps) => (Some(Op::Checkpoint), steps),
+        };
+        provocation.map_or(Ok(()), |op| self.apply(&op))?;
+        self.run_until(2_000, |stats| match aim {
+            Aim::Now => true,
+            Aim::Move(_) => stats.moving,
+            Aim::Checkpoint(_) => stats.checkpointing,
+            Aim::Reset(_) => stats.io.resets > resets,
+        })?;
+        self.run_until(steps.into(), |_| false)?;
+
+        let (stats, unanswered) = (self.stats(), self.unanswered());
+        let mut oracle = self.oracle.borrow_mut();
+        oracle.counters.hit(Counters::CRASHES);
+        oracle.counters.add("crashes in mid-move", stats.moving.into());
+        oracle.counters.add("crashes in a checkpoint", stats.checkpointing.into());
+        oracle.counters.add("crashes with a reset pending", (stats.resetting_extents > 0).into());
+        oracle.counters.add("crashes with requests in flight", (unanswered > 0).into());
+        drop(oracle);
+        self.recover(crash, again)
+    }
+
+    /// Ends the process, starts another, and checks everything that the disk holds.
+    fn recover(&mut self, crash: Crash, again: &[(u32, Crash)]) -> Checked {
+        let stats = self.stats();
+        self.rig.crash(crash);
+        let Some(before) = self.process.take().map(|process| process.opened) else { return Ok(()) };
+        self.count(&stats)?;
+        for &(steps, crash) in again {
+            let interrupted = self.start(Start::Existing, steps.into()).is_none();
+            self.rig.crash(crash);
+            let counters = &mut self.oracle.borrow_mut().counters;
+            counters.hit(Counters::CRASHES);
+            counters.add("crashes in recovery", interrupted.into());
+        }
+
+        let hazard = self.setup.hazard;
+        let heavy = matches!(hazard, Hazard::Flaky(_) | Hazard::Rotting(_));
+        let mut started = self.start(Start::Existing, u64::MAX);
+        if matches!(started, Some(Err(_)))
+            && matches!(hazard, Hazard::Failing(_) | Hazard::Flaky(_))
+        {
+            // Faults that pass must leave nothing behind.
+            self.rig.crash(Crash::Process);
+            self.rig.disk().set_faults(Faults::default());
+            started = self.start(Start::Existing, u64::MAX);
+            self.set_faults();
+        }
+        let started = match started.ok_or(Violation("recovery hangs".into()))? {
+            Ok(started) if started.1.openings > before.openings => started,
+            _ if matches!(hazard, Hazard::Rotting(_)) => {
+                self.oracle.borrow_mut().counters.hit("disks that rot made old");
+                return Ok(());
+            }
+            Ok((_, opened)) => return Err(Violation(format!("{opened:?} came after {before:?}"))),
+            Err(error) => return Err(Violation(format!("the disk does not open: {error}"))),
+        };
+
+        let (opened, mut oracle) = (started.1, self.oracle.borrow_mut());
+        if opened.flush_count < stats.flush_count {
+            let unvouched = self.rotted && opened.flush_count >= oracle.vouched_count;
+            // With crashes in between, the opening that lost the tail may not be this one.
+            if !(heavy || unvouched) || opened.tail != Tail::Uncertain {
+                return Err(Violation(format!(
+                    "{} batches were durable: {opened:?}",
+                    stats.flush_count
+                )));
+            }
+            oracle.counters.hit("tails lost to rot, and reported");
+        }
+        oracle.restart(opened.flush_count);
+        oracle.vouched_count = opened.flush_count;
+        drop(oracle);
+        self.adopt(started);
+        self.check_everything()
+    }
+
+    /// Gives a new process up to `steps` I/Os to start in.
+    fn start(&self, start: Start, steps: u64) -> Option<Result<(Handle, Opened), OpenError>> {
+        let (config, seed) = (self.setup.config.clone(), self.oracle.borrow_mut().rng.random());
+        let starting = Handle::start(self.rig.device(), start, config, seed, drop);
+        self.rig.drive(starting, steps.min(MOST_STEPS))
+    }
+
+    fn adopt(&mut self, (store, opened): (Handle, Opened)) {
+        let (dawdlers, closing, unanswered, violation) = Default::default();
+        let client = Client { store, oracle: self.oracle.clone(), dawdlers, closing };
+        let pool = LocalPool::new();
+        self.process =
+            Some(Process { client, pool, unanswered, violation, follower: None, opened });
+    }
+
+    /// Lists and reads every key, recounts the books, and mends what rot has taken.
+    fn check_everything(&mut self) -> Checked {
+        let errors =
+            |run: &Self| run.oracle.borrow().counters.get("errors that a disk fault excuses");
+        let errors_before = errors(self);
+        self.run_task(|client| client.scan(Key::new(), None, 1000))?;
+        if errors(self) > errors_before {
+            // The store has failed already, so what survived the crash is still not known.
+            return Ok(());
+        }
+        let keys: Vec<Key> = self.oracle.borrow().model.keys().cloned().collect();
+        keys.iter().for_each(|key| self.oracle.borrow_mut().model.settle(key));
+        if self.rotted {
+            self.mend(&keys)?;
+        }
+        self.run_task(|client| {
+            let reads = keys.into_iter().map(|key| client.clone().get(key, (0, 255), Pace::Quick));
+            futures::future::try_join_all(reads.collect::<Vec<_>>()).map(|all| all.map(drop))
+        })?;
+        self.apply(&Op::Audit)?;
+        self.settle()
+    }
+
+    /// Does what a cluster would: scrubs, and puts again whatever is found damaged. After that
+    /// the disk has no excuse left.
+    fn mend(&mut self, keys: &[Key]) -> Checked {
+        self.apply(&Op::Scrub(u64::MAX))?;
+        self.settle()?;
+        let Some(client) = self.process.as_ref().map(|process| process.client.clone()) else {
+            return Ok(());
+        };
+        let rig = self.rig.clone();
+        let is_damaged = |key: &Key| {
+            let stat = rig.drive(client.store.stat(key.clone()), MOST_STEPS);
+            stat.and_then(|stat| stat.ok()??.object).is_some_and(|object| object.damaged)
+        };
+        for key in keys.iter().filter(|key| is_damaged(key)) {
+            let write = self.oracle.borrow().model.promised(key);
+            self.run_task(|client| client.write(key.clone(), write))?;
+            self.oracle.borrow_mut().counters.hit("objects mended");
+            if is_damaged(key) {
+                // There was no room for the good copy.
+                let write = self.oracle.borrow_mut().make(key, 0, Value::Tombstone);
+                self.run_task(|client| client.write(key.clone(), write))?;
+            }
+        }
+        self.apply(&Op::Checkpoint)?;
+        (self.rotted, self.oracle.borrow_mut().harmed) = (false, false);
+        self.settle()
+    }
+
+    /// Adds up what a process did, and checks that it did nothing that a healthy one must not.
+    fn count(&self, stats: &Stats) -> Checked {
+        let counters = &mut self.oracle.borrow_mut().counters;
+        counters.add("resets", stats.io.resets);
+        counters.add("resets that raced a read", stats.io.resets_behind_reads);
+        counters.add("extents reclaimed", stats.reclaimed_extents);
+        counters.add("checkpoints", stats.checkpoints);
+        counters.add("merges", stats.merges);
+        counters.add("merges abandoned for lack of room", stats.abandoned_merges);
+        counters.add("stalls for lack of room", stats.stalls);
+        counters.add("reads repeated", stats.rereads);
+        let healthy = matches!(self.setup.hazard, Hazard::Healthy | Hazard::Failing(_));
+        if healthy && stats.rereads > 0 {
+            return Err(Violation(format!("a healthy disk gave wrong bytes: {stats:?}")));
+        } else if stats.refused_after_admission > 0 {
+            return Err(Violation(format!("room was promised and could not be made: {stats:?}")));
+        }
+        Ok(())
+    }
+
+    /// Checks everything once more, and then that no room has leaked: emptied, the disk is as new.
+    pub fn finish(mut self) -> Result<Counters, Violation> {
+        self.apply(&Op::Resume)?;
+        while self.unanswered() > 0 {
+            self.settle()?;
+            self.apply(&Op::Resume)?;
+        }
+        self.check_follower()?;
+        self.apply(&Op::Restart)?;
+        if !matches!(self.setup.hazard, Hazard::Healthy | Hazard::OneSector) {
+            return Ok(self.oracle.borrow().counters.clone());
+        }
+
+        let keys: Vec<Key> = self.oracle.borrow().model.keys().cloned().collect();
+        for key in keys {
+            self.run_task(|client| client.forget(key, false))?;
+        }
+        for op in [Op::Checkpoint, Op::Compact, Op::Checkpoint, Op::Tick, Op::Audit] {
+            self.apply(&op)?;
+            self.settle()?;
+        }
+        let stats = self.stats();
+        self.count(&stats)?;
+        // Three extents for the log, one for survivors, and two that a manifest may straddle.
+        if stats.used_bytes > 0 || stats.free_extents + 6 < self.setup.geometry.extents() {
+            return Err(Violation(format!("room has leaked: {stats:?}")));
+        }
+        Ok(self.oracle.borrow().counters.clone())
+    }
+
+    /// An observer must have been told exactly what a scan shows.
+    fn check_follower(&mut self) -> Checked {
+        self.settle()?;
+        let Some(follower) = self.process.as_mut().and_then(|process| process.follower.take())
+        else {
+            return Ok(());
+        };
+        self.run_task(|client| async move {
+            let (mut versions, mut next) = (BTreeMap::new(), Some(Key::new()));
+            while let Some(start) = next {
+                let Ok::<_, Error>(page) = client.store.scan(start, None, 1000).await else {
+                    return Ok(());
+                };
+                versions.extend(page.entries.into_iter().map(|(key, stat)| (key, stat.version)));
+                next = page.next;
+            }
+            let agree = client.store.flush().await.is_err() || *follower.0.lock() == Some(versions);
+            agree.then_some(()).ok_or(Violation("an observer was told wrongly".into()))
+        })
+    }
+}
+
+impl Process {
+    fn spawn(&self, request: impl Future<Output = Checked> + 'static) {
+        let (unanswered, violation) = (self.unanswered.clone(), self.violation.clone());
+        unanswered.update(|count| count + 1);
+        let checked = request.map(move |checked| {
+            unanswered.update(|count| count - 1);
+            if let Err(new) = checked {
+                violation.borrow_mut().get_or_insert(new);
+            }
+        });
+        self.pool.spawner().spawn_local(checked).expect("the pool is alive");
+    }
+}

@@ -1,0 +1,67 @@
+//! Random scenarios against the reference model, and the proof that they can fail.
+
+use cairn_sim::store::{self, Hazard, Scenario};
+use cairn_sim::{Campaign, Counters, Run};
+use cairn_store::Edge;
+use proptest::prelude::*;
+
+/// Every seed that has ever failed, with what it found.
+const REGRESSIONS: &[u64] = &[
+    // A bad sector between two blocks of one read condemned an intact object.
+    91, 127, 960, 1181, 2122, 2195, 2381,
+];
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 100, failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn any_scenario_conforms(scenario in Scenario::strategy()) {
+        scenario.run(false).map_err(|violation| TestCaseError::fail(violation.0))?;
+    }
+}
+
+#[test]
+fn fixed_seeds_conform_and_reach_the_rare_paths() {
+    let counters = Campaign::new(0, 1500).run(store::simulate).expect_no_violation();
+    for path in [
+        Counters::CRASHES,
+        "crashes in mid-move",
+        "crashes in a checkpoint",
+        "crashes in recovery",
+        "crashes with a reset pending",
+        "resets that raced a read",
+        "puts refused by a full disk",
+        "stalls for lack of room",
+        "objects mended",
+    ] {
+        assert!(counters.get(path) > 0, "there were no {path}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for &seed in REGRESSIONS {
+        assert_eq!(store::simulate(Run::quiet(seed)).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_seed_always_does_the_same() {
+    for seed in 0..20 {
+        assert_eq!(store::simulate(Run::quiet(seed)), store::simulate(Run::quiet(seed)));
+    }
+}
+
+#[test]
+fn leaving_out_any_kind_of_edge_is_caught() {
+    for edge in Edge::ALL {
+        let summary = Campaign::new(0, 40_000).run(move |run: Run| {
+            let mut scenario = store::scenario(run.seed);
+            (scenario.setup.config.omit, scenario.setup.hazard) = (Some(edge), Hazard::Healthy);
+            scenario.run(false)
+        });
+        let first = summary.violations.iter().min_by_key(|(seed, _)| seed);
+        let (seed, violation) = first.unwrap_or_else(|| panic!("nothing missed {edge:?}"));
+        println!("without {edge:?}, seed {seed}: {:.100}", violation.0);
+    }
+}

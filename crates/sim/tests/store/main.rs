@@ -1,0 +1,9 @@
+//! One store on a simulated disk.
+
+mod conformance;
+mod damage;
+mod fixture;
+mod full_disk;
+mod recovery;
+mod requests;
+mod scale;

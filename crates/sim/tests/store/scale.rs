@@ -1,0 +1,122 @@
+//! The two failures that show only with thousands of requests in flight.
+
+use cairn_sim::store::{Aim, Conformance, Crash, Hazard, Op, Pace, Put, Setup};
+use cairn_store::{Config, Geometry};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+fn put(key: u32, size: u16) -> Op {
+    Op::Put(Put { key, size, metadata_bytes: 0, staleness: 0, stream: None })
+}
+
+fn setup(seed: u64, extent_bytes: u32, keys: u32, largest_bytes: u32, config: Config) -> Setup {
+    let disk_bytes = 1024 * u64::from(extent_bytes);
+    let geometry = Geometry { disk_bytes, extent_bytes, sector_bytes: 512, block_bytes: 4096 };
+    Setup { seed, geometry, config, keys, largest_bytes, stragglers: 5, hazard: Hazard::Healthy }
+}
+
+/// Every recovery reads all objects back and audits every pointer, and so does the store while
+/// the requests are in flight.
+#[test]
+fn f1_reclamation_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
+    const IN_FLIGHT: usize = 2_000;
+    let setup = setup(1, 256 << 10, 30_000, 24_000, Config::default());
+    let disk_bytes = setup.geometry.disk_bytes;
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut run = Conformance::new(setup).unwrap();
+
+    // Each key keeps its size, so that overwrites hold the disk at the level it was filled to.
+    let mut sizes = Vec::new();
+    while run.stats().live_bytes < disk_bytes / 100 * 85 {
+        sizes.push(rng.random_range(16_000..=u16::MAX));
+        run.apply(&put(sizes.len() as u32 - 1, sizes[sizes.len() - 1])).unwrap();
+        run.apply(&Op::Settle).unwrap();
+    }
+
+    let (mut put_bytes, mut crashes) = (0, 0);
+    while put_bytes < 10 * disk_bytes {
+        for step in 0u32.. {
+            while run.unanswered() < IN_FLIGHT {
+                let key = rng.random_range(0..sizes.len());
+                let get = Op::Get(key as u32, (0, 255), Pace::Slow);
+                run.apply(&if rng.random() { put(key as u32, sizes[key]) } else { get }).unwrap();
+            }
+            if run.stats().put_bytes > disk_bytes / 4 {
+                break;
+            }
+            run.apply(&Op::Io(20)).unwrap();
+            match step % 400 {
+                0 => run.apply(&Op::Audit).unwrap(),
+                step if step % 100 == 50 => run.apply(&Op::Resume).unwrap(),
+                _ => {}
+            }
+        }
+        let stats = run.stats();
+        assert_eq!((stats.live_bytes + disk_bytes / 200) * 100 / disk_bytes, 85);
+        put_bytes += stats.put_bytes;
+        let steps = rng.random_range(0..12);
+        let aim = if crashes % 2 == 0 { Aim::Move(steps) } else { Aim::Reset(steps) };
+        let crash = if rng.random_ratio(1, 4) { Crash::Process } else { Crash::Power };
+        run.apply(&Op::Crash(aim, crash, Vec::new())).unwrap();
+        crashes += 1;
+    }
+    let counters = run.finish().unwrap();
+    println!("{counters}");
+    assert!(counters.get("crashes in mid-move") >= crashes / 2);
+    assert!(counters.get("resets") > 10 * 1024);
+}
+
+/// Every chunk and every record is a batch of its own, chained to the one before, and each key is
+/// written several times.
+#[test]
+fn f2_two_crashes_among_20_000_partly_flushed_writes_bring_back_nothing_stale() {
+    const WRITES: usize = 20_000;
+    let config = Config { batch_bytes: 0, window_bytes: u64::MAX, ..Config::default() };
+    for seed in 0..6 {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut run = Conformance::new(setup(seed, 4 << 20, 3_000, 9_000, config.clone())).unwrap();
+        for crash in [[Crash::Power, Crash::Process][seed as usize % 2], Crash::Power, Crash::Power]
+        {
+            let flushed_before = run.stats().flush_count;
+            while run.stats().flush_count == flushed_before || run.volatile_writes() < WRITES {
+                let key = rng.random();
+                let write = if rng.random_ratio(1, 8) {
+                    Op::Delete(key, 0)
+                } else {
+                    put(key, rng.random())
+                };
+                run.apply(&write).unwrap();
+                if run.stats().flush_count == flushed_before && run.volatile_writes() > 500 {
+                    run.apply(&Op::Io(50)).unwrap();
+                }
+            }
+            // Let part of them land and be flushed, and go back up to the full depth.
+            run.apply(&Op::Io(rng.random_range(0..WRITES as u32))).unwrap();
+            while run.volatile_writes() < WRITES {
+                run.apply(&put(rng.random(), rng.random())).unwrap();
+            }
+            run.apply(&Op::Crash(Aim::Now, crash, Vec::new())).unwrap();
+        }
+        run.finish().unwrap();
+    }
+}
+
+#[test]
+fn f2_the_scheduler_takes_no_more_steps_for_a_write_at_depth_20_000_than_at_200() {
+    let config = Config { batch_bytes: 0, window_bytes: u64::MAX, ..Config::default() };
+    let steps_per_write = [200, 2_000, 20_000].map(|depth| {
+        let mut run = Conformance::new(setup(0, 4 << 20, 3_000, 1_000, config.clone())).unwrap();
+        let before = run.stats().io;
+        for key in 0.. {
+            if run.volatile_writes() >= depth {
+                break;
+            }
+            run.apply(&put(key, u16::MAX)).unwrap();
+        }
+        run.apply(&Op::Settle).unwrap();
+        let after = run.stats().io;
+        (after.graph_steps - before.graph_steps) as f64 / (after.writes - before.writes) as f64
+    });
+    println!("steps for each write: {steps_per_write:.2?}");
+    assert!(steps_per_write.iter().all(|steps| *steps < 1.1 * steps_per_write[0]));
+}
