@@ -118,6 +118,10 @@ impl Store {
             return self.answer(read.reply, Err(Error::Damaged(entry.version)), Dependency::NONE);
         }
         read.parts = plan(entry.chunks(), &read.span, &self.medium.geometry);
+        if read.failures > 0 {
+            // The bad sector may lie between the blocks, and be no concern of this object.
+            read.parts.truncate(1);
+        }
         let (Some(first), Some(last)) = (read.parts.first(), read.parts.last()) else {
             if read.span.metadata {
                 read.piece.metadata = Some(Bytes::new());
@@ -148,7 +152,7 @@ impl Store {
                 }
                 read.failures = 0;
             }
-            Err(stamp) if read.failures + 1 == ATTEMPTS => {
+            Err(stamp) if read.failures == ATTEMPTS => {
                 if let Some(snapshot) = self.holds.snapshot(read.reader) {
                     let (key, version) = (snapshot.key.clone(), snapshot.entry.version);
                     return self.condemn(key, version, stamp, Some(read.reply));
