@@ -1,6 +1,6 @@
 //! Random scenarios against the reference model, and the proof that they can fail.
 
-use cairn_sim::store::{self, Hazard, Scenario};
+use cairn_sim::store::{self, Aim, Crash, Hazard, Op, Scenario};
 use cairn_sim::{Campaign, Counters, Run};
 use cairn_store::Edge;
 use proptest::prelude::*;
@@ -52,11 +52,28 @@ fn a_seed_always_does_the_same() {
     }
 }
 
+/// Leaves a root in the disk's cache for recovery to find, and then takes the cache away.
+fn kill_in_checkpoint_then_power_cut(seed: u64) -> Scenario {
+    let steps = (4..10).flat_map(|kill| (3..15).map(move |cut| (kill, cut)));
+    let crash =
+        |(kill, cut)| Op::Crash(Aim::Checkpoint(kill), Crash::Process, vec![(cut, Crash::Power)]);
+    Scenario { ops: steps.map(crash).collect(), ..store::scenario(seed) }
+}
+
+#[test]
+fn a_kill_in_a_checkpoint_and_then_a_power_cut_in_recovery_lose_nothing() {
+    let run = |run: Run| kill_in_checkpoint_then_power_cut(run.seed).run(false);
+    Campaign::new(0, 500).run(run).expect_no_violation();
+}
+
 #[test]
 fn leaving_out_any_kind_of_edge_is_caught() {
     for edge in Edge::ALL {
         let summary = Campaign::new(0, 40_000).run(move |run: Run| {
-            let mut scenario = store::scenario(run.seed);
+            let mut scenario = match edge {
+                Edge::RecoveryBeforeWrite => kill_in_checkpoint_then_power_cut(run.seed),
+                _ => store::scenario(run.seed),
+            };
             (scenario.setup.config.omit, scenario.setup.hazard) = (Some(edge), Hazard::Healthy);
             scenario.run(false)
         });

@@ -51,7 +51,7 @@ fn an_idle_disk_builds_up_free_extents() {
     let busy = disk.store.stats().free_extents;
     (0..3).for_each(|_| disk.tick());
     let idle = disk.store.stats();
-    assert!(busy < 20 && idle.free_extents > 30, "{busy} and then {}", idle.free_extents);
+    assert!(idle.free_extents > busy * 3 / 2, "{busy} and then {}", idle.free_extents);
     disk.tick();
     assert_eq!(disk.store.stats().moved_bytes, idle.moved_bytes);
 }

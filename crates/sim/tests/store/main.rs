@@ -1,4 +1,5 @@
 //! One store on a simulated disk.
+#![cfg(test)]
 
 mod conformance;
 mod damage;

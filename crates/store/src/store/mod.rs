@@ -110,11 +110,11 @@ impl Store {
         let mut scheduler = Scheduler::new(config.window_bytes, config.omit);
 
         // What recovery read may be only in a cache that the last process left behind.
-        let mut settled = scheduler.inherited();
+        let inherited = scheduler.inherited();
+        let mut settled = scheduler.edge(Edge::RecoveryBeforeWrite, inherited);
         for (offset, area) in recovered.root_repairs {
             settled = scheduler.write(offset, area, Priority::Foreground, settled);
         }
-        let settled = scheduler.edge(Edge::RecoveryBeforeWrite, settled);
         scheduler.want(settled);
 
         let mut stamps = Xoshiro256PlusPlus::seed_from_u64(seed ^ opened.openings.rotate_right(16));

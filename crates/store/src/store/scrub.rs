@@ -4,7 +4,7 @@
 //! in disk order and then through both copies of the index. It ends with a checkpoint, which
 //! rewrites the manifest and the roots.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use cairn_disk::Priority;
 
@@ -74,15 +74,16 @@ impl Store {
     }
 
     fn judge_stretch(&mut self) {
+        let mut damaged = BTreeMap::new();
         for swept in std::mem::take(&mut self.scrub.sweeper.stretch) {
             self.spend(swept.chunk.footprint(&self.medium.geometry));
             let survey = self.scrub.sweeper.survey.iter().filter(|_| !swept.intact);
-            let owners = survey.flat_map(|survey| survey.owners_of(swept.chunk));
-            for (key, version) in
-                owners.map(|(key, entry)| (key.clone(), entry.version)).collect::<Vec<_>>()
-            {
-                self.condemn(key, version, swept.chunk.stamp, None);
+            for (key, entry) in survey.flat_map(|survey| survey.owners_of(swept.chunk)) {
+                damaged.insert(key.clone(), (entry.version, swept.chunk.stamp));
             }
+        }
+        for (key, (version, stamp)) in damaged {
+            self.condemn(key, version, stamp, None);
         }
     }
 
