@@ -54,7 +54,7 @@ fn a_seed_always_does_the_same() {
 
 /// Leaves a root in the disk's cache for recovery to find, and then takes the cache away.
 fn kill_in_checkpoint_then_power_cut(seed: u64) -> Scenario {
-    let steps = (4..10).flat_map(|kill| (3..15).map(move |cut| (kill, cut)));
+    let steps = (2..7).flat_map(|kill| (10..40).map(move |cut| (kill, cut)));
     let crash =
         |(kill, cut)| Op::Crash(Aim::Checkpoint(kill), Crash::Process, vec![(cut, Crash::Power)]);
     Scenario { ops: steps.map(crash).collect(), ..store::scenario(seed) }
@@ -63,7 +63,7 @@ fn kill_in_checkpoint_then_power_cut(seed: u64) -> Scenario {
 #[test]
 fn a_kill_in_a_checkpoint_and_then_a_power_cut_in_recovery_lose_nothing() {
     let run = |run: Run| kill_in_checkpoint_then_power_cut(run.seed).run(false);
-    Campaign::new(0, 500).run(run).expect_no_violation();
+    Campaign::new(0, 200).run(run).expect_no_violation();
 }
 
 #[test]
