@@ -89,6 +89,7 @@ impl Follower {
             let delta = Change::encode(&made);
             match self.env.registry.append(head, delta.clone()).await {
                 Ok(position) => {
+                    tracing::debug!("made {}: {made:?}", position.epoch);
                     self.absorb(vec![Entry { position, delta }]);
                     return Ok(verdicts);
                 }
