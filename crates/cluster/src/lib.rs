@@ -31,6 +31,6 @@ pub use follower::ProposeError;
 pub use node::Node;
 pub use replica::Replica;
 pub use upkeep::{
-    Archive, DiskReport, DiskSpec, DiskState, Format, Host, NodeReport, Operation, OperationError,
-    Setup, StartError, Upkeep, found,
+    Archive, DiskReport, DiskSpec, DiskState, FlushCounts, Format, Host, NodeReport, Operation,
+    OperationError, Setup, StartError, Upkeep, found,
 };

@@ -1,62 +1,81 @@
-//! The node's own copy of the map, from which a lost registry is noticed and rebuilt.
+//! The node's own copies of the map and of its disks' flush counts, each in a file.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cairn_cluster::Archive;
+use cairn_cluster::{Archive, FlushCounts};
 use cairn_map::registry::Snapshot;
 use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::secrets;
 
-/// Then come a checksum of the rest, and a [`Snapshot`].
-const FORMAT: &[u8] = b"cairn map 1\n";
+/// Then come a checksum of the rest, and the value.
+const FORMAT: &[u8] = b"cairn archive 1\n";
 
-pub struct MapFile {
-    /// Locked for each write, so that one whose caller gave up cannot land after a later one.
-    path: Arc<Mutex<PathBuf>>,
+pub struct Files {
+    map: File,
+    flush_counts: File,
 }
 
-impl MapFile {
+/// Locked for each write, so that one whose caller gave up cannot land after a later one.
+struct File(Arc<Mutex<PathBuf>>);
+
+impl Files {
     pub fn in_folder(folder: &Path) -> Self {
-        Self { path: Arc::new(Mutex::new(folder.join("map"))) }
+        let file = |name| File(Arc::new(Mutex::new(folder.join(name))));
+        Self { map: file("map"), flush_counts: file("flush-counts") }
     }
 }
 
-impl Archive for MapFile {
+impl Archive for Files {
     fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
-        Box::pin(async move {
-            let path = self.path.lock().await;
-            let snapshot = match tokio::fs::read(&*path).await {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,
-                bytes => bytes.ok().and_then(|bytes| decode(&bytes)),
-            };
-            if snapshot.is_none() {
-                tracing::warn!(path = %path.display(), "this node's copy of the map is unreadable; it will be replaced");
-            }
-            snapshot
-        })
+        Box::pin(self.map.read())
     }
 
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async move {
-            let path = self.path.clone().lock_owned().await;
-            let write = tokio::task::spawn_blocking(move || {
-                secrets::write_private(&path, encode(&snapshot))
-            });
-            write.await.map_err(|error| error.to_string())?.map_err(|error| format!("{error:#}"))
-        })
+        Box::pin(self.map.write(snapshot))
+    }
+
+    fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
+        Box::pin(async { self.flush_counts.read().await.unwrap_or_default() })
+    }
+
+    fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(self.flush_counts.write(counts))
     }
 }
 
-fn encode(snapshot: &Snapshot) -> Vec<u8> {
-    let body = postcard::to_stdvec(snapshot).expect("plain data always encodes");
+impl File {
+    async fn read<T: DeserializeOwned>(&self) -> Option<T> {
+        let path = self.0.lock().await;
+        let value = match tokio::fs::read(&*path).await {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,
+            bytes => bytes.ok().and_then(|bytes| decode(&bytes)),
+        };
+        if value.is_none() {
+            tracing::warn!("{} is unreadable; it will be replaced", path.display());
+        }
+        value
+    }
+
+    async fn write(&self, value: impl Serialize + Send + 'static) -> Result<(), String> {
+        let path = self.0.clone().lock_owned().await;
+        let write =
+            tokio::task::spawn_blocking(move || secrets::write_private(&path, encode(&value)));
+        write.await.map_err(|error| error.to_string())?.map_err(|error| format!("{error:#}"))
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(value).expect("plain data always encodes");
     [FORMAT, &xxh3_64(&body).to_le_bytes(), &body].concat()
 }
 
-fn decode(bytes: &[u8]) -> Option<Snapshot> {
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (checksum, body) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(body).ok())?
 }
@@ -76,7 +95,7 @@ mod tests {
         for at in 0..bytes.len() {
             let mut rotten = bytes.clone();
             rotten[at] ^= 1;
-            assert_eq!(decode(&rotten), None);
+            assert_eq!(decode::<Snapshot>(&rotten), None);
         }
     }
 }

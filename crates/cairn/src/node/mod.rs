@@ -16,7 +16,6 @@ use cairn_cluster::{Env, Host, Setup};
 use cairn_net::{Client, Message, Responder, Timing};
 use futures::FutureExt;
 
-use self::archive::MapFile;
 use self::disks::Devices;
 pub use self::disks::LocalDisk;
 pub use self::errand::Errand;
@@ -157,7 +156,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
             address: listen.advertised().to_string(),
             disks: daemon.open_disks(args.format).await,
             upkeep: config.upkeep(),
-            archive: Arc::new(MapFile::in_folder(&config.state_dir)),
+            archive: Arc::new(archive::Files::in_folder(&config.state_dir)),
         };
         let env = Env {
             runtime: Arc::new(TokioRuntime::current()),

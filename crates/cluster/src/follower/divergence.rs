@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
+use cairn_map::Map;
 use cairn_map::registry::{Error, Position};
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +27,9 @@ impl Follower {
         let answer = self.env.registry.read(Some(own)).await;
         let ahead = match answer {
             Err(Error::Empty) => true,
-            Err(Error::Diverged(head)) => {
+            Err(Error::Diverged(head)) if !is_successor(head, own) => {
                 self.disown(own, head).await;
-                !is_successor(head, own)
+                true
             }
             _ => false,
         };
@@ -45,11 +46,23 @@ impl Follower {
     /// A node that was away since the backup sees nothing wrong with the log, and would go on from
     /// it, giving other meanings to epochs that the rest have used. This stops it.
     async fn disown(&self, own: Position, head: Position) {
-        if head.lineage == own.lineage && !self.has_disowned.load(SeqCst) {
-            let ended = self.env.registry.append(head, Bytes::new()).await.is_ok();
-            tracing::debug!(path = "registry-disowned", ended);
-            self.has_disowned.store(ended, SeqCst);
+        if self.has_disowned.load(SeqCst) {
+            return;
         }
+        let ours = if head.lineage == own.lineage { Some(true) } else { self.is_ours().await };
+        let done = match ours {
+            Some(true) => self.env.registry.append(head, Bytes::new()).await.is_ok(),
+            Some(false) => true,
+            None => false,
+        };
+        tracing::debug!(path = "registry-disowned", ?ours, done);
+        self.has_disowned.store(done, SeqCst);
+    }
+
+    /// A log of another lineage is either from before a rebuild, or some other cluster's.
+    async fn is_ours(&self) -> Option<bool> {
+        let snapshot = self.env.registry.read(None).await.ok()?.snapshot?;
+        Some(Map::decode(&snapshot.map).is_ok_and(|map| map.cluster() == self.map().cluster()))
     }
 }
 

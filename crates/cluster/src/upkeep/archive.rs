@@ -1,11 +1,11 @@
-//! Each node's own durable copy of the map.
+//! Each node's own durable copy of what it keeps in the registry: the map, and its flush counts.
 //!
-//! It is what notices a registry that was restored from a backup, and what a lost one is rebuilt
+//! The map is what notices a registry that was restored from a backup, and what a lost one is rebuilt
 //! from. It may lag, but a node saves it before destroying anything on the map's word. So the
 //! newest copy in the cluster never counts on data that is gone.
 
-use cairn_map::Epoch;
 use cairn_map::registry::Snapshot;
+use cairn_map::{DiskId, Epoch};
 use futures::future::BoxFuture;
 
 use super::Host;
@@ -14,13 +14,23 @@ use super::Host;
 /// often in proportion.
 const PARTITIONS_PER_PERIOD: u32 = 1024;
 
-/// Somewhere to keep one snapshot. It holds the access keys, so keep it private.
+/// How far each of a node's disks is known to have flushed.
+pub type FlushCounts = Vec<(DiskId, u64)>;
+
+/// Somewhere apart from the disks to keep two small things. The map holds the access keys, so keep
+/// it private.
 pub trait Archive: Send + Sync + 'static {
-    /// The last one saved.
+    /// The last map saved.
     fn load(&self) -> BoxFuture<'_, Option<Snapshot>>;
 
     /// Replaces it, atomically and durably.
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>>;
+
+    /// The last counts saved.
+    fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts>;
+
+    /// Replaces them, atomically and durably.
+    fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>>;
 }
 
 impl Host {
@@ -34,6 +44,21 @@ impl Host {
             *archived = saved;
         }
         Ok(())
+    }
+
+    /// The counts in the registry catch a whole machine that goes back in time. These catch a disk
+    /// that does so while the registry is down, or before it is lost.
+    pub(super) async fn keep_flush_counts(&self) {
+        let mut saved = FlushCounts::new();
+        loop {
+            self.sleep(self.upkeep.report_every).await;
+            let disks = self.report().disks.into_iter();
+            let counts: FlushCounts = disks.map(|it| (it.disk, it.flush_count)).collect();
+            if counts != saved {
+                self.persist(|| self.archive.save_flush_counts(counts.clone())).await;
+                saved = counts;
+            }
+        }
     }
 
     pub(super) async fn keep_archive(&self) {

@@ -145,7 +145,12 @@ impl Host {
         let work = async {
             self.persist(|| self.confirm(&enrolment)).await;
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
-            futures::join!(self.keep_reporting(), self.keep_archive(), self.stand_for_controller());
+            futures::join!(
+                self.keep_reporting(),
+                self.keep_archive(),
+                self.keep_flush_counts(),
+                self.stand_for_controller()
+            );
         };
         self.unless_stopping(work).await;
     }

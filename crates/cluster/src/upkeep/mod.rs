@@ -16,7 +16,7 @@ mod report;
 mod settings;
 mod sync;
 
-pub use archive::Archive;
+pub use archive::{Archive, FlushCounts};
 pub use disk::{DiskSpec, DiskState, Format};
 pub use host::{Host, Setup, StartError};
 pub use operate::{Operation, OperationError};

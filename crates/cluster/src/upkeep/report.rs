@@ -141,6 +141,11 @@ impl Host {
         let reports = self.node.env.registry.reports(Some(self.id())).await?;
         let last = reports.iter().filter_map(|report| NodeReport::decode(&report.body));
         last.flat_map(|report| report.disks).for_each(|disk| self.note(disk));
+        for (disk, flush_count) in self.archive.load_flush_counts().await {
+            let mut ledger = self.ledger.lock();
+            let known = ledger.entry(disk).or_insert(DiskReport { disk, ..DiskReport::default() });
+            known.flush_count = known.flush_count.max(flush_count);
+        }
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use cairn_cluster::{Archive, DiskSpec, Env, Format, Host, Replica, Setup};
+use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
 use cairn_map::NodeId;
 use cairn_map::registry::Snapshot;
 use futures::future::BoxFuture;
@@ -194,17 +194,32 @@ impl Machine {
 
 /// The node's own copy of the map. A save takes time, and a crash meanwhile leaves the one before.
 #[derive(Default)]
-struct SimArchive(Mutex<Option<Snapshot>>);
+struct SimArchive {
+    map: Mutex<Option<Snapshot>>,
+    flush_counts: Mutex<FlushCounts>,
+}
 
 impl Archive for SimArchive {
     fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
-        Box::pin(async { self.0.lock().clone() })
+        Box::pin(async { self.map.lock().clone() })
     }
 
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
             executor::sleep(dice::up_to(ms(20))).await;
-            *self.0.lock() = Some(snapshot);
+            *self.map.lock() = Some(snapshot);
+            Ok(())
+        })
+    }
+
+    fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
+        Box::pin(async { self.flush_counts.lock().clone() })
+    }
+
+    fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            executor::sleep(dice::up_to(ms(20))).await;
+            *self.flush_counts.lock() = counts;
             Ok(())
         })
     }
