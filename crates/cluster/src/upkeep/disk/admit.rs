@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Change, DiskId, Epoch, Loss, Map, Presence, Rule};
+use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Map, Presence, Rule};
 use cairn_store::{Event, Handle, OpenError, Opened, Start, Tail};
 use tokio::sync::mpsc;
 
@@ -177,31 +177,42 @@ impl<'a> Admission<'a> {
         let reported = self.host.ledger.lock().get(&id).map_or(0, |report| report.flush_count);
         let flushed = reported.max(disk.stopped.unwrap_or(0));
         let old = stamp.count() < disk.stamp || candidate.opened.flush_count < flushed;
-        if old && map.obeys(Rule::OldDisks) {
+        let too_old = || {
             tracing::warn!(path = "old-disk", "{id} lacks writes that it had flushed");
-            return remains(Loss::Old, format!("{id} is old"));
+            remains(Loss::Old, format!("{id} is old"))
+        };
+        if old && map.obeys(Rule::OldDisks) {
+            return too_old();
         }
-        self.open(candidate, id, stamp).await.map(Ok)
+        let (found, opened_before) = (stamp.count(), disk.opened_at);
+        let opened = self.open(candidate, disk, stamp).await;
+        // What the disk told the map in its last life may have arrived only now.
+        let outstamped = |now: &Disk| now.opened_at == opened_before && now.stamp > found;
+        if opened.is_err() && self.host.node.map().disk(id).is_some_and(outstamped) {
+            return too_old();
+        }
+        opened.map(Ok)
     }
 
     async fn open(
         &self,
         candidate: Candidate,
-        disk: DiskId,
+        before: &Disk,
         stamp: Stamp,
     ) -> Result<Admitted, Setback> {
         let Candidate { store, opened, events } = candidate;
-        let node = &self.host.node;
+        let (node, disk) = (&self.host.node, before.id);
         let mut count = stamp.raise(&store, || node.map().epoch()).await?;
         // Only where old disks are let in, for a simulation to catch.
-        while node.map().disk(disk).is_some_and(|disk| count <= disk.stamp) {
+        while count <= before.stamp {
             count = stamp.raise(&store, || node.map().epoch()).await?;
         }
         let closed = (opened.tail == Tail::Clean).then_some(opened.flush_count);
         let path = self.spec.path.clone();
         let verdict = self.host.insist(Change::OpenDisk { disk, path, stamp: count, closed }).await;
         // A refusal may be of the second of two tries, the first of which was made.
-        match node.map().disk(disk).filter(|entry| entry.stamp == count && !entry.is_lost()) {
+        let made = |entry: &&Disk| entry.stamp == count && entry.opened_at > before.opened_at;
+        match node.map().disk(disk).filter(|entry| made(entry) && !entry.is_lost()) {
             Some(entry) => Ok(Admitted { disk, opened_at: entry.opened_at, store, stamp, events }),
             None => Err(verdict.err().unwrap_or(cairn_map::Refusal::Overtaken).into()),
         }
@@ -257,7 +268,8 @@ impl<'a> Admission<'a> {
             .await?;
         let map = host.node.map();
         let unused = map.disk_at(host.id(), path).filter(|disk| disk.opened_at == Epoch(0));
-        let disk = unused.ok_or(cairn_map::Refusal::Overtaken)?.id;
+        let unused = unused.ok_or(cairn_map::Refusal::Overtaken)?;
+        let disk = unused.id;
         host.archive_through(map.epoch()).await.map_err(Setback::Passing)?;
 
         tracing::info!(path = "format", "formatting {path} as {disk}");
@@ -265,7 +277,7 @@ impl<'a> Admission<'a> {
         let candidate = self.start(Start::Format { label, geometry: *geometry }).await?;
         self.claim(Some(disk));
         let store = candidate.store.clone();
-        let opened = async { self.open(candidate, disk, Stamp::read(&store).await?).await }.await;
+        let opened = async { self.open(candidate, unused, Stamp::read(&store).await?).await }.await;
         if opened.is_err() {
             store.close().await.ok();
         }
@@ -285,6 +297,6 @@ impl<'a> Admission<'a> {
     }
 }
 
-fn is_last_anywhere(map: &Map, disk: &cairn_map::Disk) -> bool {
+fn is_last_anywhere(map: &Map, disk: &Disk) -> bool {
     disk.partitions.iter().any(|partition| map.losses(partition) > 1)
 }
