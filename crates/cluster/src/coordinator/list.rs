@@ -171,7 +171,7 @@ impl Node {
             .map(|(settled, key, is_witness)| async move {
                 let info = match settled {
                     Some(holding) => holding.as_ref().and_then(ObjectInfo::of),
-                    None => Box::pin(self.stat(&key, true)).await?,
+                    None => Box::pin(self.stat(&key, scope.possibly_stale)).await?,
                 };
                 Ok::<_, Error>((key, info, is_witness))
             })

@@ -14,7 +14,7 @@ mod write;
 use std::sync::Arc;
 
 use cairn_map::{DiskId, Epoch, NodeId, Rule};
-use cairn_store::{Handle, Key, Stat, Version};
+use cairn_store::{Handle, Key, Pending, Stat, Version};
 use parking_lot::RwLock;
 
 use self::leases::Leases;
@@ -188,9 +188,27 @@ impl Visit<'_> {
 
     /// The key's durable version.
     async fn stat(&self, key: &Key) -> Result<Option<Stat>, Refusal> {
-        let ask = |route: &Route| (route.floor, self.replica.store.stat(key.clone()));
-        let (floor, stat) = self.admit(key, ask).await?;
-        Ok(stat.await?.filter(|stat| counts(stat, floor)))
+        self.look_up(key, Handle::stat, |stat| stat).await
+    }
+
+    /// Admits a read of the index, and gives what it found unless that is as good as gone.
+    async fn look_up<T>(
+        &self,
+        key: &Key,
+        read: fn(&Handle, Key) -> Pending<Option<T>>,
+        stat_of: fn(&T) -> &Stat,
+    ) -> Result<Option<T>, Refusal> {
+        let ask = |route: &Route| {
+            (route.floor, route.map_epoch(), read(&self.replica.store, key.clone()))
+        };
+        let (floor, admitted_in, found) = self.admit(key, ask).await?;
+        let found = found.await?;
+        // A read that had to wait sees the index as it is afterwards, and no drain waits for it. By
+        // then the disk may have left the partition, and forgotten the key.
+        if found.is_none() && self.node.peek_map().epoch() > admitted_in {
+            self.check(key)?;
+        }
+        Ok(found.filter(|found| counts(stat_of(found), floor)))
     }
 }
 

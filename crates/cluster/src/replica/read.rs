@@ -5,16 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_store::{Key, Reader, Span};
+use cairn_store::{Handle, Key, Reader, Span};
 use parking_lot::Mutex;
 
-use super::{Visit, counts, is_damaged};
+use super::{Visit, is_damaged};
 use crate::ByteRange;
 use crate::budget::Share;
 use crate::message::{
     Contents, LeaseId, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
 };
-use crate::route::Route;
 
 /// An object that is being read. It stays readable, whatever is written to its key meanwhile.
 pub(super) struct Opened {
@@ -27,9 +26,7 @@ pub(super) struct Opened {
 
 impl Visit<'_> {
     pub(super) async fn open(&self, key: Key, range: ByteRange, background: bool) -> Response {
-        let open = |route: &Route| (route.floor, self.replica.store.open(key.clone()));
-        let (floor, reader) = self.admit(&key, open).await?;
-        let Some(reader) = reader.await?.filter(|reader| counts(reader.stat(), floor)) else {
+        let Some(reader) = self.look_up(&key, Handle::open, Reader::stat).await? else {
             return Ok(Reply::Opened(None, None));
         };
         let stat = *reader.stat();
