@@ -22,6 +22,8 @@ impl Map {
         map.last_bucket.0 += u64::from(ID_MARGIN);
         for partition in map.partitions.iter_mut() {
             partition.reseated(now);
+            // Since this copy, the survivor may have got new peers and missed their writes.
+            partition.promoted = false;
         }
         for disk in self.disks() {
             let mut disk = disk.clone();

@@ -26,6 +26,9 @@ pub enum Action {
     /// A disk drops a tombstone that is below the floor.
     DropTombstone(Disk),
 
+    /// Some node saves the map.
+    Archive,
+
     /// A disk that is behind fences the partition, so that a round can clear the record.
     BeginRound(Disk),
     /// A disk reads the map and chooses the sources of a round.
@@ -74,6 +77,8 @@ pub enum Fault {
     Split,
     /// A node stops following the map.
     Lag,
+    /// Every node restarts and the registry is lost. It is rebuilt from the nodes' archives.
+    Refound,
 }
 
 /// Leave for one [`Fault`] of the same name, to any disk and at any time.
@@ -92,6 +97,7 @@ pub enum Allow {
     Seal,
     Split,
     Lag,
+    Refound,
     /// Any one of the others.
     Any,
 }
@@ -111,6 +117,7 @@ impl Fault {
             Self::Seal => Allow::Seal,
             Self::Split => Allow::Split,
             Self::Lag => Allow::Lag,
+            Self::Refound => Allow::Refound,
         }
     }
 }

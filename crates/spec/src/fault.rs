@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Change, Loss, Presence, Rule};
+use cairn_map::{Change, Epoch, Loss, Presence, Rule};
 
+use crate::client::Client;
 use crate::disk::Replica;
 use crate::view::View;
 use crate::{Action, Allow, Disk, Fault, World};
@@ -17,7 +18,7 @@ impl World {
         let mut offer = |fault: Fault| {
             actions.extend(self.leave_for(fault.needs()).map(|_| Action::Fault(fault)))
         };
-        [CancelMove, Seal, Split, Lag].into_iter().for_each(&mut offer);
+        [CancelMove, Seal, Split, Lag, Refound].into_iter().for_each(&mut offer);
         for disk in self.current.usable.iter() {
             let kinds = [Crash, Restart, RollBack, Destroy, Declare, GiveUp, MarkBehind];
             kinds.into_iter().for_each(|kind| offer(kind(disk)));
@@ -75,8 +76,27 @@ impl World {
                 self.propose(Change::Seal { partition: view.partition, seal })
             }
             Fault::Split => self.propose(Change::Split { count: view.map.partition_count() }),
+            Fault::Refound => self.refound(),
             Fault::Lag => self.stale.replace(view).is_none().then_some(()),
         }
+    }
+
+    fn refound(&mut self) -> Option<()> {
+        self.current = Arc::new(View::of(self.archive.take()?.map.rebuilt(Epoch(0))));
+        (self.archive, self.stale, self.rounds) =
+            (Some(self.current.clone()), None, Default::default());
+        for client in self.clients.iter_mut().filter(|client| matches!(client, Client::Busy(_))) {
+            *client = Client::Done;
+        }
+        for disk in Disk::ALL {
+            self.past.crashed |= self[disk].unflushed.is_some();
+            // Either is refused if the archive already has the disk as lost.
+            match self[disk].destroyed {
+                true => self.propose(Change::LoseDisk { disk: disk.id(), loss: Loss::Blank }),
+                false => self.reopen(disk, None),
+            };
+        }
+        Some(())
     }
 
     fn reopen(&mut self, disk: Disk, closed: Option<u64>) -> Option<()> {

@@ -94,6 +94,9 @@ impl<'a> Print<'a> {
             all.extend([view.entry.seal, view.floor].into_iter().chain(view.doubt));
         }
         all.extend(world.current.entry.settled);
+        if let Some(archive) = &world.archive {
+            all.extend([archive.entry.seal, archive.floor].into_iter().chain(archive.doubt));
+        }
         for epochs in [&mut requests, &mut all] {
             epochs.sort_unstable();
             epochs.dedup();
@@ -126,6 +129,11 @@ impl<'a> Print<'a> {
         (&self.world.allowed, crashed, roll_backs, losses, past.declarations).hash(out);
         (past.merged, past.merged_with_behind).hash(out);
         (stale.is_some(), current.entry.promoted).hash(out);
+        if let Some(View { entry, .. }) = self.world.archive.as_deref() {
+            let epochs = [Some(entry.seal), Some(entry.floor), entry.doubt];
+            (epochs.map(|it| it.map(|it| self.rank(it))), entry.promoted).hash(out);
+            self.world.archive_lacks_seats().hash(out);
+        }
         self.views.iter().for_each(|view| self.view(view).hash(out));
         for client in clients {
             std::mem::discriminant(client).hash(out);
@@ -145,6 +153,13 @@ impl<'a> Print<'a> {
         let seat = view.entry.seat_of(disk.id());
         seat.map(|at| (self.rank(view.entry.settled[at]), view.entry.newcomers[at])).hash(out);
 
+        if let Some(archive) = &world.archive {
+            let (marks, entry) = (archive.disk(disk), &archive.entry);
+            let seat = entry.seat_of(disk.id()).map(|at| entry.newcomers[at]);
+            let leftover = marks.leftover.contains(archive.partition);
+            (seat, archive.part_in_move(disk), leftover, marks.is_lost()).hash(out);
+        }
+
         self.requests.partition_point(|&epoch| epoch < replica.epoch).hash(out);
         [replica.durable, replica.unflushed, replica.stamped].map(|it| self.holding(it)).hash(out);
         replica.stragglers.len().hash(out);
@@ -152,7 +167,7 @@ impl<'a> Print<'a> {
             (self.holding(Some(straggler.record)), self.rank(straggler.sent_in)).hash(out);
         }
         for view in &self.views {
-            let moving = view.entry.moving.map(|it| [it.from, it.to].map(|end| end == disk.id()));
+            let moving = view.part_in_move(disk);
             view.get(disk.id()).map(|it| (it.votes, it.excused, it.is_lost(), moving)).hash(out);
         }
         for attempt in attempts(world) {

@@ -105,6 +105,9 @@ impl World {
     pub(crate) fn start_round(&mut self, disk: Disk, sources: Disks) -> Option<()> {
         let (began, grade) = (self.current.clone(), self.grade(disk, sources)?);
         self.reach(disk, &began)?.flush();
+        if self.archive_lacks_seats() {
+            self.save_map(began.clone());
+        }
         let stamped = self[disk].durable;
         self.rounds[disk as usize] =
             Some(Round { began, grade, sources, uncopied: sources, stamped });
@@ -197,6 +200,7 @@ impl World {
         if !marks.leftover.contains(view.partition) {
             return Some(());
         }
+        self.save_map(view.clone());
         let replica = &mut self[disk];
         (replica.durable, replica.unflushed, replica.stamped) = (None, None, None);
         replica.epoch = view.epoch;

@@ -102,6 +102,7 @@ impl Model for Bounds {
             let sealed = replica.durable.filter(|record| record.epoch < world.current.floor);
             actions.extend(sealed.map(|_| Action::DropTombstone(disk)));
         }
+        actions.extend(world.archive.iter().map(|_| Action::Archive));
         world.fault_actions(actions);
     }
 

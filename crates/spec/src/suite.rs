@@ -19,6 +19,7 @@ pub fn quick() -> Vec<Bounds> {
         Bounds::new(&[Put], &[Move, Lag]),
         Bounds::new(&[Put], &[Move, CancelMove]),
         Bounds::new(&[Put], &[Crash, Split]),
+        Bounds::new(&[Delete], &[Seal, Refound]),
         Bounds::new(&[Put], &[Destroy, Destroy, Destroy]),
         Bounds::new(&[Put, Delete], &[Seal]),
         Bounds::new(&[Delete, Get], &[Seal]),

@@ -34,6 +34,11 @@ impl View {
         self.entry.seats.into_iter().map(Disk::of).collect()
     }
 
+    /// During a move, whether `disk` is leaving and whether it is joining.
+    pub fn part_in_move(&self, disk: Disk) -> Option<[bool; 2]> {
+        self.entry.moving.map(|it| [it.from, it.to].map(|end| end == disk.id()))
+    }
+
     /// Whether `newer` would make a coordinator act differently.
     pub fn is_outdated_by(&self, newer: &Self) -> bool {
         let standing = |member: &Member| (member.votes, member.excused);

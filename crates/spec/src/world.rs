@@ -20,6 +20,8 @@ pub struct World {
     pub(crate) current: Arc<View>,
     /// The map of the node that lags, if one does.
     pub(crate) stale: Option<Arc<View>>,
+    /// The newest map that any node has saved. Kept only while the registry may yet be lost.
+    pub(crate) archive: Option<Arc<View>>,
     pub(crate) replicas: [Replica; DISKS],
     pub(crate) rounds: [Option<Round>; DISKS],
     pub(crate) clients: [Client; MAX_CLIENTS],
@@ -66,7 +68,7 @@ impl World {
         let mut map = Map::new(ClusterId(0), (0, 0)).omitting(omitted);
         map.apply(&changes).expect("three disks on three nodes make a cluster");
 
-        let view = View::of(map);
+        let view = Arc::new(View::of(map));
         let initial = Record { epoch: view.epoch, counter: 1, writer: 0, value: Value::Initial };
         let replica = |disk| {
             let held = view.usable.contains(disk).then_some(initial);
@@ -74,7 +76,11 @@ impl World {
         };
         Self {
             replicas: Disk::ALL.map(replica),
-            current: Arc::new(view),
+            archive: allowed
+                .iter()
+                .any(|it| matches!(it, Allow::Refound | Allow::Any))
+                .then(|| view.clone()),
+            current: view,
             stale: None,
             rounds: Default::default(),
             clients: std::array::from_fn(|at| {
@@ -98,6 +104,7 @@ impl World {
             Action::Flush(disk) => self[disk].unflushed.map(|_| next[disk].flush()),
             Action::Straggle(disk, which) => next.straggle(disk, which),
             Action::DropTombstone(disk) => next.drop_tombstone(disk),
+            Action::Archive => self.archive.as_ref().map(|_| next.save_map(self.current.clone())),
             Action::BeginRound(disk) => next.begin_round(disk),
             Action::StartRound(disk, sources) => next.start_round(disk, sources),
             Action::Copy(disk, source) => next.copy(disk, source),
@@ -123,6 +130,17 @@ impl World {
         self.current = Arc::new(View::of(map));
         self.drop_overtaken_rounds();
         Some(())
+    }
+
+    pub(crate) fn archive_lacks_seats(&self) -> bool {
+        self.archive.as_ref().is_some_and(|it| it.map.epoch() < self.current.entry.seated_at)
+    }
+
+    pub(crate) fn save_map(&mut self, view: Arc<View>) {
+        if let Some(archive) = self.archive.as_mut().filter(|it| it.map.epoch() < view.map.epoch())
+        {
+            *archive = view;
+        }
     }
 
     /// Whether `disk` would take a request that was made in `epoch`.
@@ -158,6 +176,7 @@ impl World {
 
     fn drop_tombstone(&mut self, disk: Disk) -> Option<()> {
         let view = self.current.clone();
+        self.save_map(view.clone());
         let replica = self.reach(disk, &view)?;
         replica.durable.take_if(|&mut record| above(view.floor, Some(record)).is_none()).map(drop)
     }
@@ -166,6 +185,7 @@ impl World {
     fn tidy(&mut self) {
         self.retry_hopeless_attempts();
         self.stale = self.stale.take().filter(|view| view.can_vouch(self.willing(view)));
+        self.archive = self.archive.take().filter(|_| self.leave_for(Allow::Refound).is_some());
         if self.leave_for(Allow::RollBack).is_none() {
             self.replicas.iter_mut().for_each(|replica| replica.stamped = None);
             self.rounds.iter_mut().flatten().for_each(|round| round.stamped = None);

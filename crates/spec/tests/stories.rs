@@ -188,6 +188,20 @@ fn after_a_power_cut_two_disks_serve_without_the_third() {
     assert_eq!(story.round(B, &[C]).round(C, &[B]).world.readable(), [NEW]);
 }
 
+#[test]
+fn a_rebuilt_registry_knows_of_the_disks_that_took_over() {
+    let moved = Story::writing(Request::Put, None).then([Fault(Move(A, D))]).round(D, &[B, C]);
+    let moved = moved.then([Fault(Move(B, E))]).round(E, &[C, D]);
+    moved.then([Store(0, D), Store(0, E), Deliver(0, C), Fault(Refound)]).ends_with(NEW);
+}
+
+#[test]
+fn a_rebuilt_registry_does_not_trust_a_promotion_that_writes_may_have_followed() {
+    let lost = Story::writing(Request::Put, None).then([Destroy(A), Destroy(B)].map(Fault));
+    let reseated = lost.round(C, &[]).then([Archive, Reseat(set(&[D, E]))]);
+    reseated.then([Store(0, D), Store(0, E), Deliver(0, C), Fault(Refound)]).ends_with(ERROR);
+}
+
 /// Client 1 has read client 0's put from A and B. C has not heard of it.
 fn read_but_not_acknowledged() -> Story {
     Story::writing(Request::Put, None).then([Store(0, A), Store(0, B), Ask(1, A), Ask(1, B)])
@@ -221,4 +235,15 @@ fn limit_two_disks_that_are_wrongly_declared_lost_go_on_answering_a_node_that_la
     let rebuilt = declared.round(C, &[]).then([Reseat(set(&[D, E]))]).round(D, &[C]);
     let story = rebuilt.then([Ask(0, C), Ask(0, D), Store(0, C), Store(0, D), Deliver(0, E)]);
     story.goes_wrong(Some(Limit::TwoFalseLosses));
+}
+
+#[test]
+fn limit_a_write_to_a_joining_disk_that_a_rebuilt_registry_never_heard_of_can_return() {
+    let joining = Story::new(&[Request::Put, Request::Delete], None).then([Fault(Move(A, D))]);
+    let forgotten = joining.then([Ask(0, B), Ask(0, C), Store(0, D), Fault(Refound)]);
+    assert_eq!(forgotten.world.limit(), Some(Limit::UnrecordedJoin));
+    let synced = forgotten.round(A, &[B, C]).round(B, &[A, C]).round(C, &[A, B]);
+    let read = synced.then([Ask(1, A), Ask(1, B), Store(1, A), Store(1, B), Store(1, C)]);
+    let story = read.raise_floor().then([Fault(Move(A, D))]);
+    assert!(story.world.readable().contains(&NEW));
 }

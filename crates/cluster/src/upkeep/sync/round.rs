@@ -84,6 +84,10 @@ impl Rounds<'_> {
         self.disk.replica.drain().await.ok()?;
         let mut errands = self.errands(map, present);
         self.prioritize(map, &mut errands);
+        // So that a registry rebuilt from the nodes lacks at most the end of one move (after two,
+        // none of the members that it knew of need have the latest writes), and knows who has copies.
+        let seated = errands.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
+        host.archive_through(seated.max()?).await.ok()?;
 
         // A partition's sources take turns, or both would send what the disk lacks.
         let mut failures = BTreeMap::new();
@@ -119,10 +123,6 @@ impl Rounds<'_> {
         };
         let synced: Vec<_> = errands.into_iter().filter_map(proved).collect();
         synced.iter().for_each(|synced| trace(id, synced));
-        // So that a registry rebuilt from the nodes lacks at most the end of one move. After two,
-        // none of the members that it knew of need have the latest writes.
-        let seated = synced.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
-        host.archive_through(seated.max()?).await.ok()?;
         let (stamp, opened_at) = (self.disk.vouch(&host.node).await.ok()?, self.disk.opened_at);
         host.insist(Change::FinishRound { disk: id, opened_at, stamp, synced }).await.ok()
     }
