@@ -49,4 +49,4 @@ chosen between by reasoning:
 The third has a trap. If a flush first completes the file and then waits for the real disk, most kills
 come during that wait and find nothing missing. So the layer does a real flush first, with the damage
 still in place, then completes the file and flushes again. One weakness remains: it cannot know how
-many writes will come before the next flush, and aims "drop exactly one" by the previous count.
+many writes will come before the next flush, and aims "drop exactly one" by recent counts.

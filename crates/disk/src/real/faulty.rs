@@ -36,6 +36,8 @@ pub(super) struct FaultyFile {
 
 struct StagedCrash {
     crash: Crash,
+    /// How many writes it is aimed at. That is a guess from the past, which recalls bursts a while.
+    expected_writes: usize,
     writes: usize,
     /// Where the file lacks something that the cache has.
     withheld: Vec<Range<u64>>,
@@ -44,7 +46,7 @@ struct StagedCrash {
 impl StagedCrash {
     fn new(expected_writes: usize) -> Self {
         let crash = Crash::draw(&mut rand::rng(), expected_writes);
-        Self { crash, writes: 0, withheld: Vec::new() }
+        Self { crash, expected_writes, writes: 0, withheld: Vec::new() }
     }
 }
 
@@ -120,7 +122,7 @@ impl FaultyFile {
             }
         }
         *self.cache.lock() = Image::default();
-        *staged = StagedCrash::new(staged.writes);
+        *staged = StagedCrash::new(staged.writes.max(staged.expected_writes * 3 / 4));
         drop(staged);
         self.file.flush()
     }
