@@ -37,9 +37,9 @@ pub struct Geometry {
 }
 
 impl Geometry {
-    /// For a real disk. Left to itself it makes 512 to 1,024 extents, of 1 to 128 MiB.
+    /// For a real disk. Left to itself it makes 1,000 to 2,000 extents, of 1 to 128 MiB.
     pub fn new(disk_bytes: u64, extent_bytes: Option<u32>) -> Self {
-        let fitting = (disk_bytes / 512).clamp(MIB.into(), (128 * MIB).into());
+        let fitting = (disk_bytes / 1024).clamp(MIB.into(), (128 * MIB).into());
         Self {
             disk_bytes,
             extent_bytes: extent_bytes.unwrap_or(1 << fitting.ilog2()),

@@ -8,7 +8,8 @@ use crate::{Attributes, Geometry, ObjectStat, Stat, Version};
 
 pub type Chunks = SmallVec<[Chunk; 1]>;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(from = "Stored<Object>")]
 pub struct Entry {
     pub version: Version,
     /// `None` for a tombstone.
@@ -22,6 +23,55 @@ pub struct Object {
     pub damage: Option<u64>,
     /// The body, in order. The metadata is in the last one.
     pub chunks: Chunks,
+}
+
+/// How an entry is encoded. Every byte counts in a resident index, so the usual kind of object has
+/// a form that leaves out what it does not use.
+#[derive(Serialize, Deserialize)]
+enum Stored<O> {
+    Tombstone(Version),
+    Object(Version, O),
+    /// Intact, in one chunk, and put neither in parts nor on a condition.
+    Plain {
+        epoch: u64,
+        counter: u64,
+        #[serde(with = "postcard::fixint::le")]
+        writer: u64,
+        etag: [u8; 16],
+        modified_ms: u64,
+        chunk: Chunk,
+    },
+}
+
+impl Serialize for Entry {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Version { epoch, counter, writer, step } = self.version;
+        let stored = match (&self.object, self.chunks()) {
+            (None, _) => Stored::Tombstone(self.version),
+            (Some(Object { attributes, damage: None, .. }), &[chunk])
+                if step == 0 && attributes.parts == 0 =>
+            {
+                let Attributes { etag, modified_ms, parts: _ } = *attributes;
+                Stored::Plain { epoch, counter, writer, etag, modified_ms, chunk }
+            }
+            (Some(object), _) => Stored::Object(self.version, object),
+        };
+        stored.serialize(serializer)
+    }
+}
+
+impl From<Stored<Object>> for Entry {
+    fn from(stored: Stored<Object>) -> Self {
+        match stored {
+            Stored::Tombstone(version) => Self { version, object: None },
+            Stored::Object(version, object) => Self { version, object: Some(object) },
+            Stored::Plain { epoch, counter, writer, etag, modified_ms, chunk } => {
+                let attributes = Attributes { etag, parts: 0, modified_ms };
+                let object = Some(Object { attributes, damage: None, chunks: [chunk].into() });
+                Self { version: Version { epoch, counter, writer, step: 0 }, object }
+            }
+        }
+    }
 }
 
 pub fn body_bytes(chunks: &[Chunk]) -> u64 {
