@@ -14,6 +14,8 @@ mod config;
 mod edge;
 mod entry;
 mod extent;
+#[cfg(test)]
+mod fuzz;
 mod handle;
 mod index;
 mod log;

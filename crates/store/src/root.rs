@@ -49,14 +49,7 @@ pub struct Root {
 impl Root {
     /// The contents of a root area.
     pub fn encode_area(&self) -> Bytes {
-        let mut copy = [&MAGIC[..], &FORMAT.to_le_bytes(), &codec::encode(self)].concat();
-        assert!(copy.len() <= COPY_BYTES - 8, "the geometry bounds the size of a root");
-        copy.resize(COPY_BYTES - 8, 0);
-        copy.extend(checksum(&copy).to_le_bytes());
-        let mut area = Buffer::with_capacity(AREA_BYTES);
-        area.extend_from_slice(&copy);
-        area.extend_from_slice(&copy);
-        area.freeze()
+        seal_area(&codec::encode(self))
     }
 
     /// Decodes one copy, or says what it looks like instead.
@@ -76,6 +69,18 @@ impl Root {
             format => Err(OpenError::NewerFormat(format)),
         }
     }
+}
+
+/// The root area that holds an encoded root.
+pub fn seal_area(root: &[u8]) -> Bytes {
+    let mut copy = [&MAGIC[..], &FORMAT.to_le_bytes(), root].concat();
+    assert!(copy.len() <= COPY_BYTES - 8, "the geometry bounds the size of a root");
+    copy.resize(COPY_BYTES - 8, 0);
+    copy.extend(checksum(&copy).to_le_bytes());
+    let mut area = Buffer::with_capacity(AREA_BYTES);
+    area.extend_from_slice(&copy);
+    area.extend_from_slice(&copy);
+    area.freeze()
 }
 
 /// A checkpoint: the whole state of the store at one position of the log.

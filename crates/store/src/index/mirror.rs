@@ -42,6 +42,10 @@ pub struct Mirrored {
 }
 
 impl Mirrored {
+    pub fn to(place: Place, bytes: &[u8]) -> Self {
+        Self { place, bytes: bytes.len() as u32, checksum: checksum(bytes) }
+    }
+
     pub fn is_plausible(&self, geometry: &Geometry) -> bool {
         geometry.has(self.place.extent)
             && (1..=half_bytes(geometry)).contains(&self.bytes)
@@ -114,7 +118,7 @@ impl IndexStream {
         if self.unwritten.len() >= STRETCH_BYTES as usize {
             self.write_out(medium);
         }
-        Some(Mirrored { place, bytes: len, checksum: checksum(bytes) })
+        Some(Mirrored::to(place, bytes))
     }
 
     /// Writes what has been appended. Returns the dependency of all that the stream ever took.

@@ -16,9 +16,11 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::filter::KeyHash;
-use self::leaf::Leaf;
+pub use self::leaf::Leaf;
 pub use self::load::{Load, Loaded};
 pub use self::mirror::{IndexStream, Mirrored, Side, half_bytes};
+#[cfg(test)]
+pub use self::run::LeafSummary;
 pub use self::run::{Run, RunBuilder, RunId};
 pub use self::walk::{Layers, Stop};
 use crate::entry::{Entry, Tally};

@@ -10,8 +10,7 @@ use std::collections::VecDeque;
 
 use cairn_disk::{Buffer, Priority};
 
-use self::batch::{FRAME_BYTES, Frame, Section};
-pub use self::batch::{Position, Record};
+pub use self::batch::{FRAME_BYTES, Frame, Position, Record, Section};
 pub use self::replay::{Replayed, replay};
 use crate::chunk::{CHECKSUM_BYTES, Chunk, Slot};
 use crate::extent::{ExtentId, Place, Role};

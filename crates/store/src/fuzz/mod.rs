@@ -1,0 +1,119 @@
+//! No bytes on a disk may make the store panic, hang or allocate without bound.
+//!
+//! `cargo test` gives each target a few thousand random inputs. For a search guided by coverage,
+//! which also watches allocations, see `docs/testing-the-store.md`.
+
+mod forge;
+mod rig;
+mod specimen;
+
+use bolero::TypeGenerator;
+use cairn_disk::Image;
+
+use self::forge::Edit;
+use self::rig::Rig;
+use self::specimen::{GEOMETRY, Specimen};
+use crate::entry::Entry;
+use crate::index::{Leaf, LeafSummary};
+use crate::log::Record;
+use crate::root::{Manifest, Root};
+use crate::{OpenError, Start, Tail, codec};
+
+const QUICK_RUNS: usize = 3000;
+
+/// Damage that leaves the checksums as they were. Places count only bytes that were written.
+#[derive(Debug, TypeGenerator)]
+enum Harm {
+    Byte { at: u32, xor: u8 },
+    Wipe { at: u32, sectors: u8 },
+    Copy { from: u32, to: u32, sectors: u8 },
+}
+
+impl Harm {
+    fn apply(&self, image: &mut Image) {
+        let written: Vec<_> = image.written().collect();
+        let place = |at: u32| {
+            let piece = &written[at as usize % written.len()];
+            piece.start + u64::from(at >> 12) % (piece.end - piece.start)
+        };
+        let sector_bytes = GEOMETRY.sector_bytes as usize;
+        let sector = |at| place(at) - place(at) % sector_bytes as u64;
+        let len = |sectors: u8| (1 + usize::from(sectors % 32)) * sector_bytes;
+        let (offset, bytes) = match *self {
+            Self::Byte { at, xor } => (place(at), vec![image.read(place(at), 1)[0] ^ xor]),
+            Self::Wipe { at, sectors } => (sector(at), vec![0; len(sectors)]),
+            Self::Copy { from, to, sectors } => {
+                (sector(to), image.read(sector(from), len(sectors)))
+            }
+        };
+        image.write(offset, bytes.into());
+    }
+}
+
+#[test]
+fn damaged_disks() {
+    let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, Vec<Harm>)>();
+    inputs.for_each(|(choice, harms)| {
+        let specimen = Specimen::pick(*choice);
+        let mut image = specimen.image.clone();
+        harms.iter().take(1 + usize::from(choice / 16)).for_each(|harm| harm.apply(&mut image));
+        let rig = Rig::new(image);
+        match rig.start(Start::Existing) {
+            Ok((store, opened)) => {
+                rig.run(specimen.verify(&store, opened.tail == Tail::Clean));
+                rig.exercise(&store);
+            }
+            Err(OpenError::Io(error)) => panic!("{error}, from a disk that reads well"),
+            Err(_) => assert_eq!(rig.writes(), 0, "a disk that is refused is left untouched"),
+        }
+    });
+}
+
+/// Here every checksum is right, so that the decoders behind them see what the fuzzer wrote. A
+/// forger can make the store say anything, so the answers are not checked.
+#[test]
+fn forged_disks() {
+    let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, Edit, Vec<Edit>)>();
+    inputs.for_each(|(choice, first, more)| {
+        let edits: Vec<_> =
+            [first].into_iter().chain(more).take(1 + usize::from(choice / 64)).collect();
+        let rig = Rig::new(forge::forge(Specimen::pick(*choice).image.clone(), &edits));
+        if let Ok((store, _)) = rig.start(Start::Existing) {
+            rig.exercise(&store);
+        }
+    });
+}
+
+/// Or the target above might only ever test checksums.
+#[test]
+fn a_forgery_that_changes_nothing_passes_for_the_original() {
+    for specimen in Specimen::all() {
+        let forged = forge::forge(specimen.image.clone(), &[]);
+        assert!(forged.written().ne(specimen.image.written()));
+        let rig = Rig::new(forged);
+        let (store, _) = rig.start(Start::Existing).unwrap();
+        assert_eq!(rig.run(specimen.verify(&store, true)), 0, "objects were lost");
+        assert_eq!(rig.run(store.audit()), Ok(Vec::new()));
+    }
+}
+
+#[test]
+fn decoders() {
+    bolero::check!().with_iterations(10 * QUICK_RUNS).for_each(|bytes: &[u8]| {
+        drop(Root::decode(bytes));
+        drop(codec::decode::<Record>(bytes));
+        if let Some(manifest) = codec::decode::<Manifest>(bytes) {
+            manifest.is_plausible(&GEOMETRY);
+        }
+        if let Some(entry) = Entry::decode(bytes).filter(|_| Entry::is_plausible(bytes, &GEOMETRY))
+        {
+            entry.stat(&GEOMETRY);
+            assert_eq!(Entry::decode(&Entry::encode(Some(&entry))), Some(entry));
+        }
+        drop(codec::decode::<LeafSummary>(bytes));
+        let (last_key, leaf) = bytes.split_at(bytes.len().min(2));
+        if let Some(leaf) = Leaf::parse(leaf, None, last_key, &GEOMETRY) {
+            assert!(leaf.get(last_key).is_some());
+        }
+    });
+}
