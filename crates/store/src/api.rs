@@ -198,10 +198,11 @@ pub enum Error {
     Closed,
 }
 
-/// Why a disk could not be opened. Unless it is `Io`, nothing on the disk has been changed.
+/// Why a disk could not be opened. Nothing on it has been changed, except that after `Io` or a
+/// `Damaged` index the opening may have been recorded.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
-    /// There are only zeros where the root should be.
+    /// It starts and ends with zeros, or its formatting was cut short.
     #[error("the disk is blank; format it first")]
     Blank,
     /// There is something else where the root should be.

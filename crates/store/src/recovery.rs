@@ -45,12 +45,12 @@ pub fn format(label: Label, geometry: Geometry) -> Recovered {
     let mut extents = Extents::new(&vec![Usage::default(); geometry.extents() as usize]);
     log.extents().into_iter().for_each(|extent| extents.claim(extent, Role::Log));
     // A root from the disk's earlier life would outrank the new ones.
-    let zeros = Bytes::from(vec![0; root::AREA_BYTES]);
+    let erasures = root::area_offsets(geometry.disk_bytes).map(|at| (at, root::formatting_area()));
     Recovered {
         opened: Opened { label, openings: 1, flush_count: 0, tail: Tail::Clean },
         geometry,
         generation: 0,
-        root_repairs: root::area_offsets(geometry.disk_bytes).map(|at| (at, zeros.clone())).into(),
+        root_repairs: erasures.into(),
         extents,
         log,
         replayed: Vec::new(),
@@ -130,7 +130,7 @@ pub async fn recover(probe: &mut Probe<'_>) -> Result<Recovered, OpenError> {
 async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenError> {
     let device_bytes = probe.device_bytes();
     if device_bytes < root::OVERHEAD_BYTES {
-        return Err(if device_bytes == 0 { OpenError::Blank } else { OpenError::Foreign });
+        return Err(OpenError::Foreign);
     }
     let first = read_area(probe, 0).await;
     // The device may have grown since it was formatted.
@@ -144,7 +144,9 @@ async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenErr
         | (_, Err(newer @ OpenError::NewerFormat(_))) => {
             return Err(newer);
         }
-        (Err(first), Err(second)) => return Err(more_telling(first, second)),
+        (Err(first), Err(second)) => {
+            return Err(without_root(probe, offsets, more_telling(first, second)).await?);
+        }
         (Ok(first), Ok(second)) if first == second => (first, None),
         (Ok(first), Ok(second)) if first.generation < second.generation => {
             (second, Some(offsets[0]))
@@ -164,8 +166,10 @@ async fn read_area(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError
     let first = read_copy(probe, offset).await;
     match (first, read_copy(probe, offset + root::COPY_BYTES as u64).await) {
         (Ok(first), Ok(second)) => Ok(std::cmp::max_by_key(first, second, |root| root.generation)),
-        (Ok(root), Err(_)) | (Err(_), Ok(root)) => Ok(root),
         (Err(first), Err(second)) => Err(more_telling(first, second)),
+        (Err(newer @ OpenError::NewerFormat(_)), _)
+        | (_, Err(newer @ OpenError::NewerFormat(_))) => Err(newer),
+        (Ok(root), Err(_)) | (Err(_), Ok(root)) => Ok(root),
     }
 }
 
@@ -178,6 +182,31 @@ async fn read_copy(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError
             outcome => return outcome,
         }
     }
+}
+
+/// What a disk with no root is, given what its root areas `look_like`.
+async fn without_root(
+    probe: &mut Probe<'_>,
+    areas: [u64; 2],
+    look_like: OpenError,
+) -> Result<OpenError, OpenError> {
+    /// Btrfs, among others, starts with zeros, but nothing in common use has this many.
+    const SIGNATURE_BYTES: u64 = 1 << 20;
+    if matches!(look_like, OpenError::Io(_)) {
+        return Ok(look_like);
+    }
+    for offset in areas {
+        let area = probe.read(offset, root::AREA_BYTES).await.map_err(OpenError::Io)?;
+        if area.chunks(root::COPY_BYTES).any(|copy| copy.starts_with(&root::FORMATTING)) {
+            return Ok(OpenError::Blank);
+        }
+    }
+    if look_like != OpenError::Blank {
+        return Ok(look_like);
+    }
+    let start =
+        probe.read(0, SIGNATURE_BYTES.min(areas[1]) as usize).await.map_err(OpenError::Io)?;
+    Ok(if start.iter().all(|&byte| byte == 0) { OpenError::Blank } else { OpenError::Foreign })
 }
 
 /// A disk is blank only if every copy says so, as that is an invitation to format it.

@@ -22,6 +22,8 @@ use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
 const FORMAT: u32 = 1;
+/// Stands in for the root while a disk is being formatted, and says that nothing on it matters.
+pub const FORMATTING: [u8; 8] = *b"CairnNew";
 
 pub const COPY_BYTES: usize = 4096;
 pub const AREA_BYTES: usize = 2 * COPY_BYTES;
@@ -69,6 +71,13 @@ impl Root {
             format => Err(OpenError::NewerFormat(format)),
         }
     }
+}
+
+/// A root area with [`FORMATTING`] for each copy.
+pub fn formatting_area() -> Bytes {
+    let mut copy = FORMATTING.to_vec();
+    copy.resize(COPY_BYTES, 0);
+    copy.repeat(2).into()
 }
 
 /// The root area that holds an encoded root.

@@ -17,7 +17,7 @@ use crate::entry::Entry;
 use crate::index::{Leaf, LeafSummary};
 use crate::log::Record;
 use crate::root::{Manifest, Root};
-use crate::{OpenError, Start, Tail, codec};
+use crate::{Label, OpenError, Start, Tail, codec};
 
 const QUICK_RUNS: usize = 3000;
 
@@ -64,6 +64,7 @@ fn damaged_disks() {
                 rig.exercise(&store);
             }
             Err(OpenError::Io(error)) => panic!("{error}, from a disk that reads well"),
+            Err(OpenError::Damaged("index")) => {}
             Err(_) => assert_eq!(rig.writes(), 0, "a disk that is refused is left untouched"),
         }
     });
@@ -116,4 +117,14 @@ fn decoders() {
             assert!(leaf.get(last_key).is_some());
         }
     });
+}
+
+#[test]
+fn a_disk_whose_formatting_was_cut_short_is_blank_or_formatted() {
+    let format = Start::Format { label: Label([2; 32]), geometry: *GEOMETRY };
+    for (seed, ios) in (0..400).zip((0..16).cycle()) {
+        let rig = Rig::new(Image::default());
+        rig.start_and_lose_power(format, ios, seed);
+        assert!(matches!(rig.start(Start::Existing), Ok(_) | Err(OpenError::Blank)), "{seed}");
+    }
 }

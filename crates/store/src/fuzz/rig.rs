@@ -41,6 +41,15 @@ impl Rig {
         self.run(Handle::start(self.0.clone(), start, config, 0, drop))
     }
 
+    pub fn start_and_lose_power(&self, start: Start, after_ios: u32, seed: u64) {
+        let mut starting = pin!(Handle::start(self.0.clone(), start, Config::default(), 0, drop));
+        assert!(starting.as_mut().now_or_never().is_none());
+        (0..after_ios).for_each(|_| _ = self.step());
+        let (disk, _) = &mut *self.0.0.lock();
+        disk.reseed(seed);
+        disk.lose_power();
+    }
+
     pub fn run<T>(&self, future: impl Future<Output = T>) -> T {
         let mut future = pin!(future);
         loop {

@@ -47,12 +47,14 @@ impl Survey {
     /// Stops following an extent that is empty, before it is used again.
     pub fn forget(&mut self, extent: ExtentId) {
         self.extents.remove(&extent);
+        // There are none, unless the count that called it empty came wrong from the disk.
+        let from = |extent| (least_at(Place::start_of(extent)), Key::new());
+        self.owners.extract_if(from(extent)..from(ExtentId(extent.0 + 1)), |_| true).for_each(drop);
     }
 
     /// The chunks from `place` to the end of its extent, in order, once for each owner.
     pub fn chunks_from(&self, place: Place) -> impl Iterator<Item = Chunk> {
-        let least = Chunk { place, body_bytes: 0, trailer_bytes: 0, stamp: 0 };
-        let chunks = self.owners.range((least, Key::new())..).map(|(chunk, _)| *chunk);
+        let chunks = self.owners.range((least_at(place), Key::new())..).map(|(chunk, _)| *chunk);
         chunks.take_while(move |chunk| chunk.place.extent == place.extent)
     }
 
@@ -63,4 +65,8 @@ impl Survey {
             .take_while(move |(owned, _)| *owned == chunk)
             .map(|(_, key)| (key, &self.entries[key]))
     }
+}
+
+fn least_at(place: Place) -> Chunk {
+    Chunk { place, body_bytes: 0, trailer_bytes: 0, stamp: 0 }
 }
