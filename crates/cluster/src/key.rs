@@ -168,3 +168,31 @@ fn named(bucket: &Bucket, kind: Kind, name: &str, tail: &[u8]) -> Result<Key, Er
     key.put_slice(tail);
     Ok(key.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_object_its_upload_and_its_parts_share_a_group_whatever_the_name() {
+        let names = [(0, "a/b", "a/b"), (1, "a/b/c", "a/"), (2, "a/b", "a/b"), (2, "//\0", "//")];
+        for (grouping_depth, name, group) in names {
+            let (id, created_ms) = (BucketId(9), 0);
+            let bucket = Bucket { id, name: "b".into(), created_ms, grouping_depth, closing: None };
+            let upload = upload(&bucket, name, UploadId(u128::MAX)).unwrap();
+            let part = part(&upload, 0x2f2f);
+            for key in [&object(&bucket, name).unwrap(), &upload, &part] {
+                let parsed = Parsed::of(key).unwrap();
+                assert_eq!((parsed.name, parsed.group()), (name.as_bytes(), group.as_bytes()));
+            }
+            assert_eq!(upload_of(&part), upload);
+            assert!(parts_after(&upload, 0x2f2e).contains(&part));
+            assert!(!parts_after(&upload, 0x2f2f).contains(&part));
+        }
+    }
+
+    #[test]
+    fn a_disks_own_keys_are_in_no_bucket() {
+        assert_eq!(Parsed::of(&local(b"\0\0name")), None);
+    }
+}

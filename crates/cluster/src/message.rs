@@ -345,3 +345,38 @@ impl Wire for Response {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame() -> Frame {
+        let blocks = vec![Block::new("first".into()), Block::new("second".into())];
+        Response::encode(Ok(Reply::Window(Window { offset: 7, blocks })))
+    }
+
+    #[test]
+    fn blocks_cross_uncopied() {
+        let frame = frame();
+        let sent = frame.payload[1].as_ptr();
+        let Some(Ok(Reply::Window(window))) = Response::decode(frame) else { panic!() };
+        assert_eq!((window.end(), window.blocks[1].bytes().as_ptr()), (18, sent));
+    }
+
+    #[test]
+    fn a_payload_that_was_changed_reordered_or_cut_is_refused() {
+        for payload in [&["first", "secont"][..], &["second", "first"], &["first"]] {
+            let payload = payload.iter().map(|text| Bytes::from(*text)).collect();
+            assert!(Response::decode(Frame { payload, ..frame() }).is_none());
+        }
+    }
+
+    #[test]
+    fn a_header_that_is_cut_or_of_another_format_is_refused() {
+        let header = frame().header;
+        let later_format = [&[FORMAT + 1], &header[1..]].concat().into();
+        for header in (0..header.len()).map(|len| header.slice(..len)).chain([later_format]) {
+            assert!(Response::decode(Frame { header, ..frame() }).is_none());
+        }
+    }
+}

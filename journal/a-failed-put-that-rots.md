@@ -1,0 +1,24 @@
+# A failed put whose only copy rots
+
+A round must finish even if some object has no good copy, or one bad sector would keep a partition from healing for ever. The first answer
+was to copy "this version, bytes lost", so that the key reads as an error and never as an older value.
+
+Review found that this destroys good data with a single disk fault. Let v1 be acknowledged and intact on B and C. A put of v2 reaches only A,
+and fails. It rots there. The next round carries "v2, lost" to B and C, which keep the higher version, and v1 is gone. The simulator had not
+shown it: it needs rot on the one sector between a failed put and the next round.
+
+All options were weighed by reasoning alone.
+
+| | Why not |
+|---|---|
+| Never pass a loss on | If v2 *was* acknowledged and its other holder is lost, the key silently goes back to v1. |
+| A forgets v2, then copies v1 | In between, A votes "absent". And "no version ever goes back" is the invariant that the checks of rebuilding rest on. |
+| Read v1 and put it again | Not atomic: it could overwrite a concurrent put. |
+| Write v1's bytes one *step* above v2 | v2's commit may still be on its way to B and C, and would be acknowledged and then undone. |
+
+The last is right once that commit can no longer arrive, and the seal, which was made for dropping tombstones, guarantees exactly that. So the
+members are asked first. If two lack v2, or one with no mark against it does, v2 was never acknowledged: rounds pass over it, and A seals the
+partition and voids it. Otherwise the loss is real, and is passed on. Both outcomes have a test.
+
+The price is that the seal refuses the few commits in flight on that partition, with a 503. One case stays ambiguous and is resolved toward the
+error: the second member is gone for good and the third has crashed or is behind.
