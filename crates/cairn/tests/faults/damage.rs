@@ -1,5 +1,7 @@
 //! Disks come back rolled back, empty or rotten.
 
+use std::time::Duration;
+
 use cairn_bench::Probe;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -20,12 +22,17 @@ fn write_without_c(rig: &Rig) {
 }
 
 /// Neither A nor C has the writes, and together they are two of three.
-fn two_without_the_writes_are_no_quorum(forget: impl FnOnce(&Rig)) {
-    let mut rig = Rig::start(&[]);
+fn two_without_the_writes_are_no_quorum(
+    options: &[&str],
+    image_age: Duration,
+    forget: impl FnOnce(&Rig),
+) {
+    let mut rig = Rig::start(options);
     rig.pause(A);
     rig.disks(A).iter().for_each(|disk| disks::take_image(disk));
     rig.resume(A);
     rig.expect_progress(&[A, B, C]);
+    std::thread::sleep(image_age);
     write_without_c(&rig);
 
     rig.kill(&[A]);
@@ -47,13 +54,24 @@ fn two_without_the_writes_are_no_quorum(forget: impl FnOnce(&Rig)) {
 
 #[test]
 fn an_old_disk_and_a_node_that_was_cut_off_never_serve_the_old_value() {
-    let roll_back = |rig: &Rig| rig.disks(A).iter().for_each(|disk| disks::roll_back(disk));
-    isolated(|| two_without_the_writes_are_no_quorum(roll_back));
+    isolated(|| two_without_the_writes_are_no_quorum(&[], Duration::ZERO, roll_back_a));
+}
+
+/// A disk that had merely crashed would now be let back in, so A's must be known to be old. That is
+/// promised once it has reported a flush that the image lacks, which it does every second.
+#[test]
+fn an_old_disk_never_serves_the_old_value_even_once_the_only_holder_is_given_up_for_dead() {
+    let soon = ["--set", "cluster.rebuild_after=3s"];
+    isolated(|| two_without_the_writes_are_no_quorum(&soon, Duration::from_secs(3), roll_back_a));
+}
+
+fn roll_back_a(rig: &Rig) {
+    rig.disks(A).iter().for_each(|disk| disks::roll_back(disk));
 }
 
 #[test]
 fn an_empty_disk_and_a_node_that_was_cut_off_never_serve_the_old_value() {
-    isolated(|| two_without_the_writes_are_no_quorum(|rig| rig.wipe(A)));
+    isolated(|| two_without_the_writes_are_no_quorum(&[], Duration::ZERO, |rig| rig.wipe(A)));
 }
 
 fn the_synced_survivor_restores_everything(stopped_cleanly: bool) {

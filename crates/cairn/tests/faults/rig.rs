@@ -238,6 +238,7 @@ impl Drop for Rig {
     /// The cluster's folder is about to go, and a failure may never happen again.
     fn drop(&mut self) {
         if std::thread::panicking() {
+            eprintln!("{}", self.cluster.admin(&["status"]).unwrap_or_else(|complaint| complaint));
             let name = self.cluster.folder().file_name().unwrap().to_string_lossy();
             let kept = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("failed{name}.log"));
             let logs = self
