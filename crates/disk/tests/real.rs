@@ -231,6 +231,16 @@ fn a_control_file_switches_faults_on_and_off() {
 }
 
 #[test]
+fn lifting_a_slowdown_releases_the_request_that_it_holds() {
+    let scratch = Scratch::new(&FAULTY);
+    scratch.control(u32::MAX, Faults::default());
+    let held = scratch.submit([read(5)]);
+    assert!(held.recv_timeout(Duration::from_millis(200)).is_err());
+    scratch.control(1, Faults::default());
+    held.recv_timeout(Duration::from_secs(60)).unwrap().result.unwrap();
+}
+
+#[test]
 fn a_slowed_disk_takes_a_hundred_times_as_long() {
     for (profile, least_millis) in [(Profile::Native, 9), (Profile::Hdd, 700)] {
         let scratch = Scratch::new(&Options { profile, ..FAULTY });

@@ -66,6 +66,16 @@ impl ControlFile {
         }
         *control
     }
+
+    /// Sleeps until a request that `took` so long has taken `slowdown` times that, or until the
+    /// slowdown is lifted: one slow flush, a thousand times over, would outlast it by minutes.
+    pub fn stretch(&self, took: Duration, mut slowdown: u32) {
+        let started = Instant::now();
+        while let Some(left) = (took * slowdown.saturating_sub(1)).checked_sub(started.elapsed()) {
+            std::thread::sleep(left.min(REREAD_AFTER));
+            slowdown = self.current().slowdown;
+        }
+    }
 }
 
 fn path_beside(disk: &Path) -> PathBuf {

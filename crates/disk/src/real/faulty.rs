@@ -73,7 +73,7 @@ impl FaultyFile {
         // A timing profile slows its own clock instead.
         if self.profile == Profile::Native {
             let took = started.elapsed().max(LEAST_SERVICE_TIME);
-            std::thread::sleep(took * control.slowdown.saturating_sub(1));
+            self.control.stretch(took, control.slowdown);
         }
         fault.and_then(Fault::error).map_or(Ok(result?), Err)
     }
