@@ -19,7 +19,7 @@ use crate::health::Cost;
 use crate::message::{Contents, Op, Refusal, Reply, Response};
 use crate::replica::is_damaged;
 use crate::route::{MAX_SEATS, Route, Seat};
-use crate::{ByteRange, Instant, Node};
+use crate::{ByteRange, Instant, Node, key};
 
 /// What is to be learned.
 #[derive(Debug, Clone, Copy)]
@@ -225,7 +225,16 @@ impl<'a> Inquiry<'a> {
 
     fn vote(&mut self, seat: Seat) {
         self.asked[seat].vote = true;
-        self.calls.send(seat, Purpose::Vote, Op::Stat { key: self.key.clone() });
+        let key = self.key.clone();
+        let op = if self.may_decide_removal() { Op::Attest { key } } else { Op::Stat { key } };
+        self.calls.send(seat, Purpose::Vote, op);
+    }
+
+    /// A closing bucket is removed if it lists as empty. So a write that was let in before it closed
+    /// must be waited for, though it is not acknowledged yet and any other read could pass it by.
+    fn may_decide_removal(&self) -> bool {
+        let closing = |bucket| self.calls.node.peek_map().bucket(bucket)?.closing;
+        matches!(self.goal, Goal::Stat) && key::bucket_of(self.key).and_then(closing).is_some()
     }
 
     fn open(&mut self, seat: Seat, range: ByteRange) {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use cairn_map::Change;
+use cairn_map::{Change, DiskId};
 use tokio::time::sleep;
 
 use super::stage::{Stage, body};
@@ -44,6 +44,26 @@ async fn a_put_and_the_removal_of_its_bucket_never_both_succeed() {
         outcomes.push(put.is_ok());
     }
     assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_waits_for_room_on_its_second_disk_keeps_its_bucket_from_looking_empty() {
+    let stage = Stage::new().await;
+
+    stage.client.propose(Change::MarkBehind { disk: DiskId(3) }).await.unwrap();
+    stage.slow_disk(2, Duration::from_millis(100));
+    let _cramping = stage.cramp(2);
+    let bytes = body(1, 10);
+    stage.obstruct(&[(3, "Commit", Fate::Refused)]);
+    let removal = async {
+        while stage.stat(1, "k").await.is_none() {
+            sleep(HOP).await;
+        }
+        stage.obstruct(&[(1, "Stat", Fate::Refused)]);
+        stage.nodes[3].delete_bucket("b").await
+    };
+    let (put, removal) = tokio::join!(stage.put("k", &bytes), removal);
+    assert!(put.is_ok() && removal.is_err(), "{put:?} {removal:?}");
 }
 
 #[tokio::test(start_paused = true)]

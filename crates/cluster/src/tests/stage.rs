@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cairn_disk::SimDisk;
 use cairn_map::registry::{Position, Snapshot};
 use cairn_map::{Bucket, Change, ClusterId, DiskId, Map, NodeId};
-use cairn_store::{Event, Geometry, Handle, Label, Start, Stat};
+use cairn_store::{Event, Geometry, Handle, Label, Pending, Start, Stat, Version, Written};
 use parking_lot::Mutex;
 
 use super::world::{Drive, Fate, HOP, World};
@@ -145,6 +145,18 @@ impl Stage {
 
     pub fn slow_disk(&self, disk: u32, latency: Duration) {
         *self.disks[disk as usize - 1].latency.lock() = latency;
+    }
+
+    /// Gives `disk` more to write than its store takes at once, so that the next write has to wait.
+    pub fn cramp(&self, disk: u32) -> Vec<Pending<Written>> {
+        let (store, mut writes) = (self.store(disk), Vec::new());
+        loop {
+            let (key, version) = (key::local(&writes.len().to_be_bytes()), Version::default());
+            writes.push(store.delete(key.clone(), version));
+            if !store.has_accepted(&key, version) {
+                return writes;
+            }
+        }
     }
 
     pub fn is_behind(&self, disk: u32) -> bool {
