@@ -316,6 +316,12 @@ class Requests(WithEarlierValue):
             Signed("GET", self.path, headers={"x-cairn-read": "typo"}), 400, "InvalidArgument"
         )
 
+    def test_a_connection_is_closed_if_it_expected_100_continue_and_got_none(self):
+        # The AWS CLI 1 would take the status of this answer for that of the next, and hang.
+        for path, body in (self.path, b""), ("/no-such-bucket/key", b"new"):
+            with Signed("PUT", path, body, {"Expect": "100-continue"}).begin(0) as connection:
+                self.assertEqual(Answer(connection, "PUT").headers["Connection"], "close")
+
     def test_garbage_closes_only_its_own_connection(self):
         get = Signed("GET", self.path)
         with get.begin() as bystander:

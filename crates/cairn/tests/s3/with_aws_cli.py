@@ -7,7 +7,6 @@ import tempfile
 import unittest
 import uuid
 from pathlib import Path
-from unittest import mock
 
 from support import CLUSTER, ENDPOINTS, MIB, etag
 from wire import Request
@@ -67,19 +66,6 @@ class AwsCli(unittest.TestCase):
         aws("s3", "rb", self.url, fails_with="BucketNotEmpty")
         aws("s3", "rb", "--force", self.url)
         self.api("head-bucket", fails_with="404")
-
-    def test_an_empty_file_does_not_spoil_its_connection_for_the_next(self):
-        # Not the defaults: these make it use one connection, and hide nothing by trying again.
-        config = self.file("config", b"[default]\ns3 =\n  max_concurrent_requests = 1\n")
-        for name, body in (
-            ("up/1", b""),
-            ("up/2", os.urandom(9 * MIB)),
-            ("up/3", b""),
-            ("up/4", b"4"),
-        ):
-            self.file(name, body)
-        with mock.patch.dict(os.environ, AWS_CONFIG_FILE=str(config), AWS_MAX_ATTEMPTS="1"):
-            aws("s3", "sync", self.folder / "up", self.url)
 
     def test_a_stream_is_uploaded_moved_and_fetched_by_a_presigned_url(self):
         body = os.urandom(17 * MIB)
