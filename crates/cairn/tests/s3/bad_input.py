@@ -3,9 +3,11 @@
 import datetime
 import hashlib
 import os
+import random
 import socket
 import time
 from unittest import mock
+from urllib.parse import quote, urlencode
 
 from botocore.config import Config
 from support import KIB, MIB, BucketTest, b64, client
@@ -98,6 +100,12 @@ class Signatures(WithEarlierValue):
             request = Signed("PUT", self.path, headers={"x-amz-meta-a": "b"})
             change(request)
             self.assert_refused(request, 403, "SignatureDoesNotMatch")
+
+    def test_a_header_that_is_signed_over_and_over(self):
+        request = Signed("PUT", self.path, b"new", {"a": "v" * 100 * KIB})
+        repeated = request.headers["Authorization"].replace("=a;", "=" + "a;" * 50_000)
+        request.headers["Authorization"] = repeated
+        self.assert_refused(request, 403, "AccessDenied")
 
     def test_an_unsigned_header_cannot_turn_a_put_into_a_copy(self):
         secret = f"{self.bucket}-secret"
@@ -335,6 +343,67 @@ class Requests(WithEarlierValue):
                         pass
             bystander.sendall(get.head())
             self.assertEqual(Answer(bystander, "GET").body, b"earlier")
+
+
+class Nonsense(WithEarlierValue):
+    PARAMETERS = """uploads uploadId partNumber delete location list-type prefix delimiter marker
+        max-keys max-parts max-uploads max-buckets part-number-marker key-marker upload-id-marker
+        continuation-token start-after encoding-type versionId tagging response-expires
+        response-content-type x-id x-amz-copy-source x-amz-content-sha256 x-amz-meta-""".split()
+    HEADERS = """range if-range if-match if-modified-since content-type content-md5 expires
+        x-amz-copy-source x-amz-copy-source-range x-amz-metadata-directive x-amz-trailer
+        x-amz-decoded-content-length x-amz-checksum-algorithm x-amz-checksum-type
+        x-amz-checksum-crc32 x-amz-mp-object-size x-amz-meta-a x-cairn-grouping-depth""".split()
+
+    def test_no_mixture_of_requests_makes_a_node_fail(self):
+        upload_id = self.s3.create_multipart_upload(**self.at("key"))["UploadId"]
+        values = [
+            "",
+            "0",
+            "1",
+            "2",
+            "-1",
+            "65536",
+            "9" * 30,
+            "é",
+            "é" * 600,
+            "/",
+            "*",
+            "url",
+            "null",
+        ]
+        values += [
+            "bytes=0-0",
+            f"bytes=1-{2**63 - 1}",
+            "CRC32",
+            "AAAAAA==-1",
+            "multipart/form-data",
+        ]
+        values += [self.path, UNSIGNED_CHUNKS, "x-amz-checksum-crc32", "FULL_OBJECT", "f" * 32]
+        part = b"<Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part>" % (b"0" * 32)
+        bodies = [
+            b"",
+            b"",
+            b"0\r\n\r\n",
+            b"<CompleteMultipartUpload>%s</CompleteMultipartUpload>" % part,
+        ]
+        in_upload = {"uploadId": upload_id}
+        draw = random.Random(1)
+
+        def some(names):
+            return {name: draw.choice(values) for name in draw.sample(names, draw.randrange(3))}
+
+        for _ in range(5000):
+            method = draw.choice(["GET", "HEAD", "PUT", "POST", "DELETE"])
+            path = draw.choice(["/", f"/{self.bucket}", f"/{self.bucket}//", self.path])
+            query = draw.choice([{}, {}, in_upload, in_upload | {"partNumber": 1}]) | some(
+                self.PARAMETERS
+            )
+            if method == "DELETE" and "key" in path:
+                continue  # It would soon leave nothing to ask about.
+            target = f"{path}?{urlencode(query, quote_via=quote)}"
+            request = Signed(method, target, draw.choice(bodies), some(self.HEADERS))
+            self.assertNotIn(request.send().status, (403, 500, 503), request.head())
 
 
 class Stalls(WithEarlierValue):

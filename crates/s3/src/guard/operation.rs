@@ -267,6 +267,8 @@ impl Operation {
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
             "x-amz-sdk-checksum-algorithm" => true,
+            "x-amz-checksum-algorithm" if has_body => true,
+            "x-amz-checksum-type" if self.input == Input::Payload => value == b"FULL_OBJECT",
             "x-amz-decoded-content-length" | "x-amz-trailer" => has_body,
             _ if name.starts_with(USER_PREFIX) => self.stores_headers,
             _ => {

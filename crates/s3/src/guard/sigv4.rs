@@ -129,6 +129,10 @@ impl<'a> Claim<'a> {
             }
             _ => {}
         }
+        // Naming one long header many times would make us hash gigabytes for a stranger.
+        if !self.signed_headers.split(';').is_sorted_by(|a, b| a < b) {
+            return Err(s3_error!(AccessDenied, "list the signed headers in order, once each"));
+        }
         // The payload's hash has a line of its own in what is signed.
         let needs_signing =
             |name: &&str| is_extension(name) && *name != X_AMZ_CONTENT_SHA256.as_str();

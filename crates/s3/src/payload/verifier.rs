@@ -109,7 +109,8 @@ impl Verifier {
             (Some(_), Some(_)) => return Err(s3_error!(InvalidRequest, "send only one checksum")),
         };
         self.checksum = claim.map(|(algorithm, claimed)| (Hasher::new(algorithm), claimed));
-        if let Some(name) = text::header(headers, "x-amz-sdk-checksum-algorithm") {
+        let namers = ["x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm"];
+        for name in namers.into_iter().filter_map(|header| text::header(headers, header)) {
             self.compute(Algorithm::named(name)?)?;
         }
         Ok(self)
