@@ -123,9 +123,14 @@ impl StoredHeaders {
         Ok(Self(stored))
     }
 
-    /// Adds them to a response.
+    /// Adds them to a response. As in S3, a user's value that is not ASCII goes out as an encoded
+    /// word (RFC 2047), because clients disagree about what such bytes in a header mean.
     pub fn add_to(self, headers: &mut HeaderMap) -> S3Result<()> {
-        for (name, value) in self.0 {
+        for (name, mut value) in self.0 {
+            if !value.is_ascii() && name.starts_with(USER_PREFIX.as_bytes()) {
+                value =
+                    format!("=?UTF-8?B?{}?=", base64_simd::STANDARD.encode_to_string(value)).into();
+            }
             let name = HeaderName::from_bytes(&name).map_err(|_| unreadable())?;
             headers.insert(name, HeaderValue::from_maybe_shared(value).map_err(|_| unreadable())?);
         }

@@ -256,6 +256,12 @@ class Requests(WithEarlierValue):
     def test_a_key_that_is_not_utf8(self):
         self.assert_refused(Signed("PUT", f"/{self.bucket}/%FF", b"new"), 400, "InvalidURI")
 
+    def test_metadata_that_is_not_ascii_comes_back_encoded(self):
+        self.assertEqual(Signed("PUT", self.path, headers={"x-amz-meta-a": "ü"}).send().status, 200)
+        self.assertEqual(
+            self.s3.head_object(**self.at("key"))["Metadata"], {"a": "=?UTF-8?B?w7w=?="}
+        )
+
     def test_too_much_metadata(self):
         request = Signed("PUT", self.path, b"new", {"x-amz-meta-a": "v" * 2 * KIB})
         self.assert_refused(request, 400, "MetadataTooLarge")
