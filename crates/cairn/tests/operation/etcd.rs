@@ -67,6 +67,27 @@ fn lost_data_is_rebuilt_from_the_nodes_while_they_serve() {
 }
 
 #[test]
+fn an_old_backup_is_not_followed_by_running_nodes() {
+    let mut etcd = EtcdCluster::start();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    etcd.back_up();
+    create_bucket(&cluster, 0, "newer");
+    // The backup lacks the load's bucket too, so a node that followed it would fail every request.
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    load.wait_for_progress();
+
+    etcd.restore();
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "restore"));
+    cluster.s3(0, "refused").create_bucket().unwrap_err();
+    load.wait_for_progress();
+    assert_eq!(load.take_failures(), NO_FAILURES);
+
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    cluster.wait_until_whole();
+    load.finish(&cluster, 1);
+}
+
+#[test]
 fn an_old_backup_is_noticed_even_by_nodes_that_restart_and_nothing_goes_back() {
     let mut etcd = EtcdCluster::start();
     let mut cluster = Cluster::on_etcd(&etcd, 3);
