@@ -58,3 +58,7 @@ a disk or the registry.
   the device and its lock, so `replace` was refused with "in use". Simulated devices have no lock, so only real files showed it.
 - **`replace` could hang.** It asked the task that retries a failed disk to give up, and waited. If the retry succeeded just
   then, the task never did.
+- **Rebuilding a restored registry could refuse itself.** Asking the nodes for their maps made one of them disown the restored
+  log, which moved the head that the rebuild was about to swap. It now tries again.
+- **A rebuild that had worked was reported as failed**, in 2 of 60 runs. Two reads of the registry were under way; one took
+  the node to the new log, and the other's answer was then judged against that, and not against where it had asked from.

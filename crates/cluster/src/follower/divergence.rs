@@ -33,7 +33,7 @@ impl Follower {
             }
             _ => false,
         };
-        match self.digest(answer).await {
+        match self.digest(own, answer).await {
             Ok(()) => Some(Standing::Level),
             Err(Error::Unavailable(_)) => None,
             Err(_) if ahead => Some(Standing::Ahead),

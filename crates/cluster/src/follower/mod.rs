@@ -116,7 +116,7 @@ impl Follower {
         if last.0 <= begun_before {
             let number = self.reads_begun.fetch_add(1, SeqCst) + 1;
             let head = self.log.lock().head;
-            *last = (number, self.digest(self.env.registry.read(Some(head)).await).await);
+            *last = (number, self.digest(head, self.env.registry.read(Some(head)).await).await);
         }
         last.1.clone().map(|()| self.map())
     }
@@ -176,10 +176,11 @@ impl Follower {
         self.advanced.notify_waiters();
     }
 
-    /// Takes in what the registry answered.
-    async fn digest(&self, answer: Result<Tail, Error>) -> Result<(), Error> {
+    /// Takes in what the registry answered to a reader at `asked`. Another reader may have moved
+    /// the map on since.
+    async fn digest(&self, asked: Position, answer: Result<Tail, Error>) -> Result<(), Error> {
         let answer = match answer {
-            Err(Error::Diverged(head)) if divergence::is_successor(head, self.head().0) => {
+            Err(Error::Diverged(head)) if divergence::is_successor(head, asked) => {
                 self.env.registry.read(None).await
             }
             answer => answer,
@@ -194,6 +195,9 @@ impl Follower {
         let mut problem = self.problem.lock();
         match (&*problem, &outcome) {
             (None, Err(error)) => tracing::warn!("{error}"),
+            (Some(Error::Unavailable(_)), Err(error @ (Error::Empty | Error::Diverged(_)))) => {
+                tracing::warn!("{error}");
+            }
             (Some(_), Ok(())) => tracing::info!("the registry answers again"),
             _ => {}
         }
@@ -205,7 +209,8 @@ impl Follower {
         let mut backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
         loop {
             let head = self.log.lock().head;
-            let watched = async { self.digest(self.env.registry.watch(head).await).await.is_ok() };
+            let watched =
+                async { self.digest(head, self.env.registry.watch(head).await).await.is_ok() };
             // After a failure, a plain read shows at once what is wrong, or that nothing is.
             let level = (self.problem().is_none() && watched.await)
                 || self.standing().await == Some(Standing::Level);

@@ -33,6 +33,16 @@ impl Host {
 
     /// Replaces what the registry holds by this node's map.
     pub(super) async fn refound(&self, without: &[NodeId]) -> Result<(), OperationError> {
+        loop {
+            match self.try_refound(without).await {
+                // Each node moves the head once, by disowning it, and being asked may prompt that.
+                Err(OperationError::Registry(Error::Conflict)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_refound(&self, without: &[NodeId]) -> Result<(), OperationError> {
         let (env, registry) = (&self.node.env, &self.node.env.registry);
         // Read first: if somebody else rebuilds it meanwhile, the swap fails.
         let replacing = match registry.read(None).await {
