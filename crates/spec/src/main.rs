@@ -35,7 +35,7 @@ fn main() -> ExitCode {
         let start = Instant::now();
         let outcome = bounds.search(threads);
         let Bounds { requests, faults, rounds_at_once, .. } = bounds;
-        print!("{requests:?} with {faults:?}, {rounds_at_once} round at once: ");
+        print!("{requests:?} with {faults:?}, rounds {rounds_at_once} at a time: ");
         print!("{} states in {:.1?}, ", outcome.states, start.elapsed());
         if let Some(counterexample) = outcome.counterexample {
             println!("a violation: {counterexample}");

@@ -28,12 +28,21 @@ pub fn quick() -> Vec<Bounds> {
     ]
 }
 
-/// Those that `cairn-spec` runs.
+/// Those that `cairn-spec` runs: 54 million states, and ten minutes of eight cores.
 pub fn deep() -> Vec<Bounds> {
     vec![
-        Bounds::new(&[Put], &[Any, Any]),
         Bounds::new(&[Put, Delete], &[Crash]),
+        Bounds::new(&[Put, Delete], &[RollBack]),
+        Bounds::new(&[Put, Put, Get, Get], &[]),
+        Bounds::new(&[Put, Get], &[Any]),
+        Bounds::new(&[Put, Get], &[Destroy, Destroy]),
+        Bounds::new(&[Put, Delete, Get], &[Seal]),
         Bounds::new(&[Put], &[MarkBehind, Destroy, Destroy]),
         Bounds::new(&[Put], &[Crash, Destroy, Destroy]),
+        Bounds::new(&[Put], &[Refound, Destroy, Destroy]),
+        Bounds::new(&[Delete], &[Seal, Any]),
+        Bounds::new(&[Delete], &[Seal, Destroy, Destroy]),
+        Bounds { rounds_at_once: 3, ..Bounds::new(&[Put], &[Crash, Crash, Crash]) },
+        Bounds::new(&[Put], &[Any, Any]),
     ]
 }
