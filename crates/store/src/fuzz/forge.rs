@@ -63,13 +63,13 @@ impl Change {
 
 struct Forger<'a> {
     image: Image,
-    edits: &'a [&'a Edit],
+    edits: &'a [Edit],
     /// The index is written afresh from here, in an extent that no specimen reaches.
     spare: Place,
 }
 
 /// `image`, which must be sound, with `edits` made.
-pub fn forge(image: Image, edits: &[&Edit]) -> Image {
+pub fn forge(image: Image, edits: &[Edit]) -> Image {
     let mut root = Root::decode(&image.read(0, root::COPY_BYTES)).unwrap();
     let spare = Place::start_of(ExtentId(GEOMETRY.extents() - 1));
     let mut forger = Forger { image, edits, spare };

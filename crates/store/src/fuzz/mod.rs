@@ -1,14 +1,17 @@
 //! No bytes on a disk may make the store panic, hang or allocate without bound.
 //!
-//! `cargo test` gives each target a few thousand random inputs. For a search guided by coverage,
-//! which also watches allocations, see `docs/testing-the-store.md`.
+//! `cargo test` gives each target a few thousand random inputs. For longer searches, see
+//! `docs/testing-the-store.md`.
 
 mod forge;
 mod rig;
 mod specimen;
 
+use std::alloc::System;
+
 use bolero::TypeGenerator;
 use cairn_disk::Image;
+use cap::Cap;
 
 use self::forge::Edit;
 use self::rig::Rig;
@@ -18,6 +21,10 @@ use crate::index::{Leaf, LeafSummary};
 use crate::log::Record;
 use crate::root::{Manifest, Root};
 use crate::{Label, OpenError, Start, Tail, codec};
+
+/// If a length on the disk ever decides an allocation, the tests crash.
+#[global_allocator]
+static ALLOCATOR: Cap<System> = Cap::new(System, 512 << 20);
 
 const QUICK_RUNS: usize = 3000;
 
@@ -52,7 +59,7 @@ impl Harm {
 
 #[test]
 fn damaged_disks() {
-    let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, Vec<Harm>)>();
+    let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, [Harm; 16])>();
     inputs.for_each(|(choice, harms)| {
         let specimen = Specimen::pick(*choice);
         let mut image = specimen.image.clone();
@@ -74,11 +81,10 @@ fn damaged_disks() {
 /// forger can make the store say anything, so the answers are not checked.
 #[test]
 fn forged_disks() {
-    let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, Edit, Vec<Edit>)>();
-    inputs.for_each(|(choice, first, more)| {
-        let edits: Vec<_> =
-            [first].into_iter().chain(more).take(1 + usize::from(choice / 64)).collect();
-        let rig = Rig::new(forge::forge(Specimen::pick(*choice).image.clone(), &edits));
+    let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, [Edit; 4])>();
+    inputs.for_each(|(choice, edits)| {
+        let edits = &edits[..=usize::from(choice / 64)];
+        let rig = Rig::new(forge::forge(Specimen::pick(*choice).image.clone(), edits));
         if let Ok((store, _)) = rig.start(Start::Existing) {
             rig.exercise(&store);
         }

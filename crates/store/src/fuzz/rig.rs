@@ -37,7 +37,12 @@ impl Rig {
     }
 
     pub fn start(&self, start: Start) -> Result<(Handle, Opened), OpenError> {
-        let config = Config { leaf_bytes: 256, index_cache_bytes: 4096, ..Config::default() };
+        let config = Config {
+            leaf_bytes: 256,
+            index_cache_bytes: 4096,
+            slice_entries: 20,
+            ..Config::default()
+        };
         self.run(Handle::start(self.0.clone(), start, config, 0, drop))
     }
 
@@ -98,11 +103,16 @@ impl Rig {
                 }
                 next = page.next;
             }
-            drop(store.audit().await);
             while store.scrub(1 << 20).await == Ok(false) {}
+            // These go on beside the writes.
+            let mut under_way = Vec::new();
             for number in 0..KEYS {
+                if number % 10 == 0 {
+                    let reader = store.open(specimen::key(number + 5));
+                    under_way.push((store.audit(), store.scrub(20_000), reader));
+                }
                 store.reclaim();
-                drop(specimen::write(store, number, 1000).await);
+                drop(specimen::write(store, number, 1000 + number).await);
             }
         });
         store.compact();

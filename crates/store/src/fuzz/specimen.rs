@@ -69,7 +69,7 @@ impl Specimen {
     }
 }
 
-fn key(number: u64) -> Key {
+pub fn key(number: u64) -> Key {
     format!("folder{}/{number}", number % 4).into()
 }
 
