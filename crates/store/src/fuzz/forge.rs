@@ -19,8 +19,14 @@ pub struct Edit {
     change: Change,
 }
 
+impl Edit {
+    pub fn zero(part: Part, nth: u8, at: u16) -> Self {
+        Self { part, nth, at, change: Change::Small(0) }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, TypeGenerator)]
-enum Part {
+pub enum Part {
     Root,
     Manifest,
     Directory,

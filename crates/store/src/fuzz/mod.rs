@@ -13,7 +13,7 @@ use bolero::TypeGenerator;
 use cairn_disk::Image;
 use cap::Cap;
 
-use self::forge::Edit;
+use self::forge::{Edit, Part};
 use self::rig::Rig;
 use self::specimen::{GEOMETRY, Specimen};
 use crate::entry::Entry;
@@ -45,7 +45,7 @@ impl Harm {
         };
         let sector_bytes = GEOMETRY.sector_bytes as usize;
         let sector = |at| place(at) - place(at) % sector_bytes as u64;
-        let len = |sectors: u8| (1 + usize::from(sectors % 32)) * sector_bytes;
+        let len = |sectors: u8| sector_bytes << (sectors % 8).saturating_sub(3);
         let (offset, bytes) = match *self {
             Self::Byte { at, xor } => (place(at), vec![image.read(place(at), 1)[0] ^ xor]),
             Self::Wipe { at, sectors } => (sector(at), vec![0; len(sectors)]),
@@ -83,15 +83,30 @@ fn damaged_disks() {
 fn forged_disks() {
     let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, [Edit; 4])>();
     inputs.for_each(|(choice, edits)| {
-        let edits = &edits[..=usize::from(choice / 64)];
-        let rig = Rig::new(forge::forge(Specimen::pick(*choice).image.clone(), edits));
-        if let Ok((store, _)) = rig.start(Start::Existing) {
-            rig.exercise(&store);
-        }
+        exercise_forgery(Specimen::pick(*choice), &edits[..=usize::from(choice / 64)]);
     });
 }
 
-/// Or the target above might only ever test checksums.
+/// Both have caused panics: an extent's count that is too low, and a filter that hides a key.
+#[test]
+fn no_zeroed_number_in_a_manifest_or_a_directory_does_harm() {
+    for (part, runs) in [(Part::Manifest, 1), (Part::Directory, 4)] {
+        for specimen in &Specimen::all()[2..] {
+            for (nth, at) in (0..runs).flat_map(|nth| (0..200).map(move |at| (nth, at))) {
+                exercise_forgery(specimen, &[Edit::zero(part, nth, at)]);
+            }
+        }
+    }
+}
+
+fn exercise_forgery(specimen: &Specimen, edits: &[Edit]) {
+    let rig = Rig::new(forge::forge(specimen.image.clone(), edits));
+    if let Ok((store, _)) = rig.start(Start::Existing) {
+        rig.exercise(&store);
+    }
+}
+
+/// Or forgeries might only ever test checksums.
 #[test]
 fn a_forgery_that_changes_nothing_passes_for_the_original() {
     for specimen in Specimen::all() {

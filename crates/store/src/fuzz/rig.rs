@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::specimen::{self, GEOMETRY, KEYS};
 use crate::{Config, Handle, Key, OpenError, Opened, Start};
 
-/// An honest disk needs under a fiftieth of this.
+/// Opening and exercising a disk takes about a thousand.
 const MOST_IOS: u64 = 200_000;
 
 pub struct Rig(Arc<Disk>);

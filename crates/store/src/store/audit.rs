@@ -29,7 +29,9 @@ impl Audit {
             self.live_bytes[chunk.place.extent.0 as usize] += u64::from(chunk.footprint(geometry));
         }
         for chunk in old.iter().flat_map(|entry| entry.chunks()) {
-            self.live_bytes[chunk.place.extent.0 as usize] -= u64::from(chunk.footprint(geometry));
+            // Only a bad filter, which hides an entry from lookups, can take this below zero.
+            let live_bytes = &mut self.live_bytes[chunk.place.extent.0 as usize];
+            *live_bytes = live_bytes.saturating_sub(chunk.footprint(geometry).into());
         }
         self.tally.count(key, old.map_or(0, codec::encoded_len), new.map_or(0, codec::encoded_len));
     }
