@@ -89,11 +89,12 @@ impl Follower {
             let delta = Change::encode(&made);
             match self.env.registry.append(head, delta.clone()).await {
                 Ok(position) => {
-                    tracing::debug!("made {}: {made:?}", position.epoch);
+                    tracing::debug!(path = "delta", "made {}: {made:?}", position.epoch);
                     self.absorb(vec![Entry { position, delta }]);
                     return Ok(verdicts);
                 }
                 Err(Error::Conflict | Error::Diverged(_)) => {
+                    tracing::debug!(path = "conflict");
                     let share = (self.env.runtime.random() % 1024) as u32;
                     self.env.runtime.sleep(backoff.next_delay() * share / 1024).await;
                     self.refresh().await?;
