@@ -11,14 +11,18 @@ fn main() {
     let argument = |at| std::env::args().nth(at).and_then(|it| it.parse().ok()).expect("a number");
     let (nodes, partitions_per_disk) = (argument(1), argument(2));
     let layout = move || {
-        let upkeep = Upkeep { first_nodes: nodes as usize, partitions_per_disk, ..Upkeep::default() };
+        let upkeep =
+            Upkeep { first_nodes: nodes as usize, partitions_per_disk, ..Upkeep::default() };
         let mut layout = Layout { drives: 12, zones: 3, upkeep, ..Layout::plain(nodes) };
         layout.weather.delay = ms(4);
         layout
     };
     let tell = |what| {
         let (deltas, conflicts) = (trace::counted("delta"), trace::counted("conflict"));
-        println!("{:.2?}: {what}, after {deltas} deltas and {conflicts} conflicts", executor::now());
+        println!(
+            "{:.2?}: {what}, after {deltas} deltas and {conflicts} conflicts",
+            executor::now()
+        );
     };
     let outcome = script(Run::quiet(0), layout, async move |world| {
         tell("whole");
@@ -26,7 +30,7 @@ fn main() {
         world.machines().iter().for_each(|machine| machine.start());
         world.until_whole().await?;
         tell("whole again after a blackout");
-        std::process::exit(0)
+        Ok(())
     });
-    println!("{:?}", outcome.err());
+    outcome.expect("no promise is broken");
 }

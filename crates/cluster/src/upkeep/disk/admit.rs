@@ -69,6 +69,9 @@ impl<'a> Admission<'a> {
     }
 
     async fn examine(&mut self) -> Result<Admitted, Setback> {
+        // Opening a store raises its flush count, so an old one must not be opened again and again
+        // while there is no registry to tell.
+        self.host.follower().refresh().await?;
         let started = self.start(Start::Existing).await;
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));

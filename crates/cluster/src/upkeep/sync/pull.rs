@@ -156,6 +156,7 @@ impl Pull<'_> {
         replica.pace.admit(node, size_bytes.min(node.config.window_bytes)).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
         let _memory = self.host.copy_kib.acquire_many(held_kib).await;
+        tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);
         match node.copy(replica, key, self.source, Priority::Background).await {
             Err(Refusal::Damaged) => node.copy_loss(replica, key, self.source).await,
             outcome => outcome,

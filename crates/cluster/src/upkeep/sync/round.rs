@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use smallvec::SmallVec;
 
+use super::digests::Table;
 use super::pull::Pull;
 use crate::Instant;
 use crate::backoff::Backoff;
@@ -89,17 +90,43 @@ impl Rounds<'_> {
         let seated = errands.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
         host.archive_through(seated.max()?).await.ok()?;
 
-        // A partition's sources take turns, or both would send what the disk lacks.
+        let failures = self.pull(map, &table, &errands).await;
+        let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
+        self.disk.lacks_room.lock()[self.lane as usize] = no_room;
+
+        let proved = |Errand { partition, mut sources }| {
+            sources.retain(|source| !failures.contains_key(&(partition, *source)));
+            let grade = self.gain(map, partition, &sources)?;
+            let seal = map.partition(partition)?.seal;
+            Some(Synced { partition, began: map.epoch(), sources, grade, seal })
+        };
+        let synced: Vec<_> = errands.into_iter().filter_map(proved).collect();
+        if synced.is_empty() {
+            return None;
+        }
+        synced.iter().for_each(|synced| trace(id, synced));
+        let (stamp, opened_at) = (self.disk.vouch(&host.node).await.ok()?, self.disk.opened_at);
+        host.insist(Change::FinishRound { disk: id, opened_at, stamp, synced }).await.ok()
+    }
+
+    /// Copies from every source, and says which could not give all that they have of a partition.
+    /// A partition's sources take turns, or both would send what the disk lacks.
+    async fn pull(
+        &self,
+        map: &Map,
+        table: &Table,
+        errands: &[Errand],
+    ) -> BTreeMap<(PartitionId, DiskId), Refusal> {
         let mut failures = BTreeMap::new();
         for turn in 0..REPLICAS {
             let mut by_source = BTreeMap::<_, Vec<_>>::new();
-            for errand in &errands {
+            for errand in errands {
                 if let Some(&source) = errand.sources.get(turn) {
                     by_source.entry(source).or_default().push(errand.partition);
                 }
             }
             let pull = |(source, partitions): (DiskId, Vec<PartitionId>)| {
-                let pull = Pull { host, disk: self.disk, map, table: &table, source };
+                let pull = Pull { host: self.host, disk: self.disk, map, table, source };
                 async move {
                     let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
                     let shortfalls = pull.run(&partitions).await;
@@ -112,19 +139,7 @@ impl Rounds<'_> {
                 failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
             }
         }
-        let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
-        self.disk.lacks_room.lock()[self.lane as usize] = no_room;
-
-        let proved = |Errand { partition, mut sources }| {
-            sources.retain(|source| !failures.contains_key(&(partition, *source)));
-            let grade = self.gain(map, partition, &sources)?;
-            let seal = map.partition(partition)?.seal;
-            Some(Synced { partition, began: map.epoch(), sources, grade, seal })
-        };
-        let synced: Vec<_> = errands.into_iter().filter_map(proved).collect();
-        synced.iter().for_each(|synced| trace(id, synced));
-        let (stamp, opened_at) = (self.disk.vouch(&host.node).await.ok()?, self.disk.opened_at);
-        host.insist(Change::FinishRound { disk: id, opened_at, stamp, synced }).await.ok()
+        failures
     }
 
     /// The partitions of this lane that a round with the `present` disks would do some good.
