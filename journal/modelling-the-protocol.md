@@ -15,13 +15,15 @@ it leaves possible. (That register is checked against `stateright`'s own tester,
 sequences of four requests.)
 
 Such a hash can hide states. A test walks at random and demands that states which hash alike have
-successors that do, and it failed three times:
+successors that do, and it failed four times:
 
 - The first failure printed too much to read. We made reseating and the order of a round's sources
   independent of the disks' names, and did not establish that either was its cause.
 - A coordinator could refresh an identical map in one state and not in its twin. Harmless.
 - Summing, for each disk, a hash of its parts in the rounds merged two different states: "A has copied from
   B, and C from A" with "C has copied from both". That one would have hidden runs.
+- With three rounds in a ring, mirror images hashed apart, which only wastes time. The hash now tries every
+  order of the rounds, which is exact. The table below was measured just before this last change.
 
 Two more things keep the search small. Every state is probed with every get that could run at once, which
 finds stale reads with one request fewer. And attempts and rounds that can no longer succeed are dropped.

@@ -17,36 +17,36 @@ use foldhash::quality::{FixedState, FoldHasher};
 use smallvec::SmallVec;
 
 use crate::client::{Attempt, Client};
-use crate::disk::{Holding, Record};
+use crate::disk::{DISKS, Holding, Record};
 use crate::repair::Round;
 use crate::view::View;
 use crate::world::Past;
-use crate::{Disk, World};
+use crate::{Disk, Disks, World};
 
 impl Hash for World {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let print = Print::new(self);
         let own = Disk::ALL.map(|disk| digest(|out| print.disk(disk, out)));
-        let tie =
-            |round: &Round, disk| (round.sources.contains(disk), round.uncopied.contains(disk));
-        // Disks that are alike in themselves may still play different parts in a round.
-        let order = |disk| {
-            let ties = self.running_rounds().map(|(owner, round)| {
-                digest(|out| (own[owner as usize], tie(round, disk)).hash(out))
-            });
-            (ties.fold(own[disk as usize], u64::wrapping_add), disk)
+        let owners = self.running_rounds().map(|(owner, _)| owner).collect();
+        (digest(|out| print.shared(out)), self.tie_together(own, owners)).hash(state);
+    }
+}
+
+impl World {
+    /// One hash for all the disks, and their parts in the rounds of `owners`. Rounds have no order
+    /// but that of their owners' names, so every order is tried.
+    fn tie_together(&self, mut hashes: [u64; DISKS], owners: Disks) -> u64 {
+        let starting_with = |(owner, round): (Disk, &Round)| {
+            let part =
+                |disk| (disk == owner, round.sources.contains(disk), round.uncopied.contains(disk));
+            let tied = |disk| digest(|out| (hashes[disk as usize], part(disk)).hash(out));
+            self.tie_together(Disk::ALL.map(tied), owners.without(owner))
         };
-        let mut disks = Disk::ALL.map(order);
-        disks.sort_unstable();
-        state.write_u64(digest(|out| {
-            print.shared(out);
-            for (hash, disk) in disks {
-                hash.hash(out);
-                if let Some(round) = &self.rounds[disk as usize] {
-                    disks.map(|(_, source)| tie(round, source)).hash(out);
-                }
-            }
-        }));
+        let left = self.running_rounds().filter(|&(owner, _)| owners.contains(owner));
+        left.map(starting_with).min().unwrap_or_else(|| {
+            hashes.sort_unstable();
+            digest(|out| hashes.hash(out))
+        })
     }
 }
 
@@ -177,7 +177,7 @@ impl<'a> Print<'a> {
         let Some(round) = &world.rounds[disk as usize] else { return };
         let began = round.began.map.epoch();
         let catches_up = marks.catching_up_since.is_some_and(|since| since <= began);
-        (round.grade as u8, round.uncopied.len(), catches_up, round.has_behind_source()).hash(out);
+        (round.grade as u8, catches_up, round.has_behind_source()).hash(out);
         (self.view(&round.began), self.holding(round.stamped)).hash(out);
     }
 }
