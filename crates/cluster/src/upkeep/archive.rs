@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use super::Host;
 
 /// A map of so many partitions is saved at most once in each reporting period; a larger one, less
-/// often in proportion.
+/// often in proportion. One with none is not waited after, so the first placement is saved at once:
+/// a registry rebuilt without it would look for every key in the wrong place.
 const PARTITIONS_PER_PERIOD: u32 = 1024;
 
 /// How far each of a node's disks is known to have flushed.
@@ -65,7 +66,7 @@ impl Host {
         let mut epoch = Epoch(0);
         loop {
             let map = self.follower().after(epoch).await;
-            let periods = map.partition_count().div_ceil(PARTITIONS_PER_PERIOD).max(1);
+            let periods = map.partition_count().div_ceil(PARTITIONS_PER_PERIOD);
             epoch = map.epoch();
             drop(map);
             self.persist(|| self.archive_through(epoch)).await;

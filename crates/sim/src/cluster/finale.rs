@@ -9,6 +9,7 @@ use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
 use cairn_disk::Image;
 use cairn_map::{Disk, DiskId, Partition};
 use cairn_store::Key;
+use futures::{StreamExt, TryStreamExt};
 
 use super::machinery::executor::{self, Scheduling};
 use super::oracle::Autopsy;
@@ -21,6 +22,8 @@ const MUCH_LATER_MS: i64 = 24 * 3_600_000;
 
 /// How long a drive that does not open is given to recover.
 const HOPE: Duration = ms(5000);
+
+const NAMES_AT_ONCE: usize = 32;
 
 impl World {
     /// Checks every promise that can only be checked at the end.
@@ -88,14 +91,23 @@ impl World {
 
     async fn read_everything(self: &Rc<Self>) -> Result<(), Violation> {
         tracing::info!("FINALE: everything must be readable");
-        for name in self.history.names() {
-            let unreadable = async || match self.client(self.any_machine().id).get(&name).await {
-                Ok(_) => None,
-                Err(error) => Some(self.mend_by_hand(&name, error).await),
-            };
-            until_nothing(unreadable).await?;
-        }
-        Ok(())
+        self.insist_for_each_name(async |name| {
+            let error = self.client(self.any_machine().id).get(name).await.err()?;
+            Some(self.mend_by_hand(name, error).await)
+        })
+        .await
+    }
+
+    /// Repeats `attempt` on each name until it meets no obstacle.
+    async fn insist_for_each_name(
+        &self,
+        attempt: impl AsyncFn(&str) -> Option<String>,
+    ) -> Result<(), Violation> {
+        let names = self.history.names();
+        let attempt = &attempt;
+        let insist = |name| until_nothing(async move || attempt(name).await);
+        let names = futures::stream::iter(&names).map(|name| Ok(name.as_str()));
+        names.try_for_each_concurrent(NAMES_AT_ONCE, insist).await
     }
 
     /// Does what `error` asks of an operator or a client, if the faults were bad enough for that.
@@ -159,14 +171,11 @@ impl World {
         for life in self.machines().iter().filter_map(|machine| machine.life()) {
             life.runtime.set_wall_error_ms(MUCH_LATER_MS);
         }
-        for name in self.history.names() {
-            until_nothing(async || {
-                let error = self.client(self.any_machine().id).delete(&name).await.err()?;
-                Some(format!("{name} cannot be deleted: {error}"))
-            })
-            .await?;
-        }
-        Ok(())
+        self.insist_for_each_name(async |name| {
+            let error = self.client(self.any_machine().id).delete(name).await.err()?;
+            Some(format!("{name} cannot be deleted: {error}"))
+        })
+        .await
     }
 
     /// Anything that still takes room: an object, a tombstone, a part, or bytes that nothing owns.

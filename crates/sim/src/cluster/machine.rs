@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
 use cairn_map::NodeId;
 use cairn_map::registry::Snapshot;
+use cairn_map::{Epoch, NodeId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -81,6 +82,11 @@ impl Machine {
     /// Its node, once that has started.
     pub fn host(&self) -> Option<Arc<Host>> {
         self.life()?.host.lock().clone()
+    }
+
+    /// The epoch of the map that it has saved.
+    pub fn archived(&self) -> Epoch {
+        self.archive.0.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
     }
 
     /// The disks that its node serves.

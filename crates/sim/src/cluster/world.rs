@@ -68,6 +68,10 @@ impl World {
         (0..world.layout.nodes).for_each(|_| world.add_machine(world.layout.drives).start());
         executor::spawn(oracle::watch(world.clone()));
         world.until_whole().await?;
+        // Until then, losing the registry and every node's memory would lose the cluster itself.
+        let placed_at = world.map().epoch();
+        let archived = || world.machines().iter().all(|machine| machine.archived() >= placed_at);
+        until("the nodes have saved the first placement", archived).await?;
         Ok(world)
     }
 
@@ -197,7 +201,8 @@ impl World {
             node.0
         );
         self.allowances.note_harm(self, node, slot);
-        if kept.is_some() && kept >= reported {
+        // Rebuilding a registry drops its reports.
+        if kept.is_some() && (kept >= reported || self.registry.has_amnesia()) {
             self.allowances.note_forgetful(node, slot);
         }
         machine.drives()[slot].disk().roll_back(image);

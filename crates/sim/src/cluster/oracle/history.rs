@@ -36,6 +36,11 @@ impl History {
         Value { id: ValueId(self.values.get()), size_bytes }
     }
 
+    /// How many names were written or read.
+    pub fn key_count(&self) -> usize {
+        self.keys.borrow().len()
+    }
+
     /// Every name that was written or read, in order.
     pub fn names(&self) -> Vec<String> {
         self.keys.borrow().keys().cloned().collect()

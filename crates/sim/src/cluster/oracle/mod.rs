@@ -27,6 +27,7 @@ pub async fn watch(world: Rc<World>) {
             versions.review(&map);
         }
         versions.check(&world);
-        executor::sleep(ms(50)).await;
+        // Many keys take long to look at, and each changes seldom.
+        executor::sleep(ms(50 + world.history.key_count() as u64 / 16)).await;
     }
 }

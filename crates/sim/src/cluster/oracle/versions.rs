@@ -59,7 +59,7 @@ impl Versions {
                     now.is_none() && before.is_some_and(|it| it.epoch < partition.floor.0);
                 if now < before && !dropped && !disk.is_lost() && !world.allowances.is_void(&name) {
                     executor::fail(format!(
-                        "{} had {before:?} of {name}, and now {now:?}",
+                        "{name} went back on {}, from {before:?} to {now:?}",
                         disk.id
                     ));
                 }

@@ -1,0 +1,196 @@
+//! A cluster of one partition, and the stage directions that scripts share.
+
+use std::ops::Deref;
+use std::rc::Rc;
+
+use cairn_cluster::Operation;
+use cairn_disk::Image;
+use cairn_map::{Disk, NodeId, PartitionId, Rule};
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Hold, Message, REGISTRY};
+use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
+use cairn_sim::{Campaign, Counters, Run, Summary, Violation};
+
+/// The three replicas.
+pub const A: NodeId = NodeId(1);
+pub const B: NodeId = NodeId(2);
+pub const C: NodeId = NodeId(3);
+/// Two nodes with no disks, through which clients write and read.
+pub const WRITER: NodeId = NodeId(4);
+pub const READER: NodeId = NodeId(5);
+/// A newcomer, once a script has [added](Stage::add_newcomer) it.
+pub const D: NodeId = NodeId(6);
+
+pub const KEY: &str = "key";
+pub const PARTITION: PartitionId = PartitionId(0);
+
+/// Seeds vary a script's timing, and what its crashes leave.
+const SEEDS: u64 = 24;
+
+pub type Played = Result<(), Violation>;
+
+/// Plays `scene` on many seeds. No promise may be broken, and the cluster must heal after it.
+pub fn holds(scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) -> Counters {
+    play(None, scene).expect_no_violation()
+}
+
+/// Like [`holds`], and shows that the scene is the dangerous one: without `rule` it goes wrong.
+pub fn holds_thanks_to(rule: Rule, scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) {
+    holds(scene);
+    expect_broken_promise(rule, &play(Some(rule), scene));
+}
+
+/// A cluster that is merely stuck does not count, as that may be the script's own doing.
+pub fn expect_broken_promise(rule: Rule, summary: &Summary) {
+    let broken = summary.violations.iter().any(|(_, violation)| breaks_a_promise(violation));
+    assert!(broken, "leaving out {rule:?} went unnoticed:\n{summary}");
+}
+
+pub fn breaks_a_promise(violation: &Violation) -> bool {
+    ["is not linearizable", "before two flushed it", "went back on"]
+        .iter()
+        .any(|it| violation.0.contains(it))
+}
+
+fn play(
+    omit: Option<Rule>,
+    scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static,
+) -> Summary {
+    let layout = move || {
+        let mut layout = Layout { omit, ..Layout::plain(3) };
+        // A request that a script holds back must still be there when it is let go.
+        layout.config.quorum_timeout = ms(20_000);
+        layout
+    };
+    let seed = std::env::var("CAIRN_TRACE_SEED").ok().and_then(|seed| seed.parse().ok());
+    let campaign = match seed {
+        Some(seed) => Campaign { trace: true, ..Campaign::new(seed, 1) },
+        None => Campaign { max_violations: usize::MAX, ..Campaign::new(0, SEEDS) },
+    };
+    campaign.run(|run: Run| {
+        let played = script(run, layout, async move |world| {
+            let stage = Stage(world);
+            stage.add_node(0).await?;
+            stage.add_node(0).await?;
+            stage.put().await?;
+            scene(stage).await
+        });
+        played.map(|passed| passed.counters)
+    })
+}
+
+/// A world in which [`KEY`] starts with a value on all three replicas.
+pub struct Stage(Rc<World>);
+
+impl Deref for Stage {
+    type Target = Rc<World>;
+
+    fn deref(&self) -> &Rc<World> {
+        &self.0
+    }
+}
+
+impl Stage {
+    async fn add_node(&self, drives: usize) -> Played {
+        let machine = self.add_machine(drives);
+        machine.start();
+        until("it serves", || machine.host().is_some() && machine.replicas().len() == drives).await
+    }
+
+    pub async fn add_newcomer(&self) -> Played {
+        self.add_node(1).await
+    }
+
+    /// The one disk of `node`, as the map has it now.
+    pub fn disk(&self, node: NodeId) -> Disk {
+        self.map().disks_of(node).last().expect("the node has a disk").clone()
+    }
+
+    /// A put of [`KEY`] that is acknowledged.
+    pub async fn put(&self) -> Played {
+        let put = self.client(WRITER).put(KEY, 100).await;
+        put.map(drop).map_err(|error| Violation(format!("a put that should work failed: {error}")))
+    }
+
+    /// The same, but it does not reach `node`, which is thus put on record as behind.
+    pub async fn put_without(&self, node: NodeId) -> Played {
+        let _cut = self.cut(WRITER, [node]);
+        self.put().await
+    }
+
+    /// Gets [`KEY`] again and again for some seconds, avoiding each replica in turn. Errors are
+    /// fine; the history keeps the rest.
+    pub async fn probe(&self) {
+        for avoided in [None, Some(A), Some(B), Some(C)].repeat(2) {
+            let _cut = self.cut(READER, avoided);
+            self.client(READER).hanging_up_after(ms(500)).get(KEY).await.ok();
+            sleep(ms(300)).await;
+        }
+    }
+
+    /// Holds back the requests from `from` to any of `to` that start with `what`.
+    pub fn hold<const N: usize>(&self, from: NodeId, to: [NodeId; N], what: &'static str) -> Hold {
+        self.network.hold(move |message: &Message| {
+            message.from == from && to.contains(&message.to) && message.text.starts_with(what)
+        })
+    }
+
+    /// Holds back the changes to the map of one kind that `from` proposes.
+    pub fn hold_change(&self, from: NodeId, kind: &'static str) -> Hold {
+        self.network.hold(move |message: &Message| {
+            message.from == from && message.to == REGISTRY && message.text.contains(kind)
+        })
+    }
+
+    /// Keeps `node` from copying anything in a round, while it serves as usual.
+    pub fn hold_rounds(&self, node: NodeId) -> Hold {
+        self.hold(node, [A, B, C, D], "Compare")
+    }
+
+    /// Waits until `hold` has caught so many requests.
+    pub async fn until_caught(&self, hold: &Hold, count: usize) -> Played {
+        until("the request is held", || hold.caught() >= count).await
+    }
+
+    /// What is durable on `node`'s drive now.
+    pub fn snapshot(&self, node: NodeId) -> Image {
+        self.machine(node).drives()[0].disk().snapshot()
+    }
+
+    /// Long enough for every node to report how far it has flushed.
+    pub async fn let_reports_pass(&self) {
+        sleep(self.layout.upkeep.report_every * 2).await;
+    }
+
+    /// Restarts `node` with `image` on its drive.
+    pub fn bring_back(&self, node: NodeId, image: Image) {
+        self.roll_back(node, 0, image);
+        self.machine(node).start();
+    }
+
+    pub fn wipe(&self, node: NodeId) {
+        self.bring_back(node, Image::default());
+    }
+
+    /// Wipes two at once, which is more than is survived without limits.
+    pub fn wipe_a_and_b(&self) {
+        self.allowances.become_reckless();
+        self.wipe(A);
+        self.wipe(B);
+    }
+
+    pub fn restart(&self, node: NodeId) {
+        self.machine(node).crash(Crash::Power);
+        self.machine(node).start();
+    }
+
+    /// An operator's command, which must be carried out.
+    pub async fn order(&self, operation: Operation) -> Played {
+        until_nothing(async || self.operate(READER, operation.clone()).await.err()).await
+    }
+
+    /// Stops waiting for `node`, as the rebuild timeout would.
+    pub async fn give_up(&self, node: NodeId) -> Played {
+        self.order(Operation::GiveUp(vec![self.disk(node).id])).await
+    }
+}
