@@ -139,7 +139,9 @@ pub(super) fn stored_bytes<'a>(map: &Map, reports: impl Iterator<Item = &'a Node
     let (mut used_bytes, mut seats) = (0, 0);
     for report in reports.flat_map(|report| &report.disks) {
         let Some(disk) = map.disk(report.disk) else { continue };
-        used_bytes += report.used_bytes;
+        // The planner compares this with whole devices, of which a store keeps a part for itself.
+        let share = report.used_bytes as f64 / report.capacity_bytes.max(1) as f64;
+        used_bytes += (share * disk.capacity_bytes as f64) as u64;
         seats += map.partitions_of(disk).filter(|(_, it)| it.seat_of(disk.id).is_some()).count();
     }
     used_bytes / (seats as u64).max(1) * u64::from(map.partition_count())

@@ -53,7 +53,7 @@ impl ServingDisk {
             serving: true,
             failed: false,
             flush_count: stats.flush_count,
-            used_bytes: stats.live_bytes,
+            used_bytes: stats.used_bytes,
             capacity_bytes: stats.capacity_bytes,
             damaged: self.replica.damaged_count() as u64,
         }
