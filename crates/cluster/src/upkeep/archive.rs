@@ -11,8 +11,7 @@ use futures::future::BoxFuture;
 use super::Host;
 
 /// A map of so many partitions is saved at most once in each reporting period; a larger one, less
-/// often in proportion. One with none is not waited after, so the first placement is saved at once:
-/// a registry rebuilt without it would look for every key in the wrong place.
+/// often in proportion.
 const PARTITIONS_PER_PERIOD: u32 = 1024;
 
 /// How far each of a node's disks is known to have flushed.
@@ -70,7 +69,10 @@ impl Host {
             epoch = map.epoch();
             drop(map);
             self.persist(|| self.archive_through(epoch)).await;
-            self.sleep(self.upkeep.report_every * periods).await;
+            // A registry rebuilt without the first placement would look for every key in the wrong
+            // place, so that does not wait its turn.
+            let placed = self.follower().until(|map| periods == 0 && map.partition_count() > 0);
+            self.node.env.runtime.within(self.upkeep.report_every * periods.max(1), placed).await;
         }
     }
 }
