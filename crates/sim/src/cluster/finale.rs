@@ -9,6 +9,7 @@ use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
 use cairn_disk::Image;
 use cairn_map::{Disk, DiskId, Partition};
 use cairn_store::Key;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 
 use super::machinery::executor::{self, Scheduling};
@@ -81,9 +82,8 @@ impl World {
 
     /// First gives the cluster a last chance to answer wrongly where it should refuse.
     async fn accept_survivors(self: &Rc<Self>) {
-        for name in self.history.names() {
-            self.client(self.any_machine().id).get(&name).await.ok();
-        }
+        let hasty = || self.client(self.any_machine().id).hanging_up_after(ms(500));
+        join_all(self.history.names().iter().map(|name| hasty().get(name))).await;
         tracing::info!(path = "an operator had to accept survivors");
         self.allowances.note_acceptance(self);
         self.operate(self.any_machine().id, Operation::AcceptSurvivors).await.ok();

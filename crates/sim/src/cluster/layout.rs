@@ -116,7 +116,7 @@ impl Layout {
         };
         let Self { config, upkeep, store, .. } = &mut layout;
         config.cache_bytes = dice::one_of([0, 1 << 13, 1 << 20]);
-        config.quorum_timeout = dice::one_of([ms(500), ms(1000), ms(5000)]);
+        config.quorum_timeout = dice::one_of([ms(500), ms(2000), ms(10_000)]);
         config.behind_after = dice::one_of([ms(1), ms(20), ms(200)]);
         config.min_hedge = dice::one_of([ms(1), ms(10)]);
         upkeep.partitions_per_disk = dice::one_of([0, 0, 1, 2, 4]);

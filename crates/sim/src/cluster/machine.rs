@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
-use cairn_map::NodeId;
 use cairn_map::registry::Snapshot;
 use cairn_map::{Epoch, NodeId};
 use futures::future::BoxFuture;
@@ -86,7 +85,7 @@ impl Machine {
 
     /// The epoch of the map that it has saved.
     pub fn archived(&self) -> Epoch {
-        self.archive.0.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
+        self.archive.map.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
     }
 
     /// The disks that its node serves.

@@ -16,20 +16,24 @@ mod workload;
 mod world;
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 
 use cairn_map::Rule;
+use futures::TryFutureExt;
+use futures::future::{Either, join, select};
+
 pub use client::{Client, Upload};
 pub use layout::{Layout, NEVER, WINDOW_BYTES, ms};
 pub use machine::{Crash, Life, Machine};
-use machinery::dice;
-use machinery::executor::{self, Passed};
 pub use oracle::{Allowances, History};
 pub use storm::Storm;
 pub use value::Value;
 pub use workload::Workload;
 pub use world::{Cut, World, until, until_nothing};
 
+use self::machinery::dice;
+use self::machinery::executor::{self, Passed};
 use crate::{Counters, Run, Violation};
 
 /// One seed of `cairn-sim cluster`.
@@ -49,7 +53,7 @@ pub fn simulate_without(omit: Option<Rule>, run: Run) -> Result<Passed, Violatio
                 raging.set(false);
             };
             let workload = Workload::draw();
-            futures::future::join(storm, workload.run(&world, || raging.get())).await;
+            join(storm, workload.run(&world, || raging.get())).await;
             Ok(())
         },
     )
@@ -63,7 +67,10 @@ pub fn script(
 ) -> Result<Passed, Violation> {
     executor::run(run, async {
         let world = World::found(layout()).await?;
-        play(world.clone()).await?;
-        world.finale().await
+        let whole_run = play(world.clone()).and_then(|()| world.finale());
+        match select(pin!(world.allowances.until_all_is_void(&world)), pin!(whole_run)).await {
+            Either::Left(_) => world.history.check(&world.allowances),
+            Either::Right((verdict, _)) => verdict,
+        }
     })
 }

@@ -66,7 +66,7 @@ impl Workload {
                     client = client.hanging_up_after(dice::up_to(ms(100)));
                 }
                 // Its node may be paused for long, and the others should not go idle for that.
-                executor::timeout(dice::one_of([ms(200), ms(2000)]), self.request(&client)).await;
+                executor::timeout(dice::one_of([ms(100), ms(1000)]), self.request(&client)).await;
                 executor::sleep(dice::up_to(self.think_time)).await;
             }
         };

@@ -183,8 +183,9 @@ impl World {
             let outcome = self.operate(self.any_machine().id, rebuild).await;
             if outcome == Err(OperationError::RegistryIsSound.to_string())
                 && restorations == self.registry.restorations()
+                && self.registry.has_amnesia()
             {
-                self.registry.forget_amnesia();
+                self.registry.pass_for_current();
             }
         }
     }

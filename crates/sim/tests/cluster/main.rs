@@ -2,6 +2,7 @@
 
 mod counterexamples;
 mod rebuild;
+mod regressions;
 mod rules;
 mod scale;
 mod seeds;

@@ -8,7 +8,7 @@ use cairn_disk::Faults;
 use cairn_map::{Disk, PartitionId};
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Timing, dice, trace};
-use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
+use cairn_sim::cluster::{Crash, Layout, Machine, World, ms, script, until, until_nothing};
 use cairn_sim::{Campaign, Counters, Violation};
 use cairn_store::Geometry;
 use futures::future::{join, join_all};
@@ -37,7 +37,7 @@ async fn fill(world: &Rc<World>, disk: &Disk) -> Result<Vec<String>, Violation> 
     let store = world.replica(disk).expect("the cluster is whole").store.clone();
     let mut candidates = (0..).map(|number| format!("photo {number}"));
     let mut held = Vec::new();
-    while store.stats().live_bytes * 100 < store.stats().capacity_bytes * 85 {
+    while store.stats().used_bytes * 100 < store.stats().capacity_bytes * 85 {
         let mut layer = BTreeMap::<PartitionId, String>::new();
         while layer.len() < map.partition_count() as usize {
             let name = candidates.next().expect("numbers do not run out");
@@ -95,7 +95,7 @@ async fn fill_and_fail(world: &Rc<World>) -> Result<(Disk, Vec<String>), Violati
     let disk = dice::pick(world.map().disks()).expect("there are disks").clone();
     let names = fill(world, &disk).await?;
     world.drive(&disk).disk().set_faults(Faults { failed: true, ..Faults::default() });
-    world.allowances.note_harm(world, disk.node, cairn_sim::cluster::Machine::slot(&disk.path));
+    world.allowances.note_harm(world, disk.node, Machine::slot(&disk.path));
     Ok((disk, names))
 }
 

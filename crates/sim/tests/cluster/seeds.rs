@@ -1,24 +1,75 @@
-//! Random runs: fixed seeds, so that a failure here is the change's doing.
+//! Random runs. The seeds are fixed, so that a failure here is the change's doing; CI adds fresh
+//! ones afterwards.
+
+use std::collections::BTreeSet;
 
 use cairn_map::Rule;
 use cairn_sim::cluster::{simulate, simulate_without};
-use cairn_sim::{Campaign, Run};
+use cairn_sim::{Campaign, Counters, Run};
+
+use crate::stage::{breaks_a_promise, expect_broken_promise};
+
+/// Every seed that has found a bug. A change to the code soon gives a seed another run, so each of
+/// these bugs also has a scene in `regressions.rs`.
+const ONCE_FAILED: &[u64] = &[195, 215, 311, 540, 563, 1482, 2099, 3134, 4814, 6928, 7392];
 
 #[test]
-fn measure() {
-    for rule in Rule::ALL {
-        let campaign = Campaign {
-            max_violations: 10000,
-            threads: 8.try_into().unwrap(),
-            ..Campaign::new(0, 1000)
+fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
+    let counters = Campaign::new(0, 600).run(simulate).expect_no_violation();
+    let rare_paths = [
+        "acknowledged multipart uploads",
+        "acknowledgements checked against the disks",
+        "an operator had to accept survivors",
+        "behind_waits",
+        "disk-failed",
+        "entry-forgotten",
+        "fetched_parts",
+        "old-disk",
+        "registry-rebuilt",
+        "round-merged",
+        "round-promoted",
+        "sealed_commits",
+        "write_backs",
+    ];
+    for path in rare_paths {
+        assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
+    }
+    let (checked, excused) = (counters.get("reads checked"), counters.get("reads excused"));
+    assert!(excused * 10 < checked, "the limits excuse too much:\n{counters}");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let replay = |run: Run| simulate(Run::quiet(ONCE_FAILED[run.seed as usize]));
+    Campaign::new(0, ONCE_FAILED.len() as u64).run(replay).expect_no_violation();
+}
+
+#[test]
+fn one_seed_gives_one_trace_whatever_ran_before_it() {
+    const SEEDS: u64 = 40;
+    let hash = |seed| simulate_without(None, Run::quiet(seed)).map(|passed| passed.trace_hash).ok();
+    let backwards = std::thread::spawn(move || (0..SEEDS).rev().map(hash).collect::<Vec<_>>());
+    let mut forwards: Vec<_> = (0..SEEDS).map(hash).collect();
+    forwards.reverse();
+    assert_eq!(forwards, backwards.join().expect("no run panics"));
+    assert_eq!(forwards.iter().flatten().collect::<BTreeSet<_>>().len() as u64, SEEDS);
+}
+
+#[test]
+fn printing_the_trace_does_not_change_it() {
+    let run = |trace| simulate_without(None, Run { seed: 1, trace });
+    assert_eq!(run(true), run(false));
+}
+
+/// The other rules take random runs longer than a test may, and have scenes instead.
+#[test]
+fn random_runs_notice_a_rule_that_is_left_out() {
+    use Rule::{DurableVersions, JointQuorums, OldDisks, UnsyncedDoNotVote, WriteBack};
+    for rule in [WriteBack, DurableVersions, JointQuorums, UnsyncedDoNotVote, OldDisks] {
+        let only_broken_promises = |run| match simulate_without(Some(rule), run) {
+            Err(violation) if breaks_a_promise(&violation) => Err(violation),
+            _ => Ok(Counters::default()),
         };
-        let summary = campaign.run(|run| simulate_without(Some(rule), run).map(|it| it.counters));
-        let wrong =
-            summary.violations.iter().filter(|it| crate::stage::breaks_a_promise(&it.1)).count();
-        println!(
-            "{rule:?}: {} violations, {wrong} wrong, in {}",
-            summary.violations.len(),
-            summary.runs
-        );
+        expect_broken_promise(rule, &Campaign::new(0, 10_000).run(only_broken_promises));
     }
 }

@@ -131,14 +131,14 @@ impl Stage {
     /// Holds back the requests from `from` to any of `to` that start with `what`.
     pub fn hold<const N: usize>(&self, from: NodeId, to: [NodeId; N], what: &'static str) -> Hold {
         self.network.hold(move |message: &Message| {
-            message.from == from && to.contains(&message.to) && message.text.starts_with(what)
+            message.from == from && to.contains(&message.to) && (message.text)().starts_with(what)
         })
     }
 
     /// Holds back the changes to the map of one kind that `from` proposes.
     pub fn hold_change(&self, from: NodeId, kind: &'static str) -> Hold {
         self.network.hold(move |message: &Message| {
-            message.from == from && message.to == REGISTRY && message.text.contains(kind)
+            message.from == from && message.to == REGISTRY && (message.text)().contains(kind)
         })
     }
 

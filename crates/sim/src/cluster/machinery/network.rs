@@ -48,14 +48,13 @@ impl Weather {
 }
 
 /// A request on its way, as a script sees it.
-#[derive(Debug)]
-pub struct Message {
+pub struct Message<'a> {
     /// Who asks.
     pub from: NodeId,
     /// Who is asked; perhaps the [`REGISTRY`].
     pub to: NodeId,
-    /// The request, as the trace shows it.
-    pub text: String,
+    /// The request, as the trace shows it. It is costly, so look at the rest first.
+    pub text: &'a dyn Fn() -> String,
 }
 
 /// A handle to the wires between all nodes and the registry.
@@ -149,7 +148,7 @@ impl Network {
         text: impl Fn() -> String,
     ) -> bool {
         let released = self.0.lock().traps.iter_mut().flatten().find_map(|trap| {
-            (trap.catches)(&Message { from, to, text: text() }).then(|| {
+            (trap.catches)(&Message { from, to, text: &text }).then(|| {
                 let (release, released) = oneshot::channel();
                 trap.caught.push(release);
                 released

@@ -29,29 +29,29 @@ struct Shared {
 
 struct Contents {
     state: State,
-    /// The last map that was written, even if the registry has since lost it, or gone on from an
-    /// earlier one.
+    /// The last map that was written, even if the registry has since lost it.
     latest: Arc<Map>,
     /// The maps written since [`SimRegistry::take_maps`] was last called.
     unseen: Vec<Arc<Map>>,
     controller: Option<NodeId>,
     amnesia: bool,
+    misled: bool,
     restorations: u32,
-}
-
-impl Contents {
-    fn publish(&mut self, map: Map) {
-        self.latest = map.into();
-        self.unseen.push(self.latest.clone());
-    }
 }
 
 impl SimRegistry {
     /// One that holds no log yet. `first` is the map that is about to found it.
     pub fn new(network: Network, first: Map) -> Self {
-        let (state, unseen, controller, amnesia, restorations) = Default::default();
-        let contents =
-            Contents { state, latest: first.into(), unseen, controller, amnesia, restorations };
+        let (state, unseen, controller, amnesia, misled, restorations) = Default::default();
+        let contents = Contents {
+            state,
+            latest: first.into(),
+            unseen,
+            controller,
+            amnesia,
+            misled,
+            restorations,
+        };
         Self(Arc::new(Shared { network, contents: contents.into(), changed: Notify::new() }))
     }
 
@@ -128,7 +128,8 @@ impl SimRegistry {
             }
             (Call::Append { after, delta }, _) if contents.amnesia => {
                 let changes = Change::decode(&delta);
-                tracing::info!(path = "a restored registry forked", "{}: {changes:?}", after.epoch);
+                tracing::info!("the restored log goes on after {}: {changes:?}", after.epoch);
+                contents.misled = true;
                 return Ok(answer);
             }
             (Call::Append { delta, .. }, _) => advance(Map::clone(&contents.latest), &delta),
@@ -138,16 +139,22 @@ impl SimRegistry {
             }
             _ => return Ok(answer),
         };
-        contents.publish(map);
+        let map = Arc::new(map);
+        contents.unseen.push(map.clone());
+        contents.latest = map;
         Ok(answer)
     }
 
-    /// No node knew of more than the restored log has, so that is the true one from now on.
-    pub fn forget_amnesia(&self) {
-        let mut contents = self.0.contents.lock();
-        if std::mem::take(&mut contents.amnesia) {
-            let map = replay(&contents.state);
-            contents.publish(map);
+    /// Says that no node remembers more than the restored log has.
+    pub fn pass_for_current(&self) {
+        self.0.contents.lock().misled = true;
+        self.0.changed.notify_waiters();
+    }
+
+    /// Done when a restored log has been taken for the current one.
+    pub async fn until_misled(&self) {
+        while !self.0.contents.lock().misled {
+            self.next_change().await;
         }
     }
 

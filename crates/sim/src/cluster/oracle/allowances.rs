@@ -69,6 +69,13 @@ impl Allowances {
         }
     }
 
+    /// A registry that was restored from a backup passes for current if a node that knows no better
+    /// gets to it before any that does. Done when that has happened: nothing is promised after it.
+    pub async fn until_all_is_void(&self, world: &World) {
+        world.registry.until_misled().await;
+        tracing::info!(path = "excused: a restored registry passed for current");
+    }
+
     /// Whether a flush by `disk` may since have been undone.
     pub fn is_harmed(&self, disk: &Disk) -> bool {
         self.harmed.borrow().contains(&(disk.node, disk.path.clone()))

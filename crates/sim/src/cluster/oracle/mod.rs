@@ -6,6 +6,7 @@ mod flushed;
 mod history;
 mod versions;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 pub use allowances::Allowances;
@@ -17,17 +18,28 @@ use super::World;
 use super::layout::ms;
 use super::machinery::executor;
 
-/// Looks at the maps and the replicas a few times a second, for the whole run.
+/// Looks at each map as it is made, and at the replicas a few times a second, for the whole run.
 pub async fn watch(world: Rc<World>) {
-    let mut versions = versions::Versions::default();
-    loop {
-        executor::timeout(ms(400), world.registry.next_change()).await;
-        for map in world.registry.take_maps().into_iter().filter(|map| map.partition_count() > 0) {
-            world.allowances.review(&world, &map);
-            versions.review(&map);
+    let versions = RefCell::new(versions::Versions::default());
+    let review = || {
+        for map in world.registry.take_maps().iter().filter(|map| map.partition_count() > 0) {
+            world.allowances.review(&world, map);
+            versions.borrow_mut().review(map);
         }
-        versions.check(&world);
-        // Many keys take long to look at, and each changes seldom.
-        executor::sleep(ms(50 + world.history.key_count() as u64 / 16)).await;
-    }
+    };
+    let maps = async {
+        loop {
+            review();
+            world.registry.next_change().await;
+        }
+    };
+    let replicas = async {
+        loop {
+            // Many keys take long to look at, and each changes seldom.
+            executor::sleep(ms(150 + world.history.key_count() as u64 / 16)).await;
+            review();
+            versions.borrow_mut().check(&world);
+        }
+    };
+    futures::join!(maps, replicas);
 }

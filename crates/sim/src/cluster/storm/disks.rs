@@ -43,6 +43,10 @@ impl Storm {
 
     /// A drive whose contents may be harmed, until it is [spared](Self::spare).
     fn doom(&self) -> Victim {
+        self.doom_preferably(self.any_victim())
+    }
+
+    fn doom_preferably(&self, preferred: Victim) -> Victim {
         let recovered = |casualty: &Casualty| {
             let (map, registry) = (self.world.map(), &self.world.registry);
             let disk = map.disk_at(casualty.node, &Machine::path(casualty.slot));
@@ -54,8 +58,7 @@ impl Storm {
         };
         let reckless = self.world.allowances.is_reckless();
         let casualty = self.casualty.get().filter(|casualty| !reckless && !recovered(casualty));
-        let victim =
-            casualty.map_or_else(|| self.any_victim(), |it| self.victim_at(it.node, it.slot));
+        let victim = casualty.map_or(preferred, |it| self.victim_at(it.node, it.slot));
         let (node, slot) = (victim.machine.id, victim.slot);
         let faults = casualty.map_or(0, |casualty| casualty.faults) + 1;
         self.casualty.set(Some(Casualty { node, slot, faults }));
@@ -145,6 +148,19 @@ impl Storm {
 
     pub(super) async fn blank_disk(&self) {
         self.swap_contents(self.doom(), Image::default()).await;
+    }
+
+    /// Two disks of one partition at the same instant, where that is allowed.
+    pub(super) async fn double_loss(&self) {
+        let map = self.world.map();
+        let Some((_, partition)) = dice::pick(map.partitions()) else { return };
+        let survivor = dice::one_of(partition.seats);
+        let doomed = partition.seats.into_iter().filter(|&seat| seat != survivor).map(|seat| {
+            let disk = map.seated(seat);
+            let victim = self.doom_preferably(self.victim_at(disk.node, Machine::slot(&disk.path)));
+            self.swap_contents(victim, Image::default())
+        });
+        futures::future::join_all(doomed).await;
     }
 
     pub(super) async fn old_disk(&self) {

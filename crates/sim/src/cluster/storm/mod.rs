@@ -18,7 +18,7 @@ use futures::future::{LocalBoxFuture, join_all};
 use super::World;
 use super::layout::ms;
 use super::machinery::executor::{self, Process};
-use super::machinery::{dice, trace};
+use super::machinery::{Weather, dice, trace};
 
 /// A kind of fault: its name, how often it is drawn, and what it does. It lifts itself.
 type Fault = (&'static str, usize, fn(Rc<Storm>) -> LocalBoxFuture<'static, ()>);
@@ -41,6 +41,8 @@ const FAULTS: &[Fault] = faults![
     isolation: 4,
     split_brain: 3,
     broken_link: 4,
+    stale_map: 3,
+    late_step: 8,
     bad_weather: 2,
     registry_outage: 2,
     registry_loss: 1,
@@ -51,6 +53,7 @@ const FAULTS: &[Fault] = faults![
     failing_disk: 2,
     rotting_disk: 2,
     blank_disk: 3,
+    double_loss: 2,
     old_disk: 3,
     declared_loss: 1,
     growth: 1,
@@ -65,23 +68,34 @@ pub struct Storm {
     ends_at: Duration,
     /// The longest that one fault lasts.
     longest_fault: Duration,
+    /// The weather between spells of worse.
+    climate: Weather,
     casualty: Cell<Option<disks::Casualty>>,
 }
 
 impl Storm {
     /// Rages for `duration`, and is done when every fault has been lifted.
     pub async fn rage(world: Rc<World>, duration: Duration) {
-        let share = dice::one_of([0.1, 0.25, 0.5, 1.0]);
+        let share = dice::one_of([0.15, 0.3, 0.5, 1.0]);
         let allowed: Vec<&Fault> = FAULTS.iter().filter(|_| dice::chance(share)).collect();
         let weighted: Vec<_> = allowed.iter().flat_map(|&it| vec![it; it.1]).collect();
-        let longest_gap = dice::one_of([ms(2000), ms(4000), ms(8000)]);
+        let longest_gap = dice::one_of([ms(1000), ms(3000), ms(8000)]);
         let longest_fault = dice::one_of([ms(1000), ms(4000), ms(8000)]);
-        if dice::chance(0.2) {
+        if dice::chance(0.3) {
             tracing::info!(path = "runs that harm several disks at once");
             world.allowances.become_reckless();
         }
+        let climate = Weather {
+            loss_chance: dice::one_of([0.0, 0.0, 0.02, 0.15]),
+            straggle_chance: dice::one_of([0.0, 0.02, 0.2]),
+            longest_straggle: dice::one_of([ms(100), ms(2000)]),
+            ..world.layout.weather
+        };
+        tracing::info!("{climate:?}");
+        world.network.set_weather(climate);
         let ends_at = executor::now() + duration;
-        let storm = Rc::new(Self { world, ends_at, longest_fault, casualty: Cell::new(None) });
+        let storm =
+            Rc::new(Self { world, ends_at, longest_fault, climate, casualty: Cell::new(None) });
 
         let mut raging = Vec::new();
         while let Some(&&(name, _, strike)) = dice::pick(&weighted) {
@@ -100,6 +114,7 @@ impl Storm {
         }
         storm.lull(duration).await;
         join_all(raging).await;
+        storm.world.network.set_weather(storm.world.layout.weather);
     }
 
     /// Waits for `duration`, but not beyond the storm's end.

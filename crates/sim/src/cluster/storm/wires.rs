@@ -6,6 +6,10 @@ use super::Storm;
 use crate::cluster::layout::ms;
 use crate::cluster::machinery::{REGISTRY, Weather, dice};
 
+/// How the requests begin that are worth holding back; the likeliest to do harm, several times.
+const STEPS: [&str; 10] =
+    ["Commit", "Commit", "Commit", "Stat", "Open", "Pull", "Append", "Compare", "Compare", "List"];
+
 impl Storm {
     /// One node is cut off from the others, and perhaps from the registry.
     pub(super) async fn isolation(&self) {
@@ -33,8 +37,27 @@ impl Storm {
         self.endure().await;
     }
 
+    /// One node hears of changes to the map only from its peers, and can make none.
+    pub(super) async fn stale_map(&self) {
+        let _cut = self.world.cut(self.world.any_machine().id, [REGISTRY]);
+        self.endure().await;
+    }
+
+    /// One step of one node's protocol is overtaken by all that the cluster does meanwhile.
+    pub(super) async fn late_step(&self) {
+        let from = self.world.any_machine().id;
+        let spared = dice::pick(self.world.addresses()).filter(|_| dice::chance(0.5));
+        let step = dice::one_of(STEPS);
+        let hold = self.world.network.hold(move |message| {
+            message.from == from && Some(message.to) != spared && (message.text)().starts_with(step)
+        });
+        tracing::info!("{step} from n{} is held back, but not to {spared:?}", from.0);
+        self.endure().await;
+        hold.release();
+    }
+
     pub(super) async fn bad_weather(&self) {
-        let usual = self.world.layout.weather;
+        let usual = self.climate;
         self.world.network.set_weather(Weather {
             straggle_chance: dice::one_of([0.0, 0.03, 0.3]),
             longest_straggle: dice::one_of([ms(100), ms(8000)]),

@@ -1,0 +1,60 @@
+//! Bugs that random runs found, each acted out so that it does not depend on a seed.
+
+use cairn_cluster::Operation;
+use cairn_map::Change;
+use cairn_map::registry::State;
+use cairn_sim::cluster::machinery::REGISTRY;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, ms, until};
+
+use crate::stage::*;
+
+const REBUILD: Operation = Operation::RebuildRegistry { without: Vec::new() };
+
+/// It is the finale that demands the three.
+#[test]
+fn a_put_that_was_read_but_never_acknowledged_gets_three_copies() {
+    holds(async |stage| {
+        let _commit = stage.hold(WRITER, [C], "Commit");
+        let _record = stage.hold_change(WRITER, "MarkBehind");
+        let put = stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 200).await;
+        let _cut = stage.cut(READER, [C]);
+        let read = stage.client(READER).get(KEY).await;
+        assert!(put.is_err());
+        assert_eq!(read.map(|value| value.map(|value| value.size_bytes)), Ok(Some(200)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_was_down_since_the_backup_does_not_go_on_from_a_restored_registry() {
+    let counters = holds(async |stage| {
+        stage.let_reports_pass().await;
+        stage.machine(C).crash(Crash::Power);
+        let backup = stage.registry.backup();
+        stage.put().await?;
+        stage.registry.restore(backup);
+        sleep(ms(100)).await;
+        stage.machine(C).start();
+        stage.probe().await;
+        assert_eq!(stage.machine(C).replicas().len(), 0);
+        Ok(())
+    });
+    assert_eq!(counters.get("excused: a restored registry passed for current"), 0);
+}
+
+#[test]
+fn a_registry_is_not_rebuilt_from_an_older_map_while_the_newest_is_cut_off_from_it() {
+    holds(async |stage| {
+        let deaf = [A, B, C, READER].map(|node| stage.isolate(node));
+        let mark = Change::MarkBehind { disk: stage.disk(C).id };
+        let writer = stage.machine(WRITER);
+        writer.perform(async |host| host.node().propose(mark).await.is_ok()).await;
+        until("only the writer knows", || !stage.disk(C).behind.is_empty()).await?;
+        stage.registry.restore(State::default());
+        let _cut = stage.cut(WRITER, [REGISTRY]);
+        drop(deaf);
+        assert!(stage.operate(READER, REBUILD).await.is_err());
+        Ok(())
+    });
+}
