@@ -114,6 +114,8 @@ impl Commit<'_> {
                 return Err(self.verdict.refusal());
             }
             match self.calls.next(self.deadline).await {
+                // The other two could still make a quorum in this epoch, but one may be silent.
+                News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
                 News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
                 News::Late | News::Alarm => return Err(Refusal::Unreachable),
             }

@@ -108,6 +108,8 @@ impl<'a> Inquiry<'a> {
                 return Err(self.verdict.refusal());
             }
             match self.calls.next(self.deadline).await {
+                // The other two could still answer in this epoch, but one may be silent.
+                News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
                 News::Answer(seat, _, response) => self.record(seat, response),
                 News::Late => self.calls.node.counters.note(Event::Hedge),
                 News::Alarm => return Err(Refusal::Unreachable),
