@@ -1,5 +1,6 @@
 //! The cluster under simulation: staged situations, and seeds.
 
+mod availability;
 mod counterexamples;
 mod rebuild;
 mod regressions;

@@ -9,10 +9,13 @@ use cairn_map::{Disk, PartitionId};
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Timing, dice, trace};
 use cairn_sim::cluster::{Crash, Layout, Machine, World, ms, script, until, until_nothing};
-use cairn_sim::{Campaign, Counters, Violation};
+use cairn_sim::{Counters, Violation};
 use cairn_store::Geometry;
 use futures::future::{join, join_all};
 
+use crate::stage::campaign;
+
+const SEEDS: u64 = 4;
 const OBJECT_BYTES: u64 = 3000;
 const CLIENTS: usize = 8;
 const CRASHES: u64 = 6;
@@ -127,11 +130,10 @@ fn a_full_disk_is_rebuilt_under_overwrites_deletes_and_crashes() {
         repair(&world, &failed);
         Ok(())
     };
-    let counters = Campaign::new(0, 4)
+    let counters = campaign(SEEDS)
         .run(|run| script(run, || layout(8, 2), scene).map(|passed| passed.counters))
         .expect_no_violation();
-    println!("{counters}");
-    assert_eq!(counters.get(Counters::CRASHES), 4 * CRASHES);
+    assert_eq!(counters.get(Counters::CRASHES), SEEDS * CRASHES);
 }
 
 #[test]
@@ -160,7 +162,7 @@ fn with_no_room_to_rebuild_the_cluster_keeps_serving_and_says_so() {
         repair(&world, &failed);
         Ok(())
     };
-    Campaign::new(0, 4)
+    campaign(SEEDS)
         .run(|run| script(run, || layout(4, 1), scene).map(|passed| passed.counters))
         .expect_no_violation();
 }

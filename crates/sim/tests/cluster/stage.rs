@@ -29,6 +29,14 @@ const SEEDS: u64 = 24;
 
 pub type Played = Result<(), Violation>;
 
+/// So many seeds; or, if `CAIRN_TRACE_SEED` is set, that one with its trace.
+pub fn campaign(seeds: u64) -> Campaign {
+    match std::env::var("CAIRN_TRACE_SEED").ok().and_then(|seed| seed.parse().ok()) {
+        Some(seed) => Campaign { trace: true, ..Campaign::new(seed, 1) },
+        None => Campaign { max_violations: usize::MAX, ..Campaign::new(0, seeds) },
+    }
+}
+
 /// Plays `scene` on many seeds. No promise may be broken, and the cluster must heal after it.
 pub fn holds(scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) -> Counters {
     play(None, scene).expect_no_violation()
@@ -62,12 +70,7 @@ fn play(
         layout.config.quorum_timeout = ms(20_000);
         layout
     };
-    let seed = std::env::var("CAIRN_TRACE_SEED").ok().and_then(|seed| seed.parse().ok());
-    let campaign = match seed {
-        Some(seed) => Campaign { trace: true, ..Campaign::new(seed, 1) },
-        None => Campaign { max_violations: usize::MAX, ..Campaign::new(0, SEEDS) },
-    };
-    campaign.run(|run: Run| {
+    campaign(SEEDS).run(|run: Run| {
         let played = script(run, layout, async move |world| {
             let stage = Stage(world);
             stage.add_node(0).await?;

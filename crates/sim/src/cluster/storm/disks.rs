@@ -37,7 +37,7 @@ impl Storm {
     }
 
     fn any_victim(&self) -> Victim {
-        let machine = self.world.any_machine();
+        let machine = self.target();
         self.victim_at(machine.id, dice::within(0..machine.drives().len()))
     }
 
@@ -90,7 +90,7 @@ impl Storm {
 
     /// Takes all the room there is, with uploads that never send a byte.
     pub(super) async fn full_disk(&self) {
-        let machine = self.world.any_machine();
+        let machine = self.target();
         let Some(replica) = dice::pick(machine.replicas()) else { return };
         let (lift, lifted) = futures::channel::oneshot::channel::<()>();
         let hoard = machine.perform(|_| async move {

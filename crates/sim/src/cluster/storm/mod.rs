@@ -12,13 +12,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use cairn_map::NodeId;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 
-use super::World;
 use super::layout::ms;
 use super::machinery::executor::{self, Process};
 use super::machinery::{Weather, dice, trace};
+use super::{Machine, World};
 
 /// A kind of fault: its name, how often it is drawn, and what it does. It lifts itself.
 type Fault = (&'static str, usize, fn(Rc<Storm>) -> LocalBoxFuture<'static, ()>);
@@ -31,30 +32,34 @@ macro_rules! faults {
     };
 }
 
-const FAULTS: &[Fault] = faults![
+/// Those that touch one node only.
+const LOCAL_FAULTS: &[Fault] = faults![
     crash: 6,
-    crash_controller: 2,
-    blackout: 1,
     clean_stop: 2,
     pause: 4,
     clock_jump: 2,
     isolation: 4,
-    split_brain: 3,
     broken_link: 4,
     stale_map: 3,
     late_step: 8,
-    bad_weather: 2,
-    registry_outage: 2,
-    registry_loss: 1,
-    registry_restore: 1,
     slow_disk: 2,
     stuck_flushes: 3,
     full_disk: 2,
     failing_disk: 2,
     rotting_disk: 2,
     blank_disk: 3,
-    double_loss: 2,
     old_disk: 3,
+];
+
+const WIDER_FAULTS: &[Fault] = faults![
+    crash_controller: 2,
+    blackout: 1,
+    split_brain: 3,
+    bad_weather: 2,
+    registry_outage: 2,
+    registry_loss: 1,
+    registry_restore: 1,
+    double_loss: 2,
     declared_loss: 1,
     growth: 1,
     drain: 3,
@@ -65,6 +70,8 @@ const FAULTS: &[Fault] = faults![
 /// The faults of one run.
 pub struct Storm {
     world: Rc<World>,
+    /// The one node that is struck, if the others are spared.
+    scapegoat: Option<NodeId>,
     ends_at: Duration,
     /// The longest that one fault lasts.
     longest_fault: Duration,
@@ -74,13 +81,8 @@ pub struct Storm {
 }
 
 impl Storm {
-    /// Rages for `duration`, and is done when every fault has been lifted.
+    /// Rages over the whole cluster for `duration`, and is done when every fault has been lifted.
     pub async fn rage(world: Rc<World>, duration: Duration) {
-        let share = dice::one_of([0.15, 0.3, 0.5, 1.0]);
-        let allowed: Vec<&Fault> = FAULTS.iter().filter(|_| dice::chance(share)).collect();
-        let weighted: Vec<_> = allowed.iter().flat_map(|&it| vec![it; it.1]).collect();
-        let longest_gap = dice::one_of([ms(1000), ms(3000), ms(8000)]);
-        let longest_fault = dice::one_of([ms(1000), ms(4000), ms(8000)]);
         if dice::chance(0.3) {
             tracing::info!(path = "runs that harm several disks at once");
             world.allowances.become_reckless();
@@ -93,10 +95,34 @@ impl Storm {
         };
         tracing::info!("{climate:?}");
         world.network.set_weather(climate);
-        let ends_at = executor::now() + duration;
-        let storm =
-            Rc::new(Self { world, ends_at, longest_fault, climate, casualty: Cell::new(None) });
+        let storm = Self { climate, ..Self::new(world.clone(), duration) };
+        storm.strike_with(LOCAL_FAULTS.iter().chain(WIDER_FAULTS)).await;
+        world.network.set_weather(world.layout.weather);
+    }
 
+    /// Likewise, but only over `node`, which the clients of the others should hardly notice.
+    pub async fn rage_over(node: NodeId, world: Rc<World>, duration: Duration) {
+        let storm = Self { scapegoat: Some(node), ..Self::new(world, duration) };
+        storm.strike_with(LOCAL_FAULTS.iter()).await;
+    }
+
+    fn new(world: Rc<World>, duration: Duration) -> Self {
+        Self {
+            scapegoat: None,
+            ends_at: executor::now() + duration,
+            longest_fault: dice::one_of([ms(1000), ms(4000), ms(8000)]),
+            climate: world.layout.weather,
+            casualty: Cell::new(None),
+            world,
+        }
+    }
+
+    async fn strike_with(self, faults: impl Iterator<Item = &Fault>) {
+        let share = dice::one_of([0.15, 0.3, 0.5, 1.0]);
+        let allowed = faults.filter(|_| dice::chance(share));
+        let weighted: Vec<_> = allowed.flat_map(|fault| vec![fault; fault.1]).collect();
+        let longest_gap = dice::one_of([ms(1000), ms(3000), ms(8000)]);
+        let storm = Rc::new(self);
         let mut raging = Vec::new();
         while let Some(&&(name, _, strike)) = dice::pick(&weighted) {
             storm.lull(dice::up_to(longest_gap)).await;
@@ -105,16 +131,20 @@ impl Storm {
                 executor::timeout(ms(500), storm.world.registry.next_change()).await;
                 storm.lull(dice::up_to(ms(20))).await;
             }
-            if executor::now() >= ends_at {
+            if executor::now() >= storm.ends_at {
                 break;
             }
             tracing::info!("{name}");
             trace::count(name);
             raging.push(Process::SIMULATOR.perform(strike(storm.clone())));
         }
-        storm.lull(duration).await;
+        storm.lull(Duration::MAX).await;
         join_all(raging).await;
-        storm.world.network.set_weather(storm.world.layout.weather);
+    }
+
+    /// The machine for a local fault to strike.
+    fn target(&self) -> Rc<Machine> {
+        self.scapegoat.map_or_else(|| self.world.any_machine(), |node| self.world.machine(node))
     }
 
     /// Waits for `duration`, but not beyond the storm's end.

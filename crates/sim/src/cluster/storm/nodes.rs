@@ -9,7 +9,7 @@ use crate::cluster::{Crash, Machine};
 
 impl Storm {
     pub(super) async fn crash(&self) {
-        self.crash_and_restart(&self.world.any_machine()).await;
+        self.crash_and_restart(&self.target()).await;
     }
 
     /// Strikes whoever holds the lease.
@@ -36,20 +36,20 @@ impl Storm {
     }
 
     pub(super) async fn clean_stop(&self) {
-        let machine = self.world.any_machine();
+        let machine = self.target();
         machine.stop().await;
         self.crash_and_restart(&machine).await;
     }
 
     pub(super) async fn pause(&self) {
-        let Some(life) = self.world.any_machine().life() else { return };
+        let Some(life) = self.target().life() else { return };
         life.process.pause();
         self.endure().await;
         life.process.resume();
     }
 
     pub(super) async fn clock_jump(&self) {
-        let Some(life) = self.world.any_machine().life() else { return };
+        let Some(life) = self.target().life() else { return };
         let jump = dice::up_to(ms(3_600_000));
         match dice::within(0..3) {
             0 => life.process.leap(jump / 100),

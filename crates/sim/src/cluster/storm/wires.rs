@@ -13,7 +13,7 @@ const STEPS: [&str; 10] =
 impl Storm {
     /// One node is cut off from the others, and perhaps from the registry.
     pub(super) async fn isolation(&self) {
-        let (node, from_registry) = (self.world.any_machine().id, dice::chance(0.5));
+        let (node, from_registry) = (self.target().id, dice::chance(0.5));
         let others = self.world.addresses().filter(|&other| other != REGISTRY || from_registry);
         let _cut = self.world.cut(node, others);
         self.endure().await;
@@ -32,20 +32,21 @@ impl Storm {
 
     /// One way between two parties, who each still reach everybody else.
     pub(super) async fn broken_link(&self) {
-        let [from, to] = [(); 2].map(|()| dice::pick(self.world.addresses()));
-        let _cut = self.world.cut_ways(from.zip(to));
+        let node = self.target().id;
+        let way = |other| dice::one_of([(node, other), (other, node)]);
+        let _cut = self.world.cut_ways(dice::pick(self.world.addresses()).map(way));
         self.endure().await;
     }
 
     /// One node hears of changes to the map only from its peers, and can make none.
     pub(super) async fn stale_map(&self) {
-        let _cut = self.world.cut(self.world.any_machine().id, [REGISTRY]);
+        let _cut = self.world.cut(self.target().id, [REGISTRY]);
         self.endure().await;
     }
 
     /// One step of one node's protocol is overtaken by all that the cluster does meanwhile.
     pub(super) async fn late_step(&self) {
-        let from = self.world.any_machine().id;
+        let from = self.target().id;
         let spared = dice::pick(self.world.addresses()).filter(|_| dice::chance(0.5));
         let step = dice::one_of(STEPS);
         let hold = self.world.network.hold(move |message| {
