@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use cairn_cluster::{Config, Upkeep};
 use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::dice;
 use cairn_sim::cluster::machinery::executor::{fail, now, sleep};
-use cairn_sim::cluster::machinery::{dice, trace};
 use cairn_sim::cluster::{Layout, Storm, WINDOW_BYTES, Workload, World, ms, script};
 use futures::future::{join, join_all};
 
@@ -49,11 +49,6 @@ async fn demand_service(world: &Rc<World>, node: NodeId, goes_on: &Cell<bool>) {
         if served.is_err() || took > LIMIT {
             fail(format!("a {what} of {name} at {node} took {took:?}, and gave {served:?}"));
         }
-        trace::count(if took > LIMIT / 10 {
-            "requests over a tenth of the limit"
-        } else {
-            "others"
-        });
         sleep(dice::up_to(ms(500))).await;
     }
 }
@@ -71,5 +66,5 @@ fn no_request_through_the_other_nodes_fails_or_takes_a_second() {
         Ok(())
     };
     let summary = campaign(300).run(|run| script(run, layout, scene).map(|it| it.counters));
-    println!("{}", summary.expect_no_violation());
+    summary.expect_no_violation();
 }

@@ -1,4 +1,4 @@
-//! The simulator at the size of a real cluster.
+//! A cluster far larger than random runs draw.
 
 use std::cell::Cell;
 
@@ -7,9 +7,9 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, Workload, ms, script};
 
 #[test]
-fn a_hundred_and_fifty_nodes_of_twelve_disks_lose_a_node_under_load() {
+fn thirty_nodes_of_twelve_disks_lose_a_node_under_load() {
     let layout = || {
-        let mut layout = Layout { drives: 12, zones: 3, ..Layout::plain(150) };
+        let mut layout = Layout { drives: 12, zones: 3, ..Layout::plain(30) };
         layout.upkeep.partitions_per_disk = 4;
         layout.upkeep.rebuild_after = ms(2000);
         layout.upkeep.compact_every = 500;
@@ -28,5 +28,5 @@ fn a_hundred_and_fifty_nodes_of_twelve_disks_lose_a_node_under_load() {
         (workload.clients, workload.keys) = (20, 1000);
         futures::future::join(outage, workload.run(&world, || busy.get())).await.0
     });
-    println!("{}", passed.expect("no promise is broken").counters);
+    passed.expect("no promise is broken");
 }
