@@ -2,6 +2,7 @@
 
 mod availability;
 mod counterexamples;
+mod late_news;
 mod rebuild;
 mod regressions;
 mod rules;
