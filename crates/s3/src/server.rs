@@ -66,7 +66,7 @@ impl Server {
                         stoppers.insert(connections.spawn(task).id(), stopper);
                     }
                     Err(error) => {
-                        tracing::warn!(%error, "cannot accept an S3 connection; check the open-file limit");
+                        tracing::warn!(%error, "cannot accept a connection; check `ulimit -n`");
                         sleep(Duration::from_millis(100)).await;
                     }
                 },

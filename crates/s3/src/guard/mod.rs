@@ -173,7 +173,7 @@ impl Guard {
             _ => return Err(s3_error!(InvalidArgument, "sign the request in only one way")),
         };
         claim.check(&self.config.region, now_s)?;
-        let secret = self.secret(claim.access_key).await?;
+        let secret = self.secret(claim.access_key()).await?;
         let chain = claim.verify(&head.query, &secret, &self.signing_keys)?;
 
         head.parts.headers.remove(AUTHORIZATION);

@@ -42,8 +42,6 @@ pub struct Claim<'a> {
     request: &'a Parts,
     /// The access key, a slash, and the scope.
     credential: &'a str,
-    pub access_key: &'a str,
-    scope: &'a str,
     timestamp: &'a str,
     signed_headers: &'a str,
     signature: &'a str,
@@ -63,12 +61,9 @@ impl<'a> Claim<'a> {
             value.ok_or_else(|| s3_error!(AuthorizationHeaderMalformed, "it lacks {name}"))
         };
         let credential = field("Credential=")?;
-        let (access_key, scope) = credential.split_once('/').unwrap_or_default();
         Ok(Self {
             request,
             credential,
-            access_key,
-            scope,
             signed_headers: field("SignedHeaders=")?,
             signature: field("Signature=")?,
             timestamp: header(X_AMZ_DATE)
@@ -98,12 +93,9 @@ impl<'a> Claim<'a> {
                 "X-Amz-Expires must be at most a week, which is {MAX_VALIDITY_S} seconds"
             ));
         };
-        let (access_key, scope) = credential.split_once('/').unwrap_or_default();
         Ok(Self {
             request,
             credential,
-            access_key,
-            scope,
             timestamp,
             signed_headers,
             signature,
@@ -112,12 +104,21 @@ impl<'a> Claim<'a> {
         })
     }
 
+    /// Whose secret it says it was made with.
+    pub fn access_key(&self) -> &str {
+        self.credential.split_once('/').unwrap_or_default().0
+    }
+
+    fn scope(&self) -> &str {
+        self.credential.split_once('/').unwrap_or_default().1
+    }
+
     /// Checks all that can be checked without the secret.
     pub fn check(&self, region: &str, now_s: i64) -> S3Result<()> {
         let signed_s = parse_timestamp(self.timestamp)
             .ok_or_else(|| s3_error!(AccessDenied, "write x-amz-date like 20300131T235959Z"))?;
         let day = &self.timestamp[..8];
-        if !self.scope.split('/').eq([day, region, "s3", "aws4_request"]) {
+        if !self.scope().split('/').eq([day, region, "s3", "aws4_request"]) {
             return Err(self.wrong_scope(day, region));
         }
         match (self.validity_s, now_s - signed_s) {
@@ -166,7 +167,7 @@ impl<'a> Claim<'a> {
         let key = self.signing_key(secret, keys);
         let is_signed = |path: &str| {
             let request_hash = self.hash_request(path, query);
-            let start = [ALGORITHM, self.timestamp, self.scope].map(str::as_bytes);
+            let start = [ALGORITHM, self.timestamp, self.scope()].map(str::as_bytes);
             signs(&key, &start, &[&hex(&request_hash)], self.signature.as_bytes())
         };
         // Most clients sign the path as they send it; the rest, as S3 would encode it.
@@ -177,7 +178,7 @@ impl<'a> Claim<'a> {
         Ok(self.payload_hash.starts_with("STREAMING-AWS4-HMAC").then(|| Chain {
             key,
             timestamp: self.timestamp.into(),
-            scope: self.scope.into(),
+            scope: self.scope().into(),
             previous: seed,
         }))
     }
@@ -188,7 +189,7 @@ impl<'a> Claim<'a> {
         }
         let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
         let first = keyed(format!("AWS4{secret}").as_bytes());
-        let steps = self.scope.split('/');
+        let steps = self.scope().split('/');
         let key =
             steps.fold(first, |key, step| keyed(&key.chain_update(step).finalize().into_bytes()));
         keys.0.insert(self.credential.into(), Arc::new((secret.into(), key.clone())));

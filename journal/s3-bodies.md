@@ -1,0 +1,39 @@
+# Taking in a large body: where to hash it, and how much of it to hold
+
+**The problem.** Every put needs an MD5, and most bring a SHA-256 and a CRC too. At about 2 µs a KiB,
+hashing a megabyte where it is read would keep that thread from thumbnails for milliseconds. And no
+node may grow by more than 128 MiB beyond its cache while 2 GB pass through it.
+
+## Where to hash
+
+Chosen by reasoning alone: the machine's load stayed between 50 and 150 on 32 cores, so no comparison
+of latencies would have meant anything.
+
+| Option | For | Against |
+|---|---|---|
+| Where it is read, yielding between blocks | No thread hop | Reading, hashing and sending one upload take turns on one core |
+| Always on another thread | One path | Two hops for a thumbnail that takes 30 µs to hash |
+| **In place up to 128 KiB, else on another thread, a batch behind** | Small puts never hop; the three stages overlap | Holds up to three batches |
+
+Decoding `aws-chunked` goes with the hashing, since signed chunks need a SHA-256 of their own. There
+are never more hashing threads than cores.
+
+## How much is held
+
+A 2,000,000,000-byte object, through boto3, on three nodes with 16 MiB of cache, so the limit is
+144 MiB. The figures are each node's peak resident memory less what it started with, in MiB. The
+first node takes the upload, the second serves the whole object and the third serves ranges.
+
+| | First | Second | Third |
+|---|---|---|---|
+| One put, batches of 512 KiB | 23 | 25 | 20 |
+| In parts, ten at a time, batches of 512 KiB (three runs) | 130, 121, 107 | 83, 70, 87 | 78, 78, 80 |
+| the same, `MALLOC_ARENA_MAX=1` | 101 | 36 | 34 |
+| the same, `MALLOC_MMAP_THRESHOLD_=131072` | 71 | 32 | 27 |
+| the same, with mimalloc (two runs) | 124, 132 | 74, 71 | 70, 73 |
+| **In parts, batches of 256 KiB** (two runs) | 104, 111 | 73, 71 | 69, 72 |
+
+Ten parts at once came too near the limit. Some 50 MiB of each figure is memory that has been freed
+and that the allocator keeps, as the two settings show. We guessed that mimalloc would keep less; it
+did not, so it stayed out. Halving the batch left 30 MiB to spare. Growth follows the number of
+uploads in flight, not their size; a pool of block buffers is what to try next.
