@@ -7,6 +7,7 @@ The front door compiled and passed its own tests before any client had touched i
 | `aws s3 sync` of a folder with an empty file in it | The next upload hung for a minute, and then failed for want of an ETag. The CLI sends `Expect: 100-continue` even with no body, hyper answers `200` at once, and the CLI's own copy of botocore then reuses that status line for the connection's next answer. | Close the connection after such a request. |
 | boto3, deleting a key with a carriage return | The batch's answer named another key: `s3s` writes the character bare, and XML parsers turn it into a line feed. | Escape it in every XML answer. |
 | `s3s-e2e` | User metadata that is not ASCII came back raw, where S3 encodes it. | Encode it too. |
+| The 2 GB put, on disks of 3 GiB | `EntityTooLarge`, twenty minutes after it had passed. The default extent had been halved to 2 MiB, which halves both a chunk and the number of chunks that an object may have: 1 GiB in all. | A disk of 2 GB or more gets extents of at least 4 MiB. |
 | Reading our own code again | A request that listed one 100 KiB header 50,000 times as signed would have had 5 GB hashed before its signature was found wrong. It needed only an access key's id, which every presigned URL shows. | Signed headers must be in order, once each. |
 
 The first took three tries to pin down in a test. One written with boto3 passed without the fix: its

@@ -37,9 +37,12 @@ pub struct Geometry {
 }
 
 impl Geometry {
-    /// For a real disk. Left to itself it makes 1,000 to 2,000 extents, of 1 to 128 MiB.
+    /// For a real disk. Left to itself it makes up to 2,000 extents, of 1 to 128 MiB.
     pub fn new(disk_bytes: u64, extent_bytes: Option<u32>) -> Self {
-        let fitting = (disk_bytes / 1024).clamp(MIB.into(), (128 * MIB).into());
+        // Smaller extents bound an object to 1 GiB (see `most_chunks`), and a disk with room for
+        // 2 GB must take that in one.
+        let least = if disk_bytes < 2_000_000_000 { MIB } else { 4 * MIB };
+        let fitting = (disk_bytes / 1024).clamp(least.into(), (128 * MIB).into());
         Self {
             disk_bytes,
             extent_bytes: extent_bytes.unwrap_or(1 << fitting.ilog2()),
