@@ -5,6 +5,7 @@ mod conformance;
 mod damage;
 mod fixture;
 mod full_disk;
+mod opening;
 mod recovery;
 mod requests;
 mod scale;

@@ -138,32 +138,22 @@ impl Search<'_, '_> {
         Ok(())
     }
 
-    /// The batch at `place`, with each section from whichever attempt found it intact.
+    /// The batch at `place`, read again for as long as it is not whole.
     async fn read_batch(
         &mut self,
         step: usize,
         place: Place,
         attempts: u8,
     ) -> Result<Option<Found>, OpenError> {
-        let mut best: Option<Found> = None;
-        for attempt in 0..attempts {
-            if attempt > 0 {
-                self.window.bytes.clear();
+        let mut found = self.parse_batch(step, place, true).await?;
+        for _ in 1..attempts {
+            if found.as_ref().is_some_and(Found::is_whole) {
+                break;
             }
-            let Some(mut batch) = self.parse_batch(step, place, attempt == 0).await? else {
-                continue;
-            };
-            if let Some(earlier) = best {
-                batch.chunks |= earlier.chunks;
-                batch.echo = batch.echo.or(earlier.echo);
-                batch.records = batch.records.or(earlier.records);
-            }
-            if batch.is_whole() {
-                return Ok(Some(batch));
-            }
-            best = Some(batch);
+            self.window.bytes.clear();
+            found = self.parse_batch(step, place, false).await?.or(found);
         }
-        Ok(best)
+        Ok(found)
     }
 
     async fn parse_batch(
