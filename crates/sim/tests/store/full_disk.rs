@@ -40,22 +40,6 @@ fn tombstones_for_keys_that_were_never_here_cannot_wedge_it() {
     assert_eq!(disk.put("k", 1, &body(0, 100_000)), Ok(Written::Applied));
 }
 
-#[test]
-fn an_idle_disk_builds_up_free_extents() {
-    let disk = Fixture::new(256);
-    let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
-    for n in 1..6_000 {
-        disk.put(rng.random_range(0..1_000), n, &body(n, 4_000)).unwrap();
-    }
-    disk.settle();
-    let busy = disk.store.stats().free_extents;
-    (0..3).for_each(|_| disk.tick());
-    let idle = disk.store.stats();
-    assert!(idle.free_extents > busy * 3 / 2, "{busy} and then {}", idle.free_extents);
-    disk.tick();
-    assert_eq!(disk.store.stats().moved_bytes, idle.moved_bytes);
-}
-
 /// Tiny objects are the hard case: moving one takes more room in the log and the index than it
 /// has itself. Quick crashes add half-finished moves and merges.
 #[test]

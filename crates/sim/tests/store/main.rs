@@ -6,6 +6,7 @@ mod damage;
 mod fixture;
 mod full_disk;
 mod opening;
+mod reclamation;
 mod recovery;
 mod requests;
 mod scale;

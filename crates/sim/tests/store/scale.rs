@@ -118,5 +118,6 @@ fn f2_the_scheduler_takes_no_more_steps_for_a_write_at_depth_20_000_than_at_200(
         (after.graph_steps - before.graph_steps) as f64 / (after.writes - before.writes) as f64
     });
     println!("steps for each write: {steps_per_write:.2?}");
+    assert!(steps_per_write[0] > 5.0, "steps are counted");
     assert!(steps_per_write.iter().all(|steps| *steps < 1.1 * steps_per_write[0]));
 }
