@@ -74,8 +74,8 @@ struct Forger<'a> {
     spare: Place,
 }
 
-/// `image`, which must be sound, with `edits` made.
-pub fn forge(image: Image, edits: &[Edit]) -> Image {
+/// `image`, which must be sound, with `edits` made, and with whatever `tamper` does.
+pub fn forge(image: Image, edits: &[Edit], tamper: impl FnOnce(&mut Manifest)) -> Image {
     let mut root = Root::decode(&image.read(0, root::COPY_BYTES)).unwrap();
     let spare = Place::start_of(ExtentId(GEOMETRY.extents() - 1));
     let mut forger = Forger { image, edits, spare };
@@ -85,6 +85,7 @@ pub fn forge(image: Image, edits: &[Edit]) -> Image {
     forger.log(manifest.log);
     let mut directories: Vec<_> = manifest.runs.iter_mut().flatten().collect();
     forger.index(&mut directories);
+    tamper(&mut manifest);
     root.manifest = vec![forger.store(Part::Manifest, (0, 1), codec::encode(&manifest))];
     let root = forger.edit(Part::Root, (0, 1), codec::encode(&root));
     for offset in root::area_offsets(GEOMETRY.disk_bytes) {

@@ -83,7 +83,7 @@ fn damaged_disks() {
 fn forged_disks() {
     let inputs = bolero::check!().with_iterations(QUICK_RUNS).with_type::<(u8, [Edit; 4])>();
     inputs.for_each(|(choice, edits)| {
-        exercise_forgery(Specimen::pick(*choice), &edits[..=usize::from(choice / 64)]);
+        exercise_forgery(Specimen::pick(*choice), &edits[..=usize::from(choice / 64)], |_| {});
     });
 }
 
@@ -93,14 +93,23 @@ fn no_zeroed_number_in_a_manifest_or_a_directory_does_harm() {
     for (part, runs) in [(Part::Manifest, 1), (Part::Directory, 4)] {
         for specimen in &Specimen::all()[2..] {
             for (nth, at) in (0..runs).flat_map(|nth| (0..200).map(move |at| (nth, at))) {
-                exercise_forgery(specimen, &[Edit::zero(part, nth, at)]);
+                exercise_forgery(specimen, &[Edit::zero(part, nth, at)], |_| {});
             }
         }
     }
 }
 
-fn exercise_forgery(specimen: &Specimen, edits: &[Edit]) {
-    let rig = Rig::new(forge::forge(specimen.image.clone(), edits));
+#[test]
+fn an_extent_that_is_counted_as_live_and_holds_nothing_is_not_reclaimed_for_ever() {
+    exercise_forgery(Specimen::pick(1), &[], |manifest| {
+        manifest.usages[30].live_bytes = 100;
+        // An index this large leaves reclamation short of room, whatever it does.
+        manifest.tally.bytes = 1 << 30;
+    });
+}
+
+fn exercise_forgery(specimen: &Specimen, edits: &[Edit], tamper: impl FnOnce(&mut Manifest)) {
+    let rig = Rig::new(forge::forge(specimen.image.clone(), edits, tamper));
     if let Ok((store, _)) = rig.start(Start::Existing) {
         rig.exercise(&store);
     }
@@ -110,7 +119,7 @@ fn exercise_forgery(specimen: &Specimen, edits: &[Edit]) {
 #[test]
 fn a_forgery_that_changes_nothing_passes_for_the_original() {
     for specimen in Specimen::all() {
-        let forged = forge::forge(specimen.image.clone(), &[]);
+        let forged = forge::forge(specimen.image.clone(), &[], |_| {});
         assert!(forged.written().ne(specimen.image.written()));
         let rig = Rig::new(forged);
         let (store, _) = rig.start(Start::Existing).unwrap();

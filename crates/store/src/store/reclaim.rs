@@ -8,7 +8,7 @@
 //! An extent is reset when its count of needed bytes reaches zero, and for no other reason: if a
 //! sweep ever missed a chunk, the result would be an extent that stays, not one that goes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use cairn_disk::Buffer;
 
@@ -61,6 +61,8 @@ pub struct Reclaim {
     forced: bool,
     /// Nothing was worth reclaiming, after this many checkpoints and released bytes.
     barren_at: Option<(u64, u64)>,
+    /// Extents that the disk counts as live although nothing points into them. No sweep can help.
+    miscounted: BTreeSet<ExtentId>,
 }
 
 impl Reclaim {
@@ -152,6 +154,11 @@ impl Store {
                 self.reclaim.victims_left -= 1;
                 self.reclaim.forced = false;
                 self.stats.reclaimed_extents += 1;
+                let survey = self.reclaim.sweeper.survey.iter();
+                let chunk = survey.flat_map(|it| it.chunks_from(Place::start_of(victim))).next();
+                if chunk.is_none() && self.medium.extents[victim].usage.live_bytes > 0 {
+                    self.reclaim.miscounted.insert(victim);
+                }
                 self.begin_sweep(Purpose::Reclaim, victim);
                 true
             }
@@ -210,6 +217,7 @@ impl Store {
         let gains =
             |extent: &Extent| (1..geometry.packed_bytes().into()).contains(&extent.needed_bytes());
         let sealed = extents.filter(|&id| table[id].role == Role::Sealed && gains(&table[id]));
+        let sealed = sealed.filter(|id| !self.reclaim.miscounted.contains(id));
         let mut ranked: Vec<_> = sealed.map(|id| (score(&table[id]), id)).collect();
         ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
         ranked.into_iter().map(|(_, id)| id).collect()
