@@ -3,7 +3,7 @@
 ## io_uring or threads
 
 Both had to be built, since containers often forbid io_uring. The question was which to prefer.
-`cargo run --release --example interfaces` measures them on one 256 MiB file, submitting from a thread
+`cargo run --release -p cairn-disk --example interfaces` measures them on one 256 MiB file, submitting from a thread
 that is not the disk's. These are medians of three alternating runs (range in brackets), in the
 optimized dev profile, on ext4 on a virtual disk. The machine was busy with builds (load 8 to 10 on 32
 cores). CPU is that of the whole process, the submitter included.

@@ -1,4 +1,5 @@
-//! Measures the ways of driving a real disk: `cargo run --release --example interfaces -- FOLDER`.
+//! Measures the ways of driving a real disk:
+//! `cargo run --release -p cairn-disk --example interfaces -- FOLDER`.
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use cairn_disk::{Options, Profile};
 use cairn_store::{Config, Handle, Key};
 use futures::executor::block_on;
+use indicatif::ProgressBar;
 use rand::Rng;
 
 use crate::workload::{GIB, KIB, MIB, closed_loop, format, get, put, reopen, rng};
@@ -64,8 +65,9 @@ pub fn restart(path: &Path, hdd: bool) -> Result<()> {
         print!("  {:?}: a get and a put served in {:.2?}", options.profile, started.elapsed());
         audit(&store).await?;
         println!(
-            ", all resident in {:.1?}; the process grew by {:.1} bytes an object",
+            ", all resident in {:.1?}; {:.1} bytes an object, {:.1} with all else in the process",
             started.elapsed(),
+            store.stats().index_memory_bytes as f64 / RESIDENT_OBJECTS as f64,
             (resident_bytes()? - memory_before) as f64 / RESIDENT_OBJECTS as f64
         );
         Ok(())
@@ -104,7 +106,13 @@ pub fn huge(path: &Path, objects: u64) -> Result<()> {
 
 async fn load(store: &Handle, objects: u64) -> Result<()> {
     let started = Instant::now();
-    closed_loop(0..objects, 4096, |object| put(store, object, 1, TINY_BYTES)).await?;
+    let progress = ProgressBar::new(objects);
+    closed_loop(0..objects, 4096, |object| {
+        progress.inc(1);
+        put(store, object, 1, TINY_BYTES)
+    })
+    .await?;
+    progress.finish_and_clear();
     let stats = store.stats();
     println!(
         "  loaded at {:.0} puts/s, writing {} bytes for each; {} runs",

@@ -1,4 +1,4 @@
-//! Measures the store of one disk: `cargo run --release --example store-bench`.
+//! Measures the store of one disk: `cargo run --release -p cairn-store --example store-bench`.
 //!
 //! Counts, and times on the `hdd` profile, come from a simulated disk in simulated time, and so
 //! are the same on every machine. Throughput, memory and restarts are measured on a real file.
@@ -38,7 +38,8 @@ enum Section {
     HardDisk,
     /// Memory and restart with 5 million objects. Needs 4 GB of disk.
     Index,
-    /// 45 million objects with a cache a tenth of the index's size. Needs 25 GB of disk.
+    /// 45 million objects with a cache a tenth of the index's size. Needs 25 GB of disk, and
+    /// half an hour.
     HugeIndex {
         #[arg(long, default_value_t = 45_000_000)]
         objects: u64,
