@@ -22,7 +22,7 @@ const OPTIONS: Options = Options {
     profile: Profile::Native,
     interface: cairn_disk::Interface::Auto,
 };
-/// A little under a tenth of what an object takes in the index.
+/// An object takes 67 in the index.
 const SMALL_CACHE_BYTES_PER_OBJECT: u64 = 7;
 const SAMPLES: u64 = 100_000;
 

@@ -39,7 +39,7 @@ enum Section {
     /// Memory and restart with 5 million objects. Needs 4 GB of disk.
     Index,
     /// 45 million objects with a cache a tenth of the index's size. Needs 25 GB of disk, and
-    /// half an hour.
+    /// about 40 minutes.
     HugeIndex {
         #[arg(long, default_value_t = 45_000_000)]
         objects: u64,
