@@ -104,4 +104,4 @@ writes per flush and bytes in flight. The shares are medians, for one upload and
 The first profile was full of page faults: each batch's buffer came fresh from the kernel and went back.
 The pool removed those, and what remains on the submitting thread is checksums and one copy, about
 0.15 s for a gigabyte. But the last two rows are the same code, so the noise is larger than the gap to the
-target, and whenever `fio` was fast we were well under 80% of it. This needs a quiet machine.
+target, and in the run where `fio` was faster we were well under 80% of it. This needs a quiet machine.
