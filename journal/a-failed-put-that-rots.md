@@ -21,4 +21,6 @@ members are asked first. If two lack v2, or one with no mark against it does, v2
 partition and voids it. Otherwise the loss is real, and is passed on. Both outcomes have a test.
 
 The price is that the seal refuses the few commits in flight on that partition, with a 503. One case stays ambiguous and is resolved toward the
-error: the second member is gone for good and the third has crashed or is behind.
+error: the second member is gone for good and the third has crashed or is behind. At first the loss was then written over the last good copy
+of v1. Now v1's chunks are first linked to a second key in the same partition, which rounds copy like any other and a "possibly stale" get reads.
+Leaving v1 in place on one member was the other way; but that member would count as synced, and could be promoted and serve v1 as current.

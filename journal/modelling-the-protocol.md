@@ -86,7 +86,7 @@ search did, and none of it in the rules themselves.
   closed, but a key on which the disks disagreed was settled by an ordinary read, which does not. A put that
   was waiting for room on its second disk was acknowledged, and its bucket removed. A test showed both succeed.
 - *The saved map could miss two moves*, and so name no disk with the latest writes. A disk now saves it
-  before it copies a partition. What is left of that window is the last of the documented limits.
+  before it copies a partition. What was left of that window was closed later: a joining disk saves it before it takes a write.
 - *A read of the index that has to wait* runs against the index as it is afterwards, when the disk may have
   left the partition and forgotten the key. It now checks the fence again before it reports absence. We did
   not reproduce this one, and it has no test.

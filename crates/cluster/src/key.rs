@@ -4,6 +4,7 @@
 //! object   bucket (8) | depth (1) | 0 | name
 //! upload   bucket (8) | depth (1) | 1 | name | 0 | upload id (16)
 //! part     bucket (8) | depth (1) | 2 | name | 0 | upload id (16) | number (2)
+//! salvage  bucket (8) | depth (1) | 3 | name
 //! local    zeros  (8) | anything
 //! ```
 //!
@@ -33,6 +34,8 @@ pub enum Kind {
     Upload = 1,
     /// One part of such an upload.
     Part = 2,
+    /// The last good value of an object whose newer version has no good copy.
+    Salvage = 3,
 }
 
 /// A replicated key, taken apart.
@@ -58,6 +61,7 @@ impl<'a> Parsed<'a> {
             0 => (Kind::Object, 0),
             1 => (Kind::Upload, UPLOAD_TAIL_BYTES),
             2 => (Kind::Part, PART_TAIL_BYTES),
+            3 => (Kind::Salvage, 0),
             _ => return None,
         };
         let (name, tail) = rest.split_at(rest.len().checked_sub(tail_bytes)?);
@@ -112,15 +116,18 @@ pub(crate) fn upload(bucket: &Bucket, name: &str, id: UploadId) -> Result<Key, E
 
 /// Where a part of the upload recorded at `upload` is kept.
 pub(crate) fn part(upload: &[u8], number: u16) -> Key {
-    let mut key = [upload, &number.to_be_bytes()].concat();
-    key[HEAD_BYTES - 1] = Kind::Part as u8;
-    key.into()
+    as_kind(&[upload, &number.to_be_bytes()].concat(), Kind::Part)
 }
 
 /// Where the upload is recorded that `part` belongs to.
 pub(crate) fn upload_of(part: &[u8]) -> Key {
-    let mut key = part[..part.len() - 2].to_vec();
-    key[HEAD_BYTES - 1] = Kind::Upload as u8;
+    as_kind(&part[..part.len() - 2], Kind::Upload)
+}
+
+/// `key`, but of another kind.
+pub(crate) fn as_kind(key: &[u8], kind: Kind) -> Key {
+    let mut key = key.to_vec();
+    key[HEAD_BYTES - 1] = kind as u8;
     key.into()
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::{ArcSwap, Guard};
@@ -33,6 +34,8 @@ pub struct Node {
     pub(crate) follower: Arc<Follower>,
     /// Who answers questions about upkeep.
     pub(crate) host: OnceLock<Weak<Host>>,
+    /// The epoch of the host's archived map; zero until that has partitions.
+    pub(crate) archived: AtomicU64,
     asking_around: tokio::sync::Mutex<()>,
     replicas: ArcSwap<BTreeMap<DiskId, Arc<Replica>>>,
 }
@@ -49,6 +52,8 @@ impl Node {
             absentees: Absentees::default(),
             follower,
             host: OnceLock::new(),
+            // Without a host there is no archive to wait for.
+            archived: AtomicU64::new(u64::MAX),
             asking_around: tokio::sync::Mutex::new(()),
             replicas: ArcSwap::default(),
             env,

@@ -36,6 +36,8 @@ pub struct Members {
     pub partition: PartitionId,
     /// The partition's epoch. All the answers that make one quorum must come from the same.
     pub epoch: Epoch,
+    /// When its seats or its move last changed.
+    pub seated_at: Epoch,
     /// Client commits with versions from epochs before this one are refused.
     pub seal: Epoch,
     /// Tombstones with versions from epochs before this one equal absence.
@@ -91,6 +93,7 @@ impl Map {
         Some(Members {
             partition: id,
             epoch,
+            seated_at: partition.seated_at,
             seal: if self.obeys(Rule::Seal) { partition.seal } else { Epoch(0) },
             floor: partition.floor,
             doubt: partition.doubt,

@@ -311,7 +311,8 @@ fn both_halves_of_a_split_inherit_marks_moves_and_the_seal() {
     let (round, before) = (cluster.copy(A, &[B, C]), cluster.members());
     cluster.make(Change::Split { count: 1 });
     for partition in [P, PartitionId(1)] {
-        let inherited = Members { partition, epoch: cluster.0.epoch(), ..before.clone() };
+        let epoch = cluster.0.epoch();
+        let inherited = Members { partition, epoch, seated_at: epoch, ..before.clone() };
         assert_eq!(cluster.0.members(partition), Some(inherited));
     }
     assert_eq!(cluster.0.moving().count(), 2);

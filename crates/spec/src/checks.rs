@@ -34,9 +34,6 @@ pub enum Limit {
     RollBackUnnoticed,
     /// Two disks that were declared lost are still serving.
     TwoFalseLosses,
-    /// The registry was rebuilt without a move, whose joining disk had taken a write before it could
-    /// save the map.
-    UnrecordedJoin,
 }
 
 impl World {
@@ -59,14 +56,8 @@ impl World {
             Some(Limit::UnacknowledgedWriteLost)
         } else if past.roll_backs > 1 || (past.merged && unvouched) {
             Some(Limit::RollBackUnnoticed)
-        } else if past.declarations > 1 {
-            Some(Limit::TwoFalseLosses)
         } else {
-            let unrecorded = |disk| {
-                self[disk].durable.is_some()
-                    && self.current.disk(disk).takes(self.current.partition)
-            };
-            Disk::ALL.into_iter().any(unrecorded).then_some(Limit::UnrecordedJoin)
+            (past.declarations > 1).then_some(Limit::TwoFalseLosses)
         }
     }
 

@@ -157,6 +157,7 @@ impl World {
     pub(crate) fn reach(&mut self, disk: Disk, view: &View) -> Option<&mut Replica> {
         (view.usable.contains(disk) && self.admits(disk, view.epoch)).then(|| {
             self[disk].epoch = self[disk].epoch.max(view.epoch);
+            self.save_map_if_new(disk);
             &mut self[disk]
         })
     }
@@ -170,8 +171,16 @@ impl World {
     fn straggle(&mut self, disk: Disk, which: usize) -> Option<()> {
         let straggler = *self[disk].stragglers.get(which)?;
         self[disk].epoch = self[disk].epoch.max(straggler.sent_in);
+        self.save_map_if_new(disk);
         self[disk].receive(Some(straggler.record));
         Some(())
+    }
+
+    /// A disk takes nothing of a partition until its node has saved a map that says it may.
+    fn save_map_if_new(&mut self, disk: Disk) {
+        if self.archive.as_ref().is_some_and(|it| it.disk(disk).takes(it.partition)) {
+            self.save_map(self.current.clone());
+        }
     }
 
     fn drop_tombstone(&mut self, disk: Disk) -> Option<()> {

@@ -197,9 +197,13 @@ fn a_rebuilt_registry_knows_of_the_disks_that_took_over() {
 
 #[test]
 fn a_rebuilt_registry_does_not_trust_a_promotion_that_writes_may_have_followed() {
-    let lost = Story::writing(Request::Put, None).then([Destroy(A), Destroy(B)].map(Fault));
-    let reseated = lost.round(C, &[]).then([Archive, Reseat(set(&[D, E]))]);
-    reseated.then([Store(0, D), Store(0, E), Deliver(0, C), Fault(Refound)]).ends_with(ERROR);
+    let reseated = || {
+        let lost = Story::writing(Request::Put, None).then([Destroy(A), Destroy(B)].map(Fault));
+        lost.round(C, &[]).then([Archive, Reseat(set(&[D, E]))])
+    };
+    reseated().then([Fault(Refound)]).ends_with(ERROR);
+    // The newcomers save the map before they take a write, so that one is not even in doubt.
+    reseated().then([Store(0, D), Store(0, E), Deliver(0, C), Fault(Refound)]).ends_with(NEW);
 }
 
 /// Client 1 has read client 0's put from A and B. C has not heard of it.
@@ -238,12 +242,9 @@ fn limit_two_disks_that_are_wrongly_declared_lost_go_on_answering_a_node_that_la
 }
 
 #[test]
-fn limit_a_write_to_a_joining_disk_that_a_rebuilt_registry_never_heard_of_can_return() {
+fn a_rebuilt_registry_knows_of_a_joining_disk_that_has_taken_a_write() {
     let joining = Story::new(&[Request::Put, Request::Delete], None).then([Fault(Move(A, D))]);
-    let forgotten = joining.then([Ask(0, B), Ask(0, C), Store(0, D), Fault(Refound)]);
-    assert_eq!(forgotten.world.limit(), Some(Limit::UnrecordedJoin));
-    let synced = forgotten.round(A, &[B, C]).round(B, &[A, C]).round(C, &[A, B]);
-    let read = synced.then([Ask(1, A), Ask(1, B), Store(1, A), Store(1, B), Store(1, C)]);
-    let story = read.raise_floor().then([Fault(Move(A, D))]);
-    assert!(story.world.readable().contains(&NEW));
+    let rebuilt = joining.then([Ask(0, B), Ask(0, C), Store(0, D), Fault(Refound)]);
+    let synced = rebuilt.round(A, &[B, C]).round(B, &[A, C]).round(C, &[A, B]).round(D, &[B, C]);
+    assert_eq!((synced.world.limit(), synced.world.violation()), (None, None));
 }

@@ -12,6 +12,7 @@ use super::Body;
 use super::attempts::{Access, Attempts};
 use super::inquiry::{Finding, Goal, Inquiry};
 use super::tally::version;
+use crate::replica::is_damaged;
 use crate::{ByteRange, Error, Node, ObjectInfo, Read, key};
 
 /// An object that is being read.
@@ -34,7 +35,23 @@ impl Node {
         name: &str,
         read: Read,
     ) -> Result<Object, Error> {
-        self.open(key::object(bucket, name)?, read).await
+        let key = key::object(bucket, name)?;
+        if read.possibly_stale
+            && let Some(salvaged) = Box::pin(self.open_salvage(&key, read)).await
+        {
+            return Ok(salvaged);
+        }
+        self.open(key, read).await
+    }
+
+    /// The value before, if the key's own has no good copy and that one was kept.
+    async fn open_salvage(self: &Arc<Self>, key: &Key, read: Read) -> Option<Object> {
+        match self.inquire(key, Goal::Stat).await {
+            Ok(finding) if finding.holding.as_ref().is_some_and(is_damaged) => {}
+            Err(Error::Damaged) => {}
+            _ => return None,
+        }
+        self.open(key::as_kind(key, key::Kind::Salvage), read).await.ok()
     }
 
     pub(super) async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
@@ -76,7 +93,7 @@ impl Node {
     }
 
     /// What a key holds, without reading any disk.
-    pub(super) async fn stat(
+    pub(crate) async fn stat(
         self: &Arc<Self>,
         key: &Key,
         possibly_stale: bool,

@@ -43,7 +43,7 @@ impl Node {
         self.erase(&key::object(bucket, name)?).await
     }
 
-    pub(super) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
+    pub(crate) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
         self.write(key, Content::Tombstone, 0).await.map(drop)
     }
 

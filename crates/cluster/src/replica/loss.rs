@@ -45,6 +45,7 @@ impl Node {
         let object = damaged.object.ok_or(Refusal::Missing)?;
         let (version, attributes) = (damaged.version, object.attributes);
         let header = Header { key: key.clone(), version, attributes, metadata: Bytes::new() };
+        self.salvage(replica, &route, key, version).await?;
         let put_lost = |_: &Route| replica.store.put_lost(header, object.size_bytes);
         self.visit(replica, &route)?.admit(key, put_lost).await?.await?;
         tracing::error!(path = "loss-copied", "no replica has a good copy of {key:?}");

@@ -7,13 +7,15 @@ mod loss;
 mod pace;
 mod read;
 mod repair;
+mod salvage;
 mod scan;
 mod sweep;
 mod write;
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
-use cairn_map::{DiskId, Epoch, NodeId, Rule};
+use cairn_map::{DiskId, Epoch, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Stat, Version};
 use parking_lot::RwLock;
 
@@ -140,14 +142,18 @@ impl Visit<'_> {
     /// admitted in an epoch is in the store before a round of a later epoch looks there.
     async fn admit<T>(&self, key: &[u8], submit: impl FnOnce(&Route) -> T) -> Result<T, Refusal> {
         loop {
-            let wanted = {
+            let standing = {
                 let _fence = self.replica.fence.read();
                 match self.check(key)? {
                     Standing::Level(route) => return Ok(submit(&route)),
-                    Standing::Lagging(wanted) => wanted,
+                    standing => standing,
                 }
             };
-            self.catch_up(wanted).await?;
+            match standing {
+                Standing::Lagging(wanted) => self.catch_up(wanted).await?,
+                Standing::Unarchived(wanted) => self.archive(wanted).await?,
+                Standing::Level(_) => {}
+            }
         }
     }
 
@@ -166,7 +172,14 @@ impl Visit<'_> {
             return Err(Refusal::Unreachable);
         }
         // A disk that is not a member knows nothing of the key, which is not to say it is absent.
-        route.seat_of(self.replica.disk).ok_or(Refusal::Unreachable)?;
+        let seat = route.seat_of(self.replica.disk).ok_or(Refusal::Unreachable)?;
+        // A registry rebuilt from the nodes must know of every disk that has keys of a partition.
+        // Otherwise they would never be forgotten, and could outlast their own tombstones.
+        let archived = Epoch(self.node.archived.load(Relaxed));
+        let may_be_new = seat == REPLICAS || !route.disks[seat].votes || archived == Epoch(0);
+        if may_be_new && archived < route.seated_at {
+            return Ok(Standing::Unarchived(route.seated_at));
+        }
         // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not.
         if key::bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket)) {
             return Err(Refusal::Stale(map.epoch()));
@@ -177,6 +190,11 @@ impl Visit<'_> {
     async fn catch_up(&self, epoch: Epoch) -> Result<(), Refusal> {
         let caught_up = Box::pin(self.node.catch_up(epoch)).await;
         caught_up.then_some(()).ok_or(Refusal::Unreachable)
+    }
+
+    async fn archive(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let host = self.node.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
+        Box::pin(host.archive_through(epoch)).await.map_err(|_| Refusal::Unreachable)
     }
 
     /// The key's version, once all that was admitted in earlier epochs has been written.
@@ -217,6 +235,8 @@ enum Standing {
     Level(Route),
     /// It needs this epoch before it can tell.
     Lagging(Epoch),
+    /// It is level, but must first save a map of this epoch.
+    Unarchived(Epoch),
 }
 
 /// A tombstone below the floor is as good as gone, and other replicas may have dropped it.

@@ -1,5 +1,5 @@
 //! Removing what nobody will ask for again: idle leases, the keys of deleted buckets, abandoned
-//! uploads, and parts that outlived their upload.
+//! uploads, parts that outlived their upload, and salvaged values that have been replaced.
 
 use std::sync::Arc;
 
@@ -55,6 +55,10 @@ impl Node {
                     forgotten.push(replica.store.forget(key.clone(), stat.version));
                 } else if parsed.kind == Kind::Object {
                     next = next.map(|next| next.max(key::beyond(&key[..key::HEAD_BYTES])));
+                } else if parsed.kind == Kind::Salvage {
+                    if stat.object.is_some() {
+                        self.review_salvage(replica, &key, stat.version).await;
+                    }
                 } else if last_upload != parsed.upload() && stat.object.is_some() {
                     last_upload = parsed.upload();
                     self.review_upload(&key, &stat).await;

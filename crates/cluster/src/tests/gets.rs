@@ -195,6 +195,36 @@ async fn an_acknowledged_put_whose_copies_all_rot_never_reads_as_the_value_befor
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_value_before_a_lost_one_can_be_had_as_possibly_stale_until_the_key_is_written() {
+    let config = Config { sweep_every: Duration::from_secs(5), ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    let (before, lost) = (body(1, 3 * WINDOW), body(2, 1000));
+    stage.put("k", &before).await.unwrap();
+    stage.down(&[3]);
+    stage.put("k", &lost).await.unwrap();
+    stage.obstruct(&[]);
+    stage.rot(1, &lost[100..116]);
+    stage.change(Change::LoseDisk { disk: DiskId(2), loss: Loss::Failed }).await;
+    assert_eq!(stage.get("k").await, Err(Error::Damaged));
+
+    let (node, key) = (&stage.nodes[2], key::object(&stage.bucket, "k").unwrap());
+    node.copy_loss(&node.replicas()[0], &key, DiskId(1)).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    assert_eq!(stage.get("k").await, Err(Error::Damaged));
+    let read = crate::Read { range: crate::ByteRange::ALL, possibly_stale: true };
+    let (mut object, mut bytes) = (node.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
+    while let Some(piece) = object.body.next().await.unwrap() {
+        bytes.extend(piece);
+    }
+    assert_eq!(bytes, before);
+
+    node.delete(&stage.bucket, "k").await.unwrap();
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let kept = stage.store(3).stat(key::as_kind(&key, key::Kind::Salvage)).await.unwrap();
+    assert!(kept.is_some_and(|stat| stat.object.is_none()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hot_key_is_served_by_its_coordinator_and_still_checked() {
     let config = Config { cache_bytes: 1 << 20, ..Stage::config() };
     let stage = Stage::with(3, vec![[1, 2, 3]], config).await;

@@ -1,11 +1,14 @@
 //! Each node's own durable copy of what it keeps in the registry: the map, and its flush counts.
 //!
 //! The map is what notices a registry that was restored from a backup, and what a lost one is rebuilt
-//! from. It may lag, but a node saves it before destroying anything on the map's word. So the
-//! newest copy in the cluster never counts on data that is gone.
+//! from. It may lag, but a node saves it before destroying anything on the map's word, and
+//! before taking keys of a partition that is new to it. So the newest copy in the cluster never
+//! counts on data that is gone, nor is ignorant of data that is there.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use cairn_map::registry::Snapshot;
-use cairn_map::{DiskId, Epoch};
+use cairn_map::{DiskId, Epoch, Map};
 use futures::future::BoxFuture;
 
 use super::Host;
@@ -35,13 +38,30 @@ pub trait Archive: Send + Sync + 'static {
 
 impl Host {
     /// Done when the archived map is of `epoch` or later.
-    pub(super) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
+    pub(crate) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
         let mut archived = self.archived.lock().await;
         if *archived < epoch {
-            let snapshot = self.follower().snapshot();
-            let saved = snapshot.position.epoch;
-            self.archive.save(snapshot).await?;
-            *archived = saved;
+            let (position, map) = self.follower().head();
+            self.archive.save(Snapshot { position, map: map.encode() }).await?;
+            *archived = position.epoch;
+            self.note_archived(Some(&map));
+        }
+        Ok(())
+    }
+
+    /// Lets the replicas take the writes that were waiting for `map` to be saved.
+    pub(super) fn note_archived(&self, map: Option<&Map>) {
+        let placed = map.filter(|map| map.partition_count() > 0);
+        self.node.archived.store(placed.map_or(0, |map| map.epoch().0), Relaxed);
+    }
+
+    pub(super) async fn archive_flush_counts(&self) -> Result<(), String> {
+        let mut saved = self.archived_flush_counts.lock().await;
+        let disks = self.report().disks.into_iter();
+        let counts: FlushCounts = disks.map(|it| (it.disk, it.flush_count)).collect();
+        if counts != *saved {
+            self.archive.save_flush_counts(counts.clone()).await?;
+            *saved = counts;
         }
         Ok(())
     }
@@ -49,15 +69,9 @@ impl Host {
     /// The counts in the registry catch a whole machine that goes back in time. These catch a disk
     /// that does so while the registry is down, or before it is lost.
     pub(super) async fn keep_flush_counts(&self) {
-        let mut saved = FlushCounts::new();
         loop {
             self.sleep(self.upkeep.report_every).await;
-            let disks = self.report().disks.into_iter();
-            let counts: FlushCounts = disks.map(|it| (it.disk, it.flush_count)).collect();
-            if counts != saved {
-                self.persist(|| self.archive.save_flush_counts(counts.clone())).await;
-                saved = counts;
-            }
+            self.persist(|| self.archive_flush_counts()).await;
         }
     }
 
@@ -69,10 +83,7 @@ impl Host {
             epoch = map.epoch();
             drop(map);
             self.persist(|| self.archive_through(epoch)).await;
-            // A registry rebuilt without the first placement would look for every key in the wrong
-            // place, so that does not wait its turn.
-            let placed = self.follower().until(|map| periods == 0 && map.partition_count() > 0);
-            self.node.env.runtime.within(self.upkeep.report_every * periods.max(1), placed).await;
+            self.sleep(self.upkeep.report_every * periods.max(1)).await;
         }
     }
 }

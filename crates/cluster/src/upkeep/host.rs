@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::disk::{Bay, ServingDisk};
 use super::latch::Latch;
-use super::{Archive, DiskReport, DiskSpec, Upkeep};
+use super::{Archive, DiskReport, DiskSpec, FlushCounts, Upkeep};
 use crate::follower::{Follower, ProposeError};
 use crate::{Config, Env, Node};
 
@@ -52,6 +52,7 @@ pub struct Host {
     pub(super) archive: Arc<dyn Archive>,
     /// The epoch of the archived map. Held while it is saved.
     pub(super) archived: tokio::sync::Mutex<Epoch>,
+    pub(super) archived_flush_counts: tokio::sync::Mutex<FlushCounts>,
     pub(super) phase: Latch<Phase>,
     /// By path.
     pub(super) bays: Latch<BTreeMap<String, Bay>>,
@@ -81,11 +82,14 @@ impl Host {
     /// so that a lost registry can be rebuilt from nodes that have restarted since.
     pub async fn start(env: Env, config: Config, setup: Setup) -> Result<Arc<Self>, StartError> {
         let Setup { name, zone, address, disks, upkeep, archive } = setup;
-        let snapshot = match archive.load().await {
+        let saved = archive.load().await;
+        let was_saved = saved.is_some();
+        let snapshot = match saved {
             Some(snapshot) => snapshot,
             None => persist(&env, &upkeep, || first_snapshot(&env)).await,
         };
         let follower = Follower::new(env.clone(), &snapshot)?;
+        let archived = was_saved.then(|| follower.map());
         env.runtime.spawn(Box::pin(follower.clone().run()));
 
         let enrolment = Change::PutNode { name: name.clone(), zone, address };
@@ -99,6 +103,7 @@ impl Host {
             upkeep,
             archive,
             archived: tokio::sync::Mutex::new(Epoch(0)),
+            archived_flush_counts: tokio::sync::Mutex::default(),
             phase: Latch::default(),
             bays: Latch::default(),
             serving: Mutex::default(),
@@ -106,6 +111,7 @@ impl Host {
             shortfall: Mutex::default(),
             copy_kib: Semaphore::new(COPY_KIB),
         });
+        host.note_archived(archived.as_deref());
         host.node.host.set(Arc::downgrade(&host)).ok();
         disks.into_iter().for_each(|disk| host.add_disk(disk));
         env.runtime.spawn(Box::pin(host.clone().run(enrolment)));

@@ -150,6 +150,7 @@ impl<'a> Admission<'a> {
         candidate: Candidate,
         id: DiskId,
     ) -> Result<Result<Admitted, Remains>, Setback> {
+        let rolled_back = self.is_rolled_back(id, candidate.opened.flush_count).await;
         let map = self.host.follower().refresh().await?;
         let remains = |loss, reason: String| {
             let needs = if loss == Loss::Old { Format::Never } else { Format::Anything };
@@ -177,9 +178,8 @@ impl<'a> Admission<'a> {
         if disk.node != self.host.id() {
             return Err(Setback::Lasting(format!("it is {id} of {}; put it back", disk.node)));
         }
-        let reported = self.host.ledger.lock().get(&id).map_or(0, |report| report.flush_count);
-        let flushed = reported.max(disk.stopped.unwrap_or(0));
-        let old = stamp.count() < disk.stamp || candidate.opened.flush_count < flushed;
+        let before_its_stop = disk.stopped > Some(candidate.opened.flush_count);
+        let old = rolled_back || before_its_stop || stamp.count() < disk.stamp;
         let too_old = || {
             tracing::warn!(path = "old-disk", "{id} lacks writes that it had flushed");
             remains(Loss::Old, format!("{id} is old"))
@@ -195,6 +195,17 @@ impl<'a> Admission<'a> {
             return too_old();
         }
         opened.map(Ok)
+    }
+
+    /// Whether a disk shows a lower flush count than it was known to have. Every opening raises
+    /// the count, so this is remembered at once, whether or not the registry can be told.
+    async fn is_rolled_back(&self, disk: DiskId, flush_count: u64) -> bool {
+        match self.host.ledger.lock().get_mut(&disk) {
+            Some(known) if flush_count < known.flush_count => known.flush_count = u64::MAX,
+            _ => return false,
+        }
+        self.host.archive_flush_counts().await.ok();
+        true
     }
 
     async fn open(

@@ -94,6 +94,8 @@ impl Host {
         let closed = store.close().await;
         match (&ending, closed) {
             (Ending::Stopped, Ok(flush_count)) => {
+                self.note(DiskReport { flush_count, ..disk.report() });
+                self.archive_flush_counts().await.ok();
                 // If this is not heard, the disk is taken to have crashed, which costs one round.
                 self.ensure(Change::StopDisk { disk: id, opened_at, flush_count }).await.ok();
             }

@@ -1,0 +1,68 @@
+//! Keeping the last good value of a key whose newer version has no good copy.
+//!
+//! The newer one may have been acknowledged, so the key must read as an error. But it may also have
+//! been a put that failed, and then the older value is the true one. So before a round writes the
+//! loss over that value, it gives the bytes a second key in the same partition. A get that will
+//! take a possibly stale answer is served from there, until the key is written again.
+
+use std::sync::Arc;
+
+use cairn_disk::Priority;
+use cairn_store::{Header, Key, Span, Stat, Version};
+
+use super::{Replica, is_damaged};
+use crate::Node;
+use crate::key::{self, Kind, Parsed};
+use crate::message::{Op, Refusal};
+use crate::route::Route;
+
+impl Node {
+    /// Sets aside what `replica` has of `key`, if that is a good value older than `lost`.
+    pub(super) async fn salvage(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        route: &Route,
+        key: &Key,
+        lost: Version,
+    ) -> Result<(), Refusal> {
+        let is_object = Parsed::of(key).is_some_and(|parsed| parsed.kind == Kind::Object);
+        let Some(reader) = replica.store.open(key.clone()).await? else { return Ok(()) };
+        let stat @ Stat { version, object: Some(object) } = *reader.stat() else { return Ok(()) };
+        if !is_object || is_damaged(&stat) || version >= lost {
+            return Ok(());
+        }
+        let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
+        let metadata = reader.read(span).await?.metadata.unwrap_or_default();
+        let salvage = key::as_kind(key, Kind::Salvage);
+        let header =
+            Header { key: salvage.clone(), version, attributes: object.attributes, metadata };
+        let link = |_: &Route| replica.store.link(header, vec![(key.clone(), version)]);
+        self.visit(replica, route)?.admit(&salvage, link).await?.await?;
+        tracing::warn!(path = "salvaged", "kept the value of {key:?} before its loss");
+        // A member that misses this gets it in its next round.
+        for seat in route.seats() {
+            let pull = Op::Pull { key: salvage.clone(), version, from: replica.disk };
+            self.ask_once(route, seat, pull).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Deletes the value kept at `salvage`, once its key has been deleted or has a newer good one.
+    pub(super) async fn review_salvage(
+        self: &Arc<Self>,
+        replica: &Replica,
+        salvage: &Key,
+        kept: Version,
+    ) {
+        let key = key::as_kind(salvage, Kind::Object);
+        let outdated = match replica.store.stat(key.clone()).await {
+            Ok(Some(stat)) => stat.version > kept && !is_damaged(&stat),
+            // This disk may have yet to copy the key, or may have dropped its tombstone.
+            Ok(None) => self.stat(&key, false).await == Ok(None),
+            Err(_) => false,
+        };
+        if outdated {
+            self.erase(salvage).await.ok();
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! What healing costs, and what it must not give up on.
+
+use cairn_cluster::Operation;
+use cairn_disk::Faults;
+use cairn_map::registry::State;
+use cairn_map::{DiskId, Presence};
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{REGISTRY, trace};
+use cairn_sim::cluster::{Crash, Layout, ms, script, until};
+use cairn_sim::{Campaign, Violation};
+
+use crate::stage::{A, B, C, D, KEY, PARTITION, READER, Stage, WRITER, holds};
+
+fn disk_ids(stage: &Stage) -> [DiskId; 3] {
+    [A, B, C].map(|node| stage.disk(node).id)
+}
+
+#[test]
+fn catching_up_copies_what_was_missed_and_needs_no_pass_over_an_index() {
+    holds(async |stage| {
+        let put = async |number: u32| {
+            let put = stage.client(WRITER).put(&format!("key{number}"), 100).await;
+            put.map(drop).map_err(|error| Violation(error.to_string()))
+        };
+        for number in 0..60 {
+            put(number).await?;
+        }
+        stage.let_reports_pass().await;
+        stage.machine(C).crash(Crash::Power);
+        for number in 58..63 {
+            put(number).await?;
+        }
+        let before = ["index-pass", "round-copy"].map(trace::counted);
+        stage.machine(C).start();
+        stage.until_whole().await?;
+        assert_eq!(["index-pass", "round-copy"].map(trace::counted), [before[0], before[1] + 5]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_missed_a_change_learns_it_from_its_peers_while_the_registry_is_down() {
+    holds(async |stage| {
+        let _reader_cut_off = stage.cut(READER, [REGISTRY]);
+        stage.operate(WRITER, Operation::Split).await.map_err(Violation)?;
+        let has_split =
+            |node| stage.machine(node).host().unwrap().node().map().partition_count() > 1;
+        until("the replicas know", || [A, B, C].into_iter().all(has_split)).await?;
+        let _outage = stage.isolate(REGISTRY);
+        assert!(!has_split(READER));
+        assert!(matches!(stage.client(READER).get(KEY).await, Ok(Some(_))));
+        Ok(())
+    });
+}
+
+#[test]
+fn nobody_is_given_up_for_having_been_silent_while_the_registry_was_down() {
+    let layout = || {
+        let mut layout = Layout::plain(4);
+        layout.upkeep.rebuild_after = ms(4000);
+        // Otherwise the controller would be replaced, and its timers with it.
+        layout.upkeep.lease = ms(600_000);
+        layout
+    };
+    let campaign = Campaign::new(0, 8).run(|run| {
+        let played = script(run, layout, async |world| {
+            let outage = world.isolate(REGISTRY);
+            sleep(ms(20_000)).await;
+            drop(outage);
+            for _ in 0..500 {
+                assert!(world.map().disks().all(|disk| disk.presence != Presence::GivenUp));
+                sleep(ms(10)).await;
+            }
+            Ok(())
+        });
+        played.map(|passed| passed.counters)
+    });
+    campaign.expect_no_violation();
+}
+
+#[test]
+fn two_disks_that_were_given_up_are_believed_when_they_return() {
+    holds(async |stage| {
+        let disks = disk_ids(&stage);
+        stage.put_without(C).await?;
+        for node in [A, B] {
+            stage.machine(node).crash(Crash::Power);
+            stage.give_up(node).await?;
+        }
+        stage.probe().await;
+        [A, B].into_iter().for_each(|node| stage.machine(node).start());
+        stage.until_whole().await?;
+        assert_eq!(disk_ids(&stage), disks);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_error_that_strikes_all_three_disks_and_passes_loses_one_at_most() {
+    holds(async |stage| {
+        let disks = disk_ids(&stage);
+        let drives = [A, B, C].map(|node| stage.machine(node).drives()[0].clone());
+        for (node, drive) in [A, B, C].into_iter().zip(&drives) {
+            stage.allowances.note_harm(&stage, node, 0);
+            drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+        }
+        assert!(stage.put().await.is_err());
+        stage.let_reports_pass().await;
+        drives.iter().for_each(|drive| drive.disk().set_faults(Faults::default()));
+        stage.until_whole().await?;
+        assert!(disk_ids(&stage).iter().filter(|id| disks.contains(id)).count() >= 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_that_goes_back_while_the_registry_is_lost_is_still_found_to_be_old() {
+    let counters = holds(async |stage| {
+        let (disk, image) = (stage.disk(A).id, stage.snapshot(A));
+        stage.registry.restore(State::default());
+        for _ in 0..5 {
+            stage.put().await?;
+        }
+        stage.let_reports_pass().await;
+        stage.bring_back(A, image);
+        until("it runs", || stage.machine(A).host().is_some()).await?;
+        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        until("it has a new id", || stage.disk(A).id != disk).await
+    });
+    assert!(counters.get("old-disk") > 0);
+}
+
+#[test]
+fn a_node_that_was_down_since_the_backup_does_not_go_on_from_a_restored_registry() {
+    let counters = holds(async |stage| {
+        stage.machine(C).crash(Crash::Power);
+        let backup = stage.registry.backup();
+        stage.put().await?;
+        stage.registry.restore(backup);
+        stage.let_reports_pass().await;
+        stage.machine(C).start();
+        stage.let_reports_pass().await;
+        let host = stage.machine(C).host().expect("it starts from its own copy of the map");
+        assert!(host.registry_problem().is_some() && host.node().replicas().is_empty());
+        Ok(())
+    });
+    assert_eq!(counters.get("excused: a restored registry passed for current"), 0);
+}
+
+#[test]
+fn a_joining_disk_saves_the_map_before_it_takes_a_write() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let _no_round = stage.hold(D, [A, B, C], "Probe");
+        stage.order(Operation::Drain(vec![stage.disk(A).id])).await?;
+        until("the move begins", || stage.holders(KEY).len() == 4).await?;
+        let replica = stage.replica(&stage.disk(D)).expect("it serves");
+        while replica.store.stat(stage.store_key(KEY)).await == Ok(None) {
+            stage.put().await?;
+        }
+        assert!(stage.machine(D).archived() >= stage.map().partition(PARTITION).unwrap().seated_at);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_old_disk_stays_old_however_often_it_is_opened_before_the_map_hears_of_it() {
+    holds(async |stage| {
+        let (disk, image) = (stage.disk(A).id, stage.snapshot(A));
+        stage.put().await?;
+        stage.let_reports_pass().await;
+        let unheard = stage.hold_change(A, "LoseDisk");
+        stage.bring_back(A, image);
+        for openings in 1..10 {
+            stage.until_caught(&unheard, openings).await?;
+            stage.restart(A);
+        }
+        unheard.release();
+        until("it has a new id", || stage.disk(A).id != disk).await
+    });
+}
+
+#[test]
+fn disks_that_swap_paths_keep_their_ids() {
+    let campaign = Campaign::new(0, 8).run(|run| {
+        let played = script(
+            run,
+            || Layout { drives: 2, ..Layout::plain(3) },
+            async |world| {
+                let (machine, before) = (world.machine(A), world.map());
+                machine.stop().await;
+                let drives = machine.drives();
+                let [first, second] = [0, 1].map(|slot| drives[slot].disk().snapshot());
+                drives[0].disk().roll_back(second);
+                drives[1].disk().roll_back(first);
+                machine.start();
+                until("both serve", || machine.replicas().len() == 2).await?;
+                for disk in before.disks_of(A) {
+                    assert!(
+                        world
+                            .map()
+                            .disk(disk.id)
+                            .is_some_and(|it| !it.is_lost() && it.path != disk.path)
+                    );
+                }
+                Ok(())
+            },
+        );
+        played.map(|passed| passed.counters)
+    });
+    campaign.expect_no_violation();
+}
