@@ -83,7 +83,9 @@ impl Host {
             epoch = map.epoch();
             drop(map);
             self.persist(|| self.archive_through(epoch)).await;
-            self.sleep(self.upkeep.report_every * periods.max(1)).await;
+            // The first requests wait for the first placement to be saved, so it skips the queue.
+            let placed = self.follower().until(|map| periods == 0 && map.partition_count() > 0);
+            self.node.env.runtime.within(self.upkeep.report_every * periods.max(1), placed).await;
         }
     }
 }

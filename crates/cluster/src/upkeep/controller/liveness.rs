@@ -21,6 +21,8 @@ pub(super) struct Liveness {
     nodes: BTreeMap<NodeId, Heard>,
     /// When each opening was first seen in the map, which is as good as a report.
     openings: BTreeMap<DiskId, (Epoch, Duration)>,
+    /// When each disk was last seen to be up in the map.
+    up: BTreeMap<DiskId, Duration>,
     /// When each disk was last reported as serving.
     serving: BTreeMap<DiskId, (Epoch, Duration)>,
 }
@@ -54,6 +56,7 @@ impl Liveness {
     /// The changes that would make the map agree with what has been heard.
     pub fn verdicts(&mut self, map: &Map, upkeep: &Upkeep) -> Vec<Change> {
         self.openings.retain(|&disk, _| map.disk(disk).is_some());
+        self.up.retain(|&disk, _| map.disk(disk).is_some());
         self.serving.retain(|&disk, _| map.disk(disk).is_some());
         let verdict = |disk: &Disk| {
             let presence = self.presence(disk, upkeep);
@@ -74,9 +77,14 @@ impl Liveness {
         let silence = self.listened - heard_at.unwrap_or_default().max(opening.1);
         let report = self.nodes.get(&disk.node).and_then(|heard| heard.report.disk(disk.id));
         let failed = report.is_some_and(|it| it.failed && it.opened_at == disk.opened_at);
+        if disk.presence == Presence::Up {
+            self.up.insert(disk.id, self.listened);
+        }
+        // What was heard before an operator or its own node gave it up is no reason to undo that.
+        let returned = heard_at == Some(self.listened) && heard_at > self.up.get(&disk.id).copied();
         match disk.presence {
             _ if failed || silence >= upkeep.rebuild_after => Presence::GivenUp,
-            _ if heard_at == Some(self.listened) && disk.stopped.is_none() => Presence::Up,
+            _ if returned && disk.stopped.is_none() => Presence::Up,
             Presence::Up if silence >= upkeep.silent_after => Presence::Silent,
             unchanged => unchanged,
         }
