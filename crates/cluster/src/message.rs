@@ -55,6 +55,8 @@ pub(crate) enum Op {
     Attest { key: Key },
     /// The version, the metadata and the start of `range`. Gives [`Reply::Opened`].
     Open { key: Key, range: ByteRange, background: bool },
+    /// Keeps `version` readable under `lease`, reading nothing. Gives [`Reply::Done`].
+    Hold { key: Key, version: Version, lease: LeaseId },
     /// More of an opened object, from within one window. Gives [`Reply::Window`].
     Read { lease: LeaseId, range: Range<u64> },
     /// The next bytes of a streamed put, the first of which begin it. Gives [`Reply::Done`].

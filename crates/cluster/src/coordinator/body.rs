@@ -20,7 +20,7 @@ use crate::counters::Event;
 use crate::health::Cost;
 use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Response, Window};
 use crate::route::{Route, Seat};
-use crate::{ByteRange, Error, Node};
+use crate::{ByteRange, Error, Instant, Node};
 
 /// How many windows are asked for before they are needed.
 const READ_AHEAD: usize = 2;
@@ -36,6 +36,9 @@ pub struct Body {
     /// What follows `ready`.
     unread: Range<u64>,
     source: Option<Box<Source>>,
+    /// Other members that were asked to hold this version, and when they were last asked.
+    standbys: Vec<Source>,
+    held_at: Option<Instant>,
     share: Option<Share>,
 }
 
@@ -66,6 +69,8 @@ impl Body {
             ready: VecDeque::new(),
             unread: range.clip(stat.object.map_or(0, |object| object.size_bytes)),
             source: None,
+            standbys: Vec::new(),
+            held_at: None,
             share: None,
         }
     }
@@ -82,10 +87,8 @@ impl Body {
     pub(crate) fn start(&mut self, route: Route, seat: Seat, contents: Contents) -> Bytes {
         let lease = contents.lease;
         let metadata = self.accept(contents);
-        self.source = lease.map(|lease| {
-            let (node, unasked) = (self.node.clone(), self.unread());
-            Box::new(Source { node, route, seat, lease, flights: VecDeque::new(), unasked })
-        });
+        self.source =
+            lease.map(|lease| Box::new(Source::new(&self.node, route, seat, lease, self.unread())));
         metadata
     }
 
@@ -131,7 +134,18 @@ impl Body {
 
     async fn fetch(&mut self) -> Result<(), Refusal> {
         let timeout = self.node.config.quorum_timeout;
-        let mut answer = self.await_source(timeout / 5).await;
+        let read_ahead_bytes = READ_AHEAD as u64 * self.node.config.window_bytes;
+        if self.unread.end - self.unread.start > read_ahead_bytes {
+            self.hold_elsewhere();
+        }
+        let mut answer = self.await_source(self.node.config.min_hedge).await;
+        if answer.is_none() {
+            self.hold_elsewhere();
+            answer = self.await_source(timeout / 20).await;
+        }
+        if !matches!(answer, Some(Ok(Reply::Window(_)))) {
+            answer = self.try_standbys(timeout / 5).await.or(answer);
+        }
         if answer.is_none() {
             // Another replica may no longer have this version, so the stalled one is kept.
             if self.resume().await.is_ok() {
@@ -143,11 +157,53 @@ impl Body {
             self.append(window);
             if self.unread.is_empty() {
                 self.source = None;
+                self.standbys.clear();
             }
             return Ok(());
         }
         self.source = None;
         self.resume().await
+    }
+
+    /// Has the other members keep this version readable. Otherwise a long or stalling stream could
+    /// not outlive its source once the key is overwritten. A round would just copy the newer one.
+    fn hold_elsewhere(&mut self) {
+        let (node, now) = (&self.node, self.node.now());
+        let due = self.held_at.is_none_or(|at| now - at > node.config.lease / 4);
+        let Some(source) =
+            self.source.as_ref().filter(|_| due && self.priority == Priority::Foreground)
+        else {
+            return;
+        };
+        if self.held_at.replace(now).is_none() {
+            let (source, Ok(route)) = (source.route.disks[source.seat].disk, node.route(&self.key))
+            else {
+                return;
+            };
+            let others = route.seats().filter(|&seat| route.disks[seat].disk != source);
+            let lease = || LeaseId(node.env.runtime.random());
+            self.standbys
+                .extend(others.map(|seat| Source::new(node, route.clone(), seat, lease(), 0..0)));
+        }
+        for &Source { ref route, seat, lease, .. } in &self.standbys {
+            let hold = Op::Hold { key: self.key.clone(), version: self.version, lease };
+            let (asker, route) = (node.clone(), route.clone());
+            node.spawn(async move { drop(asker.ask_once(&route, seat, hold).await) });
+        }
+    }
+
+    /// The next window from the first standby that has it, which is the source from then on.
+    async fn try_standbys(&mut self, limit: Duration) -> Option<Response> {
+        while let Some(mut standby) = self.standbys.pop() {
+            standby.unasked = self.unread();
+            let failing = self.source.replace(Box::new(standby));
+            if let answer @ Some(Ok(Reply::Window(_))) = self.await_source(limit).await {
+                self.node.counters.note(Event::Resume);
+                return answer;
+            }
+            self.source = failing;
+        }
+        None
     }
 
     async fn await_source(&mut self, limit: Duration) -> Option<Response> {
@@ -229,6 +285,16 @@ impl Body {
 }
 
 impl Source {
+    fn new(
+        node: &Arc<Node>,
+        route: Route,
+        seat: Seat,
+        lease: LeaseId,
+        unasked: Range<u64>,
+    ) -> Self {
+        Self { node: node.clone(), route, seat, lease, flights: VecDeque::new(), unasked }
+    }
+
     fn read_ahead(&mut self, context: &mut Context<'_>) {
         while self.flights.len() < READ_AHEAD && !self.unasked.is_empty() {
             let range = self.node.config.first_window(&self.unasked);

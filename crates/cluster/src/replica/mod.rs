@@ -116,6 +116,7 @@ impl Visit<'_> {
             Op::Stat { key } => Reply::Stat(self.stat(&key).await?),
             Op::Attest { key } => Reply::Stat(Box::pin(self.attest(&key)).await?),
             Op::Open { key, range, background } => self.open(key, range, background).await?,
+            Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => self.read(lease, range).await?,
             Op::Append { lease, size_bytes, offset, blocks } => {
                 self.append(lease, size_bytes, offset, blocks).await?

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_store::{Handle, Key, Reader, Span};
+use cairn_store::{Handle, Key, Reader, Span, Version};
 use parking_lot::Mutex;
 
 use super::{Visit, is_damaged};
@@ -56,6 +56,18 @@ impl Visit<'_> {
             contents.lease = Some(lease);
         }
         Ok(Reply::Opened(Some(stat), Some(contents)))
+    }
+
+    pub(super) async fn hold(&self, key: Key, version: Version, lease: LeaseId) -> Response {
+        if self.replica.readers.renew(lease, self.node.now()).is_err() {
+            let reader = self.look_up(&key, Handle::open, Reader::stat).await?;
+            let reader =
+                reader.filter(|it| it.stat().version == version).ok_or(Refusal::Missing)?;
+            let opened =
+                Opened { key, reader, priority: Priority::Foreground, surplus: Default::default() };
+            self.replica.readers.grant(lease, Arc::new(opened), self.node.now())?;
+        }
+        Ok(Reply::Done)
     }
 
     pub(super) async fn read(&self, lease: LeaseId, range: Range<u64>) -> Response {

@@ -93,6 +93,27 @@ async fn a_paused_replica_delays_a_few_gets_by_a_hedge_and_then_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_get_outlives_its_source_although_the_key_is_overwritten() {
+    let (stage, bytes) = (Stage::new().await, body(1, 9 * WINDOW));
+    stage.put("k", &bytes).await.unwrap();
+    let reader = stage.reader_of("k").await;
+    let coordinator = &stage.nodes[reader as usize % 3];
+    let read = crate::ByteRange::ALL.into();
+    let (mut object, mut got) =
+        (coordinator.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
+    while let Some(piece) = object.body.next().await.unwrap() {
+        let was_short = got.len() < 2 * WINDOW;
+        got.extend(piece);
+        if was_short && got.len() >= 2 * WINDOW {
+            stage.put("k", &body(2, 10)).await.unwrap();
+            stage.down(&[reader]);
+        }
+    }
+    assert_eq!(got, bytes);
+    assert_eq!(stage.count("resumed_streams"), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_loser_of_a_hedge_is_told_to_let_go() {
     let stage = Stage::new().await;
     stage.put("k", &body(1, 9 * WINDOW)).await.unwrap();
@@ -100,7 +121,9 @@ async fn the_loser_of_a_hedge_is_told_to_let_go() {
     stage.slow_disk(reader, Duration::from_millis(100));
     assert_eq!(stage.get("k").await, Ok(body(1, 9 * WINDOW)));
     let released = stage.calls("Release").await;
-    assert!(released.len() == 2 && released.contains(&(reader, 0)), "{released:?}");
+    // The winner, the loser, and the two standbys, of which the loser is one.
+    let by_loser = released.iter().filter(|(node, _)| *node == reader).count();
+    assert_eq!((released.len(), by_loser), (4, 2), "{released:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -35,7 +35,7 @@ pub struct DiskReport {
     pub failed: bool,
     /// If it ever shows a lower one, it is old.
     pub flush_count: u64,
-    /// What its objects take.
+    /// What its objects and their index take.
     pub used_bytes: u64,
     /// What they may take.
     pub capacity_bytes: u64,

@@ -175,7 +175,7 @@ fn an_old_disk_stays_old_however_often_it_is_opened_before_the_map_hears_of_it()
             stage.until_caught(&unheard, openings).await?;
             stage.restart(A);
         }
-        unheard.release();
+        drop(unheard);
         until("it has a new id", || stage.disk(A).id != disk).await
     });
 }
