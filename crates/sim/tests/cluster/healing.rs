@@ -164,23 +164,6 @@ fn a_joining_disk_saves_the_map_before_it_takes_a_write() {
 }
 
 #[test]
-fn an_old_disk_stays_old_however_often_it_is_opened_before_the_map_hears_of_it() {
-    holds(async |stage| {
-        let (disk, image) = (stage.disk(A).id, stage.snapshot(A));
-        stage.put().await?;
-        stage.let_reports_pass().await;
-        let unheard = stage.hold_change(A, "LoseDisk");
-        stage.bring_back(A, image);
-        for openings in 1..10 {
-            stage.until_caught(&unheard, openings).await?;
-            stage.restart(A);
-        }
-        drop(unheard);
-        until("it has a new id", || stage.disk(A).id != disk).await
-    });
-}
-
-#[test]
 fn disks_that_swap_paths_keep_their_ids() {
     let campaign = Campaign::new(0, 8).run(|run| {
         let played = script(

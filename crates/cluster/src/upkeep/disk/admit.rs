@@ -69,7 +69,7 @@ impl<'a> Admission<'a> {
     }
 
     async fn examine(&mut self) -> Result<Admitted, Setback> {
-        // Opening a store raises its flush count, so an old one must not be opened again and again
+        // An open store may raise its flush count, so an old one must not be opened again and again
         // while there is no registry to tell.
         self.host.follower().refresh().await?;
         let started = self.start(Start::Existing).await;
@@ -197,8 +197,8 @@ impl<'a> Admission<'a> {
         opened.map(Ok)
     }
 
-    /// Whether a disk shows a lower flush count than it was known to have. Every opening raises
-    /// the count, so this is remembered at once, whether or not the registry can be told.
+    /// Whether a disk shows a lower flush count than it was known to have. An open store may raise
+    /// the count by itself, so this is remembered at once, whether or not the registry can be told.
     async fn is_rolled_back(&self, disk: DiskId, flush_count: u64) -> bool {
         match self.host.ledger.lock().get_mut(&disk) {
             Some(known) if flush_count < known.flush_count => known.flush_count = u64::MAX,
