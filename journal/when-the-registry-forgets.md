@@ -1,11 +1,11 @@
 # When the registry forgets
 
-The protocol's rules passed the simulator's first 2,000 seeds. Of the violations that were traced in those and the next 30,000,
-nearly all came from a registry that was wiped or restored, which the starting design gave one sentence.
+Of the wrong answers that were traced in some 30,000 early seeds of the simulator, all but one (two disks rolled back at once)
+came from a registry that was wiped or restored, which the starting design gave one sentence.
 
 **A restored registry was written to** 238 times in 2,000 runs. A node that had been away since the backup saw nothing wrong, and
 gave new meanings to used epochs. The nodes that knew better only refused to follow. Now the first of them ends the log with an
-empty delta, which nobody can apply; the next 11,080 runs had 56 such appends. The rest cannot be prevented by a node that starts
+empty delta, which nobody can apply; the next 11,080 runs had 56 such appends (the simulator had also stopped overlapping restores). The rest cannot be prevented by a node that starts
 without hearing from *all* others, since a behind record may be known only to the coordinator that wrote it. That is a stated limit.
 
 **An old disk passed for current**, in three of those 11,080 runs, one with a stale read. The flush counts that expose it were in
