@@ -1,6 +1,6 @@
 # The baseline
 
-The first version that does the whole job, before any work on speed. Later figures are held against it.
+The commit `8fd3ddf` is the first version that does the whole job, before any work on speed. Later figures are held against it.
 
 **Measured at `7aa2128`**, on an otherwise idle virtual machine with 32 AMD EPYC cores and one virtual disk under ext4. Three
 nodes of each store ran on 16 cores, and `cairn bench` on the other 16: a closed loop of 128 clients, 6 s after 1 s of warm-up,
