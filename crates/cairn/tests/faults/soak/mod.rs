@@ -84,7 +84,7 @@ fn soak(nodes: u64) {
 }
 
 impl Soak {
-    /// About 40% of the disks is live, and as much as they hold is written twice a minute.
+    /// About a third of the disks is live, and they are overwritten every minute or so.
     fn start_loads(&mut self) {
         let large = Plan {
             clients_per_node: 1,

@@ -1,0 +1,40 @@
+# Faults on real processes
+
+**The problem.** The simulator runs the shipped logic, but not the shipped sockets, threads, disk driver, S3 front door or start-up.
+Those need real processes, real signals and real packet loss; and a test that passes there must be known to be able to fail.
+
+**Partitions.** A proxy between the nodes would not show what TCP does when packets vanish, and rules in the machine's own firewall
+would outlive a test that is killed. So each test starts itself again in network and process namespaces of its own, where the kernel
+cleans up. (By reasoning; the alternatives were not built.) It works as root and as an ordinary user.
+
+**Two sets of keys.** A load that keeps overwriting hides losses: the next put repairs the key before anybody reads it. So beside the
+load there are witnesses that only the test's steps touch. Both go through the history check, so no scenario has to spell out which
+answers are allowed.
+
+## Can they fail?
+
+All twenty passed on their first run, which proves little. So we broke the server on purpose, one thing at a time, and ran the 18
+scenarios once for each:
+
+| Broken | Scenarios that failed |
+|---|---|
+| Most flushes do nothing | The three with a power cut of all nodes |
+| Replicas report versions that are not yet durable | The same three |
+| No behind records | The survivor that had missed writes: 29 wrong answers |
+| Unsynced disks vote | Both with two of three wiped |
+| No write-back | One, with a node cut off, on a single answer. That is luck; the simulator is the real guard here. |
+| Old disks are not noticed | **None** |
+
+The last was a hole in the tests. A rolled-back disk is also unsynced, and that alone keeps it from voting while the node with the
+writes may still return. Only once that node is given up for dead does it matter that the disk is known to be old. We added that
+scenario, and it fails with the rule left out. Fencing, joint quorums and the seal were not tried here.
+
+## What the soak found
+
+No wrong answer, and one failure. Six minutes into the first run on four nodes, the cluster was not whole 120 s after a storm: one disk
+stayed behind in all of its 192 partitions. We first suspected the sync rounds, and found nothing in them. The storm's last fault had
+slowed a disk of that node a thousandfold. The fault layer did that by sleeping for a multiple of what each request really took, and
+did not wake when the fault was lifted; on that very busy machine, one flush of 130 ms would have stalled the disk for 130 s. We fixed
+the fault layer, gave it a test, and started the same seed again with the soak unchanged. The cause is inferred and not proved: the
+full logs were deleted by mistake, and their last lines say nothing either way.
+
