@@ -33,6 +33,10 @@ pub struct TargetArgs {
 }
 
 impl TargetArgs {
+    pub(crate) fn cluster(&self) -> Option<&Path> {
+        self.endpoint.is_empty().then_some(&self.cluster)
+    }
+
     pub(crate) fn resolve(&self) -> Result<Target> {
         if self.endpoint.is_empty() {
             return Target::from_cluster_file(&self.cluster, &self.bucket)?.only(&self.nodes);

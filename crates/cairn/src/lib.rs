@@ -8,6 +8,7 @@ mod dev;
 mod founding;
 mod manifest;
 mod node;
+mod offline;
 mod operator;
 mod remote_registry;
 mod secrets;
@@ -44,6 +45,8 @@ enum Program {
     Bench(cairn_bench::BenchArgs),
     /// Checks a running store against the reference model
     Verify(cairn_bench::VerifyArgs),
+    /// Verifies a disk whose node is stopped, and can export its objects. Writes nothing to it
+    CheckDisk(offline::CheckArgs),
 }
 
 impl Cli {
@@ -55,7 +58,8 @@ impl Cli {
             Program::Node(args) => node::run(args)?,
             Program::Admin(args) => operator::run(args)?,
             Program::Bench(args) => return cairn_bench::bench(args),
-            Program::Verify(args) => return cairn_bench::verify(args),
+            Program::Verify(args) => return operator::verify(args),
+            Program::CheckDisk(args) => return offline::run(&args),
         }
         Ok(ExitCode::SUCCESS)
     }

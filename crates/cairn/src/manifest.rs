@@ -62,6 +62,11 @@ impl ManifestNode {
 }
 
 impl Manifest {
+    /// Loads the file at `path`, or the one in that folder.
+    pub fn find(path: &Path) -> Result<Self> {
+        Self::load(&if path.is_dir() { path.join(Self::FILE) } else { path.into() })
+    }
+
     /// What the file is called in a folder that `dev` or `setup` made.
     pub const FILE: &str = "cluster.json";
 

@@ -23,13 +23,17 @@ const RETRY_AFTER: Duration = Duration::from_millis(10);
 /// Logs to standard error, as much as `CAIRN_LOG` says.
 pub fn start_logging() {
     let filter = EnvFilter::try_from_env("CAIRN_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         // Reporting that the log cannot be written would panic, and a full log is no reason to.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    if std::env::var_os("CAIRN_LOG_FORMAT").is_some_and(|format| format == "json") {
+        logger.json().flatten_event(true).init();
+    } else {
+        logger.init();
+    }
 }
 
 /// Makes any panic end the process. Otherwise a node would run on with one of its tasks dead.

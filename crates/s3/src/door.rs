@@ -62,9 +62,9 @@ impl Door {
             // Not the query, which may hold a signature.
             let (operation, path) = (operation.map(|it| it.name), uri.path());
             if status == StatusCode::INTERNAL_SERVER_ERROR {
-                tracing::warn!(operation, path, xml, "an S3 request failed");
+                tracing::warn!(request_id = id, operation, path, xml, "an S3 request failed");
             } else {
-                tracing::debug!(operation, path, xml, "an S3 request was refused");
+                tracing::debug!(request_id = id, operation, path, xml, "an S3 request was refused");
             }
         } else if response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;

@@ -26,4 +26,5 @@ mod server;
 mod text;
 
 pub use config::{Config, ConfigError};
+pub use metadata::of_content_type;
 pub use server::Server;

@@ -42,6 +42,14 @@ pub struct ObjectRecord {
     pub upload: Option<u128>,
 }
 
+/// The metadata of an object that has this content type and nothing else, for those who put one
+/// without coming through the front door.
+pub fn of_content_type(content_type: &HeaderValue) -> Bytes {
+    let mut headers = HeaderMap::from_iter([(header::CONTENT_TYPE, content_type.clone())]);
+    let headers = StoredHeaders::take(&mut headers).unwrap_or_default();
+    ObjectRecord { headers, ..ObjectRecord::default() }.encode()
+}
+
 /// Beside an upload in progress.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UploadRecord {

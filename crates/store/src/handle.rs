@@ -19,7 +19,7 @@ use crate::entry::{Chunks, Entry, Object};
 use crate::probe::Probe;
 use crate::store::{HoldId, Outcome, Output, Store};
 use crate::{
-    Block, Config, Error, Event, Header, Key, Observer, OpenError, Opened, Page, Piece, Span,
+    Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Piece, Span,
     Start, Stat, Stats, Version, Written, recovery,
 };
 
@@ -195,6 +195,11 @@ impl Handle {
     /// disk reclaim ahead of need.
     pub fn tick(&self) {
         drop(self.step(Store::handle_tick));
+    }
+
+    /// The extents from first to last, in at most `cells` equal stretches.
+    pub fn picture(&self, cells: usize) -> Vec<Fill> {
+        self.step(|store| store.picture(cells)).unwrap_or_default()
     }
 
     /// How things stand, or stood when the store stopped.

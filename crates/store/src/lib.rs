@@ -33,4 +33,4 @@ pub use config::{Config, Geometry, Policy, Start};
 pub use edge::Edge;
 pub use handle::{Handle, Pending, Reader, Upload};
 pub use scheduler::IoStats;
-pub use stats::Stats;
+pub use stats::{Fill, Stats};

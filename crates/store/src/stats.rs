@@ -1,5 +1,7 @@
 //! What a store says about itself.
 
+use serde::{Deserialize, Serialize};
+
 use crate::IoStats;
 
 /// The state of a store, and what it has done since it was opened.
@@ -32,6 +34,8 @@ pub struct Stats {
     pub checkpointing: bool,
     /// Whether reclamation is in the middle of an extent.
     pub moving: bool,
+    /// How much of the current pass of scrub is done, if one has begun.
+    pub scrubbed_percent: Option<u8>,
 
     /// Reads, writes, flushes and resets.
     pub io: IoStats,
@@ -59,4 +63,15 @@ pub struct Stats {
     pub stalls: u64,
     /// Times that no remedy helped, and writes that had been admitted were refused after all.
     pub refused_after_admission: u64,
+}
+
+/// What a stretch of consecutive extents holds, in percent. The rest of it is dead.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fill {
+    /// Chunks that are needed.
+    pub live: u8,
+    /// Extents of the index.
+    pub index: u8,
+    /// Room that has not been written since it was reset.
+    pub free: u8,
 }

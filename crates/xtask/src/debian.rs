@@ -14,6 +14,8 @@ struct Package {
 
 const PACKAGES: &[Package] = &[
     Package { name: "etcd-server", probe: "etcd --version" },
+    Package { name: "chromium", probe: "chromium --version" },
+    Package { name: "prometheus", probe: "promtool --version" },
     Package { name: "nftables", probe: "nft --version" },
     Package { name: "iproute2", probe: "ip -Version" },
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },

@@ -19,7 +19,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
-    /// Only installs: etcd, nftables, iproute2 and Python from Debian; the AWS CLI and boto3 from PyPI.
+    /// Only installs: etcd, Chromium, promtool and others from Debian; the S3 clients from PyPI.
     Tools,
     /// Measures a fresh Cairn cluster, and any other stores, on both public workloads.
     Compare(compare::Compare),
@@ -45,6 +45,7 @@ fn main() -> Result<()> {
 
 fn install_tools() -> Result<()> {
     debian::install()?;
+    Client::Playwright.programs()?;
     run(Command::new(Client::AwsCli.upgrade()?.join("aws")).arg("--version"))?;
     let show_version = "import boto3; print('boto3', boto3.__version__)";
     run(Command::new(Client::Boto3.upgrade()?.join("python")).args(["-c", show_version]))

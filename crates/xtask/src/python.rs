@@ -16,6 +16,8 @@ pub enum Client {
     AwsCli,
     /// The Python SDK, with the C runtime that it needs for CRC-32C and CRC-64.
     Boto3,
+    /// Drives Debian's Chromium.
+    Playwright,
 }
 
 impl Client {
@@ -33,6 +35,7 @@ impl Client {
         let (name, requirement) = match self {
             Self::AwsCli => ("awscli", "awscli"),
             Self::Boto3 => ("boto3", "boto3[crt]"),
+            Self::Playwright => ("playwright", "playwright"),
         };
         let home = repository().join("target/clients").join(name);
         fs::create_dir_all(&home).with_context(|| format!("creating {}", home.display()))?;

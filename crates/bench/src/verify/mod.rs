@@ -63,8 +63,16 @@ pub struct VerifyArgs {
     target: TargetArgs,
 }
 
-/// Runs `cairn verify`. It makes a runtime of its own, so call it outside any other.
-pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
+impl VerifyArgs {
+    /// The cluster.json or its folder, unless endpoints were given instead.
+    pub fn cluster(&self) -> Option<&std::path::Path> {
+        self.target.cluster()
+    }
+}
+
+/// Runs `cairn verify`. It makes a runtime of its own, so call it outside any other. `report` is
+/// shown the findings several times a second, and must not block.
+pub fn verify(args: VerifyArgs, report: impl Fn(&Findings)) -> Result<ExitCode> {
     let plan = Plan {
         seed: rand::random(),
         clients_per_node: args.clients.get(),
@@ -85,7 +93,7 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     println!("Verifying with the keys under {prefix}");
 
     let mut shown = 0;
-    verifier.runtime().block_on(watch(&verifier, &args, listener, &mut shown))?;
+    verifier.runtime().block_on(watch(&verifier, &args, listener, &mut shown, &report))?;
     verifier.stop()?;
     let findings = verifier.findings();
     show_violations(&findings, &mut shown);
@@ -109,6 +117,7 @@ async fn watch(
     args: &VerifyArgs,
     metrics: Option<std::net::TcpListener>,
     shown: &mut usize,
+    report: impl Fn(&Findings),
 ) -> Result<()> {
     if let Some(listener) = metrics {
         listener.set_nonblocking(true)?;
@@ -128,6 +137,7 @@ async fn watch(
         }
         let findings = verifier.findings();
         show_violations(&findings, shown);
+        report(&findings);
         if args.fail_fast && findings.violation_count > 0 {
             break;
         }

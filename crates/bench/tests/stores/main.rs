@@ -26,7 +26,7 @@ enum Command {
 fn run(line: &str) -> anyhow::Result<ExitCode> {
     match Command::parse_from(line.split_whitespace()) {
         Command::Bench(args) => cairn_bench::bench(args),
-        Command::Verify(args) => cairn_bench::verify(args),
+        Command::Verify(args) => cairn_bench::verify(args, |_| {}),
     }
 }
 

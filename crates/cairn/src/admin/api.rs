@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 pub const STATUS_PATH: &str = "/v1/status";
+pub const LOCATE_PATH: &str = "/v1/locate";
+pub const VERIFY_PATH: &str = "/v1/verify";
 pub const COMMANDS_PATH: &str = "/v1/commands";
 
 /// A node's disks: all, or one.
@@ -93,6 +95,10 @@ pub struct Status {
     pub partitions: u32,
     /// How many partitions are being moved or rebuilt.
     pub moving: usize,
+    /// How many are known to need moving, those under way included.
+    pub to_move: usize,
+    /// How many have lost two copies, and wait for an operator.
+    pub doubted: usize,
     /// By name.
     pub nodes: Vec<NodeStatus>,
     /// Their names.
@@ -142,6 +148,8 @@ pub struct DiskStatus {
     pub used_bytes: Option<u64>,
     /// What it can hold; `None` unless it serves.
     pub capacity_bytes: Option<u64>,
+    /// How far its scrub has come, if one is under way.
+    pub scrubbed_percent: Option<u8>,
 }
 
 /// How a disk stands.
@@ -164,4 +172,40 @@ pub enum DiskState {
     Lost,
     /// It is configured, but is not part of the cluster.
     Unused,
+}
+
+/// Names an object.
+#[derive(Debug, Clone, clap::Args, Serialize, Deserialize)]
+pub struct ObjectName {
+    /// Its bucket
+    pub bucket: String,
+    /// Its key
+    pub key: String,
+}
+
+/// Where an object's copies are.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Location {
+    pub partition: u32,
+    pub replicas: Vec<Replica>,
+}
+
+/// What one disk has of an object.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Replica {
+    pub node: String,
+    pub disk: PathBuf,
+    pub votes: bool,
+    pub version: Option<String>,
+    /// In words.
+    pub holds: String,
+}
+
+/// What a running `cairn verify` has seen, as it tells a node every few seconds.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Verification {
+    pub checked: u64,
+    pub failed: u64,
+    pub violations: u64,
+    pub first_violation: Option<String>,
 }

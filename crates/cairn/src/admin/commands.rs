@@ -4,6 +4,8 @@ use anyhow::{Context, Result, ensure};
 use cairn_cluster::Operation;
 use cairn_map::{Change, Disk, DiskId, Map};
 
+use serde::de::IgnoredAny;
+
 use super::api::{Command, Done, Target};
 use crate::node::{Daemon, Errand};
 use crate::secrets;
@@ -17,11 +19,16 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
     let mut key = None;
     let message = match &command {
         Command::Add(target) => {
-            daemon.send(node(&map, &target.node)?, Errand::AddDisks(target.disk.clone())).await?;
+            daemon
+                .send::<IgnoredAny>(
+                    node(&map, &target.node)?,
+                    Errand::AddDisks(target.disk.clone()),
+                )
+                .await?;
             format!("Added {target}. Partitions now move there.")
         }
         Command::Replace { node: name, disk } => {
-            daemon.send(node(&map, name)?, Errand::ReplaceDisk(disk.clone())).await?;
+            daemon.send::<IgnoredAny>(node(&map, name)?, Errand::ReplaceDisk(disk.clone())).await?;
             format!("Replaced {} on {name}. It is now being filled.", disk.display())
         }
         Command::Drain(target) => {
@@ -77,7 +84,7 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
     Ok(Done { message, key })
 }
 
-fn node<'a>(map: &'a Map, name: &str) -> Result<&'a cairn_map::Node> {
+pub(super) fn node<'a>(map: &'a Map, name: &str) -> Result<&'a cairn_map::Node> {
     map.node_named(name).with_context(|| {
         format!("no node is called {name}; a new one joins when it is first started")
     })

@@ -1,14 +1,18 @@
-//! The admin endpoint. Health and metrics are open to all; everything else needs the token.
+//! The admin endpoint. Health, metrics and the console's own files are open to all;
+//! everything else needs the token.
 
 pub mod api;
 mod commands;
+mod console;
 mod metrics;
+mod objects;
+mod pulse;
 mod status;
 
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
@@ -16,8 +20,11 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
-use self::api::{COMMANDS_PATH, Command, Done, STATUS_PATH, Status};
+use self::api::{
+    COMMANDS_PATH, Command, Done, LOCATE_PATH, Location, ObjectName, STATUS_PATH, Status,
+};
 pub use self::metrics::Metrics;
+pub use self::pulse::Pulse;
 use crate::node::Daemon;
 
 /// Answers 200 when this node serves requests.
@@ -30,9 +37,13 @@ type Answer<T> = Result<T, (StatusCode, String)>;
 
 /// Serves until the process ends.
 pub async fn serve(listener: TcpListener, daemon: Arc<Daemon>, token: String, metrics: Metrics) {
+    let tickets = objects::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
         .route(COMMANDS_PATH, post(command))
+        .route(LOCATE_PATH, get(locate))
+        .merge(pulse::routes())
+        .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(Arc::from(format!("Bearer {token}")), guard));
     let all = Router::new()
@@ -42,7 +53,10 @@ pub async fn serve(listener: TcpListener, daemon: Arc<Daemon>, token: String, me
             "/metrics",
             get(async move || ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.render())),
         )
+        .merge(console::routes())
+        .merge(objects::download_route(tickets))
         .merge(guarded)
+        .layer(axum::middleware::map_response(console::confine))
         .with_state(daemon);
     if let Err(error) = axum::serve(listener, all).await {
         tracing::error!(%error, "the admin endpoint has stopped");
@@ -79,6 +93,10 @@ async fn whole(State(daemon): Shared) -> Answer<&'static str> {
 
 async fn status(State(daemon): Shared) -> Answer<Json<Status>> {
     status::gather(&daemon).await.map(Json).map_err(unavailable)
+}
+
+async fn locate(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<Json<Location>> {
+    status::locate(&daemon, &name.bucket, &name.key).await.map(Json).map_err(unavailable)
 }
 
 async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<Json<Done>> {

@@ -1,13 +1,15 @@
 //! The map and each node's own word, put together for an operator.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use cairn_cluster::key;
 use cairn_map::{Disk, Map, Presence};
+use cairn_store::Stat;
 use futures::{StreamExt, stream};
 
-use super::api::{DiskState, DiskStatus, KeyStatus, NodeStatus, Status};
+use super::api::{DiskState, DiskStatus, KeyStatus, Location, NodeStatus, Replica, Status};
 use crate::node::{Daemon, Errand, LocalDisk};
 
-const NODES_AT_ONCE: usize = 128;
+pub(super) const NODES_AT_ONCE: usize = 128;
 
 /// Asks the nodes rather than the registry, which may be the very thing that is wrong.
 pub async fn gather(daemon: &Daemon) -> Result<Status> {
@@ -16,11 +18,16 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let asked: Vec<_> = map.nodes().map(|node| node_status(daemon, &map, node)).collect();
     let mut nodes: Vec<_> = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect().await;
     nodes.sort_by_key(|node| shortest_first(&node.name));
+    let leaving = nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
+        matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
+    });
     Ok(Status {
+        to_move: leaving.map(|disk| disk.partitions).sum::<usize>().max(map.moving().count()),
         epoch: map.epoch().0,
         troubles,
         partitions: map.partition_count(),
         moving: map.moving().count(),
+        doubted: map.doubted().count(),
         nodes,
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
         keys: map
@@ -31,7 +38,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
 }
 
 async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> NodeStatus {
-    let answer = daemon.send(node, Errand::Look).await;
+    let answer = daemon.send::<Vec<LocalDisk>>(node, Errand::Look).await;
     let answers = answer.is_ok();
     let mut local = answer.unwrap_or_default();
     let mut disks = Vec::new();
@@ -50,6 +57,7 @@ async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> Node
         partitions: 0,
         used_bytes: None,
         capacity_bytes: None,
+        scrubbed_percent: None,
     }));
     disks.sort_by_key(|disk| shortest_first(&disk.path.to_string_lossy()));
     let cairn_map::Node { name, zone, address, .. } = node.clone();
@@ -62,6 +70,7 @@ fn shortest_first(name: &str) -> (usize, String) {
 }
 
 fn disk_status(disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
+    let scrubbed_percent = seen.as_ref().and_then(|seen| seen.scrubbed_percent);
     let (fill_bytes, mut problem) =
         seen.map(|seen| (seen.fill_bytes, seen.problem)).unwrap_or_default();
     let (used_bytes, capacity_bytes) = fill_bytes.unzip();
@@ -86,5 +95,37 @@ fn disk_status(disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         partitions: disk.partitions.len(),
         used_bytes,
         capacity_bytes,
+        scrubbed_percent,
     }
+}
+
+/// Asks each member of an object's partition what it has. No quorum is needed, and nothing is mended.
+pub async fn locate(daemon: &Daemon, bucket: &str, name: &str) -> Result<Location> {
+    let node = daemon.host()?.node();
+    let key = key::object(&*node.bucket(bucket).await?, name)?;
+    let map = node.map();
+    let members = key::partition(&map, &key).and_then(|partition| map.members(partition));
+    let members = members.context("no partitions are placed yet")?;
+    let replicas = members.disks.iter().map(async |member| {
+        let (node, disk) = (map.node(member.node)?, map.disk(member.disk)?);
+        let stat = daemon.send::<Option<Stat>>(node, Errand::Stat(disk.id, key.clone())).await;
+        let version = stat.as_ref().ok().and_then(|stat| Some(stat.as_ref()?.version));
+        let holds = match stat.map(|stat| stat.map(|stat| stat.object)) {
+            Err(error) => format!("unknown: {error:#}"),
+            Ok(None) => "nothing".into(),
+            Ok(Some(None)) => "a tombstone".into(),
+            Ok(Some(Some(object))) if object.damaged => "a damaged copy".into(),
+            Ok(Some(Some(object))) => format!("{} bytes", object.size_bytes),
+        };
+        Some(Replica {
+            node: node.name.clone(),
+            disk: disk.path.clone().into(),
+            votes: member.votes,
+            version: version
+                .map(|it| format!("{}.{}.{:016x}.{}", it.epoch, it.counter, it.writer, it.step)),
+            holds,
+        })
+    });
+    let replicas = futures::future::join_all(replicas).await.into_iter().flatten().collect();
+    Ok(Location { partition: members.partition.0, replicas })
 }

@@ -119,7 +119,7 @@ fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {
   Endpoint    {endpoint}
   Access key  {access_key}
   Secret key  {secret_key}
-  Admin       {admin}
+  Console     {admin}  (its token is in cluster.json)
 
 Paste this into another shell, and the AWS CLI uses it:
 

@@ -39,6 +39,7 @@ pub struct LocalDisk {
     pub usage: Option<Usage>,
     /// What is live on it, and what may be.
     pub fill_bytes: Option<(u64, u64)>,
+    pub scrubbed_percent: Option<u8>,
 }
 
 impl Daemon {
@@ -145,6 +146,7 @@ impl Daemon {
                 usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
                 problem: stats.is_none().then(|| device.err().unwrap_or_else(|| state.to_string())),
                 fill_bytes: stats.as_ref().map(|stats| (stats.live_bytes, stats.capacity_bytes)),
+                scrubbed_percent: stats.as_ref().and_then(|stats| stats.scrubbed_percent),
                 stats,
             }
         });

@@ -1,19 +1,24 @@
 //! What one node asks of another on an operator's behalf, so that any admin endpoint serves for
 //! the whole cluster.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use cairn_cluster::Format;
+use cairn_cluster::{DiskState, Format};
+use cairn_map::DiskId;
 use cairn_net::{Lane, Message, Responder};
+use cairn_store::Key;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, to_value};
 
-use super::{Daemon, LocalDisk};
+use super::Daemon;
 
-/// Every errand is answered with the state of the node's disks afterwards.
+/// Unless it says otherwise, an errand is answered with the state of the node's disks afterwards.
 #[derive(Serialize, Deserialize)]
 pub enum Errand {
     /// Changes nothing.
@@ -22,9 +27,13 @@ pub enum Errand {
     AddDisks(Option<PathBuf>),
     /// Takes this disk into service, whatever is on it.
     ReplaceDisk(PathBuf),
+    /// Answered with the node's counters, for the console.
+    Vitals,
+    /// Answered with each disk's path and a picture of its extents, in so many cells.
+    Picture(usize),
+    /// Answered with what this disk's index has for this store key.
+    Stat(DiskId, Key),
 }
-
-type Outcome = Result<Vec<LocalDisk>, String>;
 
 impl Errand {
     /// An errand has no header, as every call of the cluster's own has one.
@@ -35,7 +44,7 @@ impl Errand {
 
     fn patience(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::Look => 3,
+            Self::Look | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
     }
@@ -43,26 +52,48 @@ impl Errand {
 
 impl Daemon {
     /// Has `node`, which may be this one, run `errand`.
-    pub async fn send(&self, node: &cairn_map::Node, errand: Errand) -> Result<Vec<LocalDisk>> {
+    pub async fn send<T: DeserializeOwned>(
+        &self,
+        node: &cairn_map::Node,
+        errand: Errand,
+    ) -> Result<T> {
         let peer =
             self.network.peer(node.id).with_context(|| format!("{} has no address", node.name))?;
         let call =
             tokio::time::timeout(errand.patience(), peer.call(Lane::Small, to_message(&errand)));
         let silent = || format!("{} does not answer", node.name);
         let reply = call.await.with_context(silent)?.with_context(silent)?;
-        let outcome: Outcome = serde_json::from_slice(reply.payload.first().with_context(silent)?)?;
+        let outcome: Result<T, String> =
+            serde_json::from_slice(reply.payload.first().with_context(silent)?)?;
         outcome.map_err(|why| anyhow!("{}: {why}", node.name))
     }
 
     pub(super) async fn run_errand(self: Arc<Self>, errand: Errand, responder: Responder) {
-        let done = match errand {
-            Errand::Look => Ok(()),
-            Errand::AddDisks(path) => self.add_disks(path, Format::Blank).await,
-            Errand::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await,
-        };
-        let outcome: Outcome =
-            done.and_then(|()| self.local_disks()).map_err(|error| format!("{error:#}"));
+        let outcome = self.carry_out(errand).await.map_err(|error| format!("{error:#}"));
         responder.reply(to_message(&outcome));
+    }
+
+    async fn carry_out(&self, errand: Errand) -> Result<Value> {
+        let store = |disk| {
+            anyhow::Ok(
+                self.host()?.node().replica(disk).context("it is not serving")?.store.clone(),
+            )
+        };
+        match errand {
+            Errand::Look => {}
+            Errand::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
+            Errand::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
+            Errand::Vitals => return Ok(to_value(self.pulse.vitals())?),
+            Errand::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
+            Errand::Picture(cells) => {
+                let pictures = self.host()?.disks().into_iter().filter_map(|(path, state)| {
+                    let DiskState::Serving(disk) = state else { return None };
+                    Some((path, store(disk).ok()?.picture(cells)))
+                });
+                return Ok(to_value(pictures.collect::<BTreeMap<_, _>>())?);
+            }
+        }
+        Ok(to_value(self.local_disks()?)?)
     }
 }
 

@@ -46,6 +46,7 @@ pub struct Daemon {
     devices: Devices,
     host: OnceLock<Arc<Host>>,
     stopping: AtomicBool,
+    pub pulse: admin::Pulse,
     last_troubles: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
 }
 
@@ -127,6 +128,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         devices: Devices::default(),
         host: OnceLock::new(),
         stopping: AtomicBool::new(false),
+        pulse: admin::Pulse::default(),
         last_troubles: Default::default(),
     });
     let config = &daemon.config;
@@ -147,6 +149,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     .await
     .with_context(refused("nodes", listen.nodes))?;
     let metrics = admin::Metrics::new(daemon.clone());
+    daemon.pulse.follow(metrics.clone());
     tokio::spawn(admin::serve(admin_port, daemon.clone(), token, metrics.clone()));
 
     let start = async {

@@ -7,7 +7,10 @@ use serde::de::DeserializeOwned;
 use ureq::http::Response;
 use ureq::{Agent, Body};
 
-use crate::admin::api::{COMMANDS_PATH, Command, Done, STATUS_PATH, Status};
+use crate::admin::api::{
+    COMMANDS_PATH, Command, Done, LOCATE_PATH, Location, ObjectName, STATUS_PATH, Status,
+    VERIFY_PATH, Verification,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -36,6 +39,18 @@ impl AdminClient {
     pub fn status(&self) -> Result<Status> {
         let request = agent(QUESTION_TIMEOUT).get(format!("{}{STATUS_PATH}", self.url));
         self.parse(request.header("authorization", &self.authorization).call())
+    }
+
+    pub(crate) fn locate(&self, name: &ObjectName) -> Result<Location> {
+        let request = agent(QUESTION_TIMEOUT).get(format!("{}{LOCATE_PATH}", self.url));
+        let request = request.query("bucket", &name.bucket).query("key", &name.key);
+        self.parse(request.header("authorization", &self.authorization).call())
+    }
+
+    pub(crate) fn report(&self, verification: &Verification) -> Result<()> {
+        let request = agent(CONNECT_TIMEOUT).post(format!("{}{VERIFY_PATH}", self.url));
+        self.read(request.header("authorization", &self.authorization).send_json(verification))
+            .map(drop)
     }
 
     /// Has the node carry out `command`.

@@ -2,6 +2,7 @@
 
 mod client;
 mod tables;
+mod verify;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -12,7 +13,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 pub use self::client::AdminClient;
-use crate::admin::api::{Command, DiskState, Status};
+pub use self::verify::verify;
+use crate::admin::api::{Command, ObjectName, Status};
 use crate::config::Config;
 use crate::manifest::Manifest;
 
@@ -48,9 +50,18 @@ pub struct AdminArgs {
 enum Action {
     /// Shows whether the data is safe, and each node and disk
     Status,
+    /// Lists the nodes
+    Nodes,
+    /// Lists the disks
+    Disks,
+    /// Lists the buckets
+    Buckets,
+    /// Shows where an object's copies are, and what each holds
+    Locate(ObjectName),
     /// Lists the access keys
     Keys,
-    /// Waits until the cluster is whole and nothing is moving
+    /// Shows the progress of rebuilds and moves until they are over and the cluster is whole
+    #[command(visible_alias = "rebuild")]
     Wait,
     #[command(flatten)]
     Command(Command),
@@ -60,6 +71,13 @@ pub fn run(args: AdminArgs) -> Result<()> {
     let (client, status) = connect(&args)?;
     match &args.action {
         Action::Status => args.show(&status, tables::status(&status)),
+        Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
+        Action::Disks => args.show(&status.nodes, tables::disks(&status)),
+        Action::Buckets => args.show(&status.buckets, status.buckets.join("\n")),
+        Action::Locate(name) => {
+            let location = client.locate(name)?;
+            args.show(&location, tables::location(&location))
+        }
         Action::Keys => args.show(&status.keys, tables::keys(&status)),
         Action::Wait => {
             let status = wait(&client, status)?;
@@ -70,7 +88,11 @@ pub fn run(args: AdminArgs) -> Result<()> {
                 confirm(&warning)?;
             }
             let done = client.execute(command)?;
-            args.show(&done, tables::done(&done))
+            args.show(&done, tables::done(&done))?;
+            if matches!(command, Command::Scrub) && !args.json && std::io::stderr().is_terminal() {
+                follow_scrub(&client)?;
+            }
+            Ok(())
         }
     }
 }
@@ -90,13 +112,8 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
             (vec![format!("http://{}", config.listen.admin)], config.admin_token()?)
         }
         None => {
-            let path = &args.cluster;
-            let manifest = Manifest::load(&if path.is_dir() {
-                path.join(Manifest::FILE)
-            } else {
-                path.clone()
-            })
-            .context("say which cluster, with --cluster or --config")?;
+            let manifest = Manifest::find(&args.cluster)
+                .context("say which cluster, with --cluster or --config")?;
             (manifest.nodes.into_iter().map(|node| node.admin).collect(), manifest.admin_token)
         }
     };
@@ -157,10 +174,7 @@ fn wait(client: &AdminClient, mut status: Status) -> Result<Status> {
     let bar = ProgressBar::new(0).with_style(style);
     let mut quiet_looks = 0;
     loop {
-        let leaving = status.nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
-            matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
-        });
-        let left = leaving.map(|disk| disk.partitions).sum::<usize>().max(status.moving) as u64;
+        let left = status.to_move as u64;
         quiet_looks = if left == 0 && status.troubles.is_empty() { quiet_looks + 1 } else { 0 };
         if quiet_looks == QUIET_LOOKS {
             bar.finish_and_clear();
@@ -172,5 +186,20 @@ fn wait(client: &AdminClient, mut status: Status) -> Result<Status> {
         bar.set_message(status.troubles.first().cloned().unwrap_or_default());
         std::thread::sleep(POLL_EVERY);
         status = client.status()?;
+    }
+}
+
+/// The scrub goes on if this is interrupted.
+fn follow_scrub(client: &AdminClient) -> Result<()> {
+    let bar = ProgressBar::new(100)
+        .with_style(ProgressStyle::with_template("{bar:30} {pos}%, {eta} left")?);
+    loop {
+        std::thread::sleep(POLL_EVERY);
+        let disks = client.status()?.nodes.into_iter().flat_map(|node| node.disks);
+        let Some(slowest) = disks.filter_map(|disk| disk.scrubbed_percent).min() else {
+            bar.finish_and_clear();
+            return Ok(());
+        };
+        bar.set_position(slowest.into());
     }
 }

@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 
-use crate::admin::api::{DiskStatus, Done, Status};
+use crate::admin::api::{DiskStatus, Done, Location, Status};
 
 pub fn headline(status: &Status) -> String {
     let mut text = match &status.troubles[..] {
@@ -18,6 +18,43 @@ pub fn headline(status: &Status) -> String {
 }
 
 pub fn status(status: &Status) -> String {
+    format!("{}\n\n{}", headline(status), disks(status))
+}
+
+pub fn nodes(status: &Status) -> String {
+    let rows = status.nodes.iter().map(|node| {
+        let sum = |bytes: fn(&DiskStatus) -> Option<u64>| {
+            ByteSize(node.disks.iter().filter_map(bytes).sum())
+        };
+        let serving = node.disks.iter().filter(|disk| disk.used_bytes.is_some()).count();
+        vec![
+            node.name.clone(),
+            node.zone.clone(),
+            node.address.clone(),
+            if node.answers { "up" } else { "silent" }.into(),
+            format!("{serving} of {}", node.disks.len()),
+            sum(|disk| disk.used_bytes).to_string(),
+            sum(|disk| disk.capacity_bytes).to_string(),
+        ]
+    });
+    table(&["NODE", "ZONE", "ADDRESS", "STATE", "DISKS", "USED", "CAPACITY"], rows.collect())
+}
+
+pub fn location(location: &Location) -> String {
+    let rows = location.replicas.iter().map(|replica| {
+        vec![
+            replica.node.clone(),
+            replica.disk.display().to_string(),
+            if replica.votes { "yes" } else { "no" }.into(),
+            replica.version.clone().unwrap_or("-".into()),
+            replica.holds.clone(),
+        ]
+    });
+    let table = table(&["NODE", "DISK", "VOTES", "VERSION", "HOLDS"], rows.collect());
+    format!("Partition {}\n\n{table}", location.partition)
+}
+
+pub fn disks(status: &Status) -> String {
     let mut rows = Vec::new();
     for node in &status.nodes {
         let name = if node.answers { node.name.clone() } else { format!("{} (silent)", node.name) };
@@ -28,7 +65,7 @@ pub fn status(status: &Status) -> String {
         rows.extend(node.disks.iter().map(|disk| [&start[..], &disk_cells(disk)].concat()));
     }
     let heads = ["NODE", "ZONE", "DISK", "PATH", "STATE", "PARTITIONS", "USED", "CAPACITY", ""];
-    format!("{}\n\n{}", headline(status), table(&heads, rows))
+    table(&heads, rows)
 }
 
 fn disk_cells(disk: &DiskStatus) -> [String; 7] {
@@ -41,7 +78,10 @@ fn disk_cells(disk: &DiskStatus) -> [String; 7] {
         disk.partitions.to_string(),
         size(disk.used_bytes),
         size(disk.capacity_bytes),
-        disk.problem.clone().unwrap_or_default(),
+        disk.problem
+            .clone()
+            .or(disk.scrubbed_percent.map(|done| format!("scrubbed {done}%")))
+            .unwrap_or_default(),
     ]
 }
 

@@ -9,7 +9,9 @@ mod disks;
 mod etcd;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod inspection;
 mod membership;
+mod runbook;
 
 /// What [`harness::Load`] gives when no request failed.
 const NO_FAILURES: [String; 0] = [];

@@ -89,6 +89,11 @@ impl Log {
         &self.filled
     }
 
+    /// Where the next batch goes.
+    pub fn head(&self) -> Place {
+        self.position.place
+    }
+
     /// The extent being written and those in line.
     pub fn extents(&self) -> [ExtentId; 3] {
         self.position.extents()

@@ -12,6 +12,7 @@ mod checkpoint;
 mod holds;
 mod merge;
 mod operation;
+mod picture;
 mod read;
 mod reclaim;
 mod scrub;
@@ -189,6 +190,7 @@ impl Store {
             queued_bytes: scheduler.pending_bytes() + self.holds.committed_bytes,
             checkpointing: self.checkpoints.is_running(),
             moving: self.reclaim.is_moving(),
+            scrubbed_percent: self.scrub.percent(extents.live_bytes),
             io: scheduler.stats,
             ..self.stats
         }

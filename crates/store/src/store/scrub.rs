@@ -26,7 +26,15 @@ pub struct Scrub {
     /// What the read of the index that is in flight covers.
     index_read: Vec<(RunId, Side, Mirrored)>,
     allowance_bytes: u64,
+    /// What this pass has verified.
+    done_bytes: u64,
     replies: Vec<Reply<bool>>,
+}
+
+impl Scrub {
+    pub fn percent(&self, live_bytes: u64) -> Option<u8> {
+        (self.done_bytes > 0).then(|| (self.done_bytes * 100 / live_bytes.max(1)).min(99) as u8)
+    }
 }
 
 impl Store {
@@ -70,6 +78,7 @@ impl Store {
 
     fn spend(&mut self, bytes: u32) {
         self.scrub.allowance_bytes = self.scrub.allowance_bytes.saturating_sub(bytes.into());
+        self.scrub.done_bytes += u64::from(bytes);
         self.stats.scrubbed_bytes += u64::from(bytes);
     }
 

@@ -1,0 +1,64 @@
+// The nodes, and a picture of each disk's extents.
+
+import { bytes, call, colour, easel, element, find, sum } from "/common.js";
+
+/** In a larger cluster, a node's disks are shown when it is clicked or in trouble. */
+const OPEN_NODES = 12;
+const ROWS = 4;
+const MOODS = { up: "good", "catching-up": "warn", draining: "warn", drained: "quiet", unused: "quiet" };
+
+const clicked = new Map();
+
+export async function showNodes(nodes) {
+  if (find("#cluster").hidden) return;
+  const cards = await Promise.all(nodes.map((node, nth) => card(node, nth)));
+  find("#nodes").replaceChildren(...cards.map(({ details }) => details));
+  for (const [canvas, cells] of cards.flatMap(({ pictures }) => pictures)) paint(canvas, cells);
+}
+
+async function card(node, nth) {
+  const troubled = !node.answers || node.disks.some((disk) => !(disk.state in MOODS));
+  const open = clicked.get(node.name) ?? (nth < OPEN_NODES || troubled);
+  const path = `/v1/nodes/${encodeURIComponent(node.name)}/extents`;
+  const extents = open && node.answers ? await call(path).catch(() => ({})) : {};
+
+  const pictures = [];
+  const disks = node.disks.map((disk) => {
+    const serves = disk.used_bytes !== null;
+    const canvas = element("canvas", { hidden: !serves });
+    if (serves) pictures.push([canvas, extents[disk.path] ?? []]);
+    const state = element("span", { className: MOODS[disk.state] ?? "bad" }, disk.state.replace("-", " "));
+    const name = element("span", { title: disk.path }, disk.path.split("/").pop(), " ", state);
+    const fill = serves ? `${bytes(disk.used_bytes)} of ${bytes(disk.capacity_bytes)}, ` : "";
+    const facts = element("span", { className: "quiet" }, `${fill}${disk.partitions} partitions`);
+    const problem = element("p", { className: "quiet" }, disk.problem ?? "");
+    return element("div", {}, element("p", { className: "bar" }, name, facts), canvas, problem);
+  });
+
+  const used = bytes(sum(node.disks.map((disk) => disk.used_bytes)));
+  const summary = element(
+    "summary",
+    { onclick: () => clicked.set(node.name, !open) },
+    element("strong", {}, node.name),
+    element("span", { className: "bad" }, node.answers ? "" : " does not answer"),
+    element("span", { className: "quiet" }, ` ${[node.zone, node.address, used].filter(Boolean).join(" · ")}`),
+  );
+  const details = element("details", { className: "card", open }, summary, element("div", { className: "disks" }, ...disks));
+  return { details, pictures };
+}
+
+/** Each cell is a few extents, filled from the bottom. */
+function paint(canvas, cells) {
+  const { context, width, height } = easel(canvas);
+  const columns = Math.ceil(cells.length / ROWS);
+  const [across, down] = [width / columns, height / ROWS];
+  const colours = ["live", "index", "dead", "free"].map(colour);
+  cells.forEach(({ live, index, free }, nth) => {
+    let bottom = (Math.floor(nth / columns) + 1) * down;
+    [live, index, 100 - live - index - free, free].forEach((percent, kind) => {
+      const tall = ((down - 1) * percent) / 100;
+      context.fillStyle = colours[kind];
+      context.fillRect((nth % columns) * across, (bottom -= tall), across - 0.7, tall);
+    });
+  });
+}

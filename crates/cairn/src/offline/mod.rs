@@ -1,0 +1,139 @@
+//! `cairn check-disk`: one disk, with no node and no cluster.
+
+mod export;
+mod overlay;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use cairn_cluster::key::{Kind, Parsed};
+use cairn_disk::{Options, Priority};
+use cairn_store::{Config, Error, Handle, Key, ObjectStat, Span, Start, Tail};
+use futures::executor::block_on;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+
+use self::export::Export;
+use self::overlay::Overlay;
+
+/// Objects are read in disk order, this many at a time.
+const BATCH_OBJECTS: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct CheckArgs {
+    /// The disk's file or device
+    disk: PathBuf,
+    /// Also copy its intact objects into this new folder. One disk alone may have old versions
+    #[arg(long, value_name = "FOLDER")]
+    export: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    stopped_cleanly: bool,
+    intact_objects: u64,
+    intact_bytes: u64,
+    /// Their keys.
+    damaged: Vec<String>,
+    /// Where the disk's own books do not agree.
+    problems: Vec<String>,
+}
+
+/// Fails if anything is damaged.
+pub fn run(args: &CheckArgs) -> Result<ExitCode> {
+    let report = block_on(check(args)).with_context(|| args.disk.display().to_string())?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        let stop = if report.stopped_cleanly { "stopped cleanly" } else { "did not stop cleanly" };
+        let (objects, size) = (report.intact_objects, ByteSize(report.intact_bytes));
+        println!(
+            "The disk {stop}. Intact: {objects} objects, {size}. Damaged: {}.",
+            report.damaged.len()
+        );
+        report.damaged.iter().for_each(|key| println!("damaged: {key:?}"));
+        report.problems.iter().for_each(|problem| println!("{problem}"));
+    }
+    let sound = report.damaged.is_empty() && report.problems.is_empty();
+    Ok(if sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn check(args: &CheckArgs) -> Result<Report> {
+    let device = Arc::new(Overlay::over(cairn_disk::open(&args.disk, &Options::default())?));
+    let (store, opened) =
+        Handle::start(device, Start::Existing, Config::default(), rand::random(), drop).await?;
+    let mut export = args.export.as_deref().map(Export::to).transpose()?;
+    let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left")?;
+    let bar = ProgressBar::new(store.stats().live_bytes).with_style(style);
+    let mut report = Report { stopped_cleanly: opened.tail == Tail::Clean, ..Report::default() };
+
+    let mut next = Some(Key::new());
+    while next.is_some() {
+        for (key, object) in next_batch(&store, &mut next).await? {
+            let Some(parsed) = Parsed::of(&key).filter(|parsed| parsed.kind == Kind::Object) else {
+                continue;
+            };
+            let mut file = export.as_mut().map(|export| export.create(&parsed)).transpose()?;
+            let intact = match &mut file {
+                Some((_, file)) => copy(&store, &key, file).await?,
+                None => copy(&store, &key, &mut io::sink()).await?,
+            };
+            if let Some((export, (path, _))) = export.as_mut().zip(file) {
+                if intact {
+                    export.keep(&path, &parsed, &object)?
+                } else {
+                    export.discard(&path)?
+                }
+            }
+            if intact {
+                report.intact_objects += 1;
+                report.intact_bytes += object.size_bytes;
+            } else {
+                report.damaged.push(String::from_utf8_lossy(parsed.name).into());
+            }
+            bar.inc(object.size_bytes);
+        }
+    }
+    bar.finish_and_clear();
+    report.problems = store.audit().await?;
+    Ok(report)
+}
+
+async fn next_batch(store: &Handle, next: &mut Option<Key>) -> Result<Vec<(Key, ObjectStat)>> {
+    let mut batch = Vec::new();
+    while let Some(start) = next.take_if(|_| batch.len() < BATCH_OBJECTS) {
+        let page = store.scan(start, None, BATCH_OBJECTS).await?;
+        batch.extend(page.entries.into_iter().filter_map(|(key, stat)| Some((key, stat.object?))));
+        *next = page.next;
+    }
+    batch.sort_by_key(|(_, object)| object.position);
+    Ok(batch)
+}
+
+/// Returns whether the object is intact.
+async fn copy(store: &Handle, key: &Key, to: &mut impl Write) -> Result<bool> {
+    let reader = store.open(key.clone()).await?.context("an object has gone")?;
+    let mut offset = 0;
+    loop {
+        let span =
+            Span { range: offset..u64::MAX, metadata: offset == 0, priority: Priority::Foreground };
+        match reader.read(span).await {
+            Ok(piece) if piece.blocks.is_empty() => return Ok(true),
+            Ok(piece) => {
+                for block in piece.blocks {
+                    to.write_all(block.bytes())?;
+                    offset += block.bytes().len() as u64;
+                }
+            }
+            Err(Error::Damaged(_)) => return Ok(false),
+            Err(error) => return Err(error.into()),
+        }
+    }
+}

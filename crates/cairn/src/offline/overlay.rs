@@ -1,0 +1,48 @@
+//! A device that keeps its writes in memory, so that a store can be opened without a trace.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_disk::{Command, Completion, Device, Io, SECTOR_BYTES, Sink};
+use parking_lot::Mutex;
+
+pub struct Overlay {
+    device: Arc<dyn Device>,
+    /// By offset.
+    sectors: Arc<Mutex<BTreeMap<u64, Bytes>>>,
+}
+
+impl Overlay {
+    pub fn over(device: Arc<dyn Device>) -> Self {
+        Self { device, sectors: Arc::default() }
+    }
+}
+
+impl Device for Overlay {
+    fn size_bytes(&self) -> u64 {
+        self.device.size_bytes()
+    }
+
+    fn submit(&self, io: Io, sink: &Sink) {
+        let Command::Read { offset, len } = io.command else {
+            if let Command::Write { offset, data } = &io.command {
+                let sectors = data.chunks(SECTOR_BYTES).map(|sector| data.slice_ref(sector));
+                self.sectors.lock().extend((*offset..).step_by(SECTOR_BYTES).zip(sectors));
+            }
+            return self.device.submit(Io { command: Command::Yield, ..io }, sink);
+        };
+        let (sectors, sink) = (self.sectors.clone(), sink.clone());
+        let patching: Sink = Arc::new(move |Completion { id, result }| {
+            let result = result.map(|bytes| {
+                let mut bytes = Vec::from(bytes);
+                for (at, sector) in sectors.lock().range(offset..offset + len as u64) {
+                    bytes[(at - offset) as usize..][..sector.len()].copy_from_slice(sector);
+                }
+                bytes.into()
+            });
+            sink(Completion { id, result });
+        });
+        self.device.submit(io, &patching);
+    }
+}

@@ -1,0 +1,63 @@
+//! Entries of `docs/operation.md`, carried out as written. The others are in `disks`, `etcd` and
+//! `membership`, and among the fault tests.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use crate::NO_FAILURES;
+use crate::harness::{Cluster, Load, S3, Signal};
+
+#[test]
+fn a_rolling_restart_fails_no_request_from_a_client_that_tries_the_next_node() {
+    let mut cluster = Cluster::dev(&[]);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    let nodes = [0, 1, 2].map(|node| cluster.s3(node, "retried"));
+    nodes[0].create_bucket().unwrap();
+    let (done, mut restarted) = (AtomicBool::new(false), Ok(()));
+
+    std::thread::scope(|scope| {
+        for client in 0..6 {
+            let (nodes, done) = (&nodes, &done);
+            scope.spawn(move || {
+                let in_turn = || nodes.iter().cycle().skip(client).take(3);
+                let retry = |request: &dyn Fn(&S3) -> Result<Option<Vec<u8>>, String>| {
+                    in_turn().find_map(|s3| request(s3).ok()).expect("three attempts failed")
+                };
+                for count in (0u64..).take_while(|_| !done.load(SeqCst)) {
+                    // A new key each time, as an attempt that failed may still take effect.
+                    let (key, body) = (format!("{client}/{count}"), count.to_le_bytes());
+                    retry(&|s3| s3.put(&key, &body).map(|()| None));
+                    assert_eq!(retry(&|s3| s3.get(&key)), Some(body.into()));
+                }
+            });
+        }
+        restarted = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            for node in 0..3 {
+                cluster.end(node, Signal::TERM);
+                load.wait_for_progress();
+                cluster.start(node);
+                cluster.admin(&["wait"]).unwrap();
+            }
+        }));
+        done.store(true, SeqCst);
+    });
+    restarted.unwrap();
+    // These clients stay with their node, so some requests fail. None may be answered wrongly.
+    load.finish(&cluster, 0);
+}
+
+#[test]
+fn a_dead_machine_is_given_up_rebuilt_and_forgotten() {
+    let mut cluster = Cluster::dev(&["--nodes", "4"]);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    cluster.end(3, Signal::KILL);
+    cluster.wait_for_status("the node to fall silent", |status| {
+        status.troubles.iter().filter(|trouble| trouble.contains("check its node")).count() == 2
+    });
+    for command in [&["give-up", "n4"][..], &["wait"], &["forget", "n4", "--yes"]] {
+        cluster.admin(command).unwrap();
+    }
+    cluster.wait_for_status("three whole nodes", |status| {
+        status.nodes.len() == 3 && status.troubles.is_empty()
+    });
+    assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
+}

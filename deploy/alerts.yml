@@ -1,0 +1,56 @@
+# Prometheus rules, for a job called cairn that scrapes every node's admin port.
+# The quoted headings are in docs/operation.md.
+groups:
+  - name: cairn
+    rules:
+      - alert: CairnWrongAnswer
+        expr: cairn_verify_violations_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: "cairn verify saw an answer that breaks a promise. Keep its keys, which are the evidence."
+      - alert: CairnDataInDoubt
+        expr: max by (job) (cairn_doubted_partitions) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Two copies were lost and the third may have missed writes. See 'Two disks of a partition are lost'."
+      - alert: CairnNodeDown
+        expr: up{job="cairn"} == 0 or cairn_ready == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not serve. See 'A machine is dead'."
+      - alert: CairnRegistryDown
+        expr: cairn_registry_up == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the registry. See 'etcd is down'."
+      - alert: CairnRequestsFail
+        expr: sum by (job) (rate(cairn_s3_requests_total{status="5xx"}[5m])) > 0.01 * sum by (job) (rate(cairn_s3_requests_total[5m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "More than one request in a hundred fails."
+      - alert: CairnNotWhole
+        expr: max by (job) (cairn_troubles) > 0
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some data has had fewer than three good copies for longer than a rebuild takes."
+      - alert: CairnDiskDown
+        expr: cairn_disk_up == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} does not serve. See 'A disk has failed'."
+      - alert: CairnDiskFilling
+        expr: cairn_disk_used_bytes > 0.9 * cairn_disk_capacity_bytes
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} is nearly full. See 'The cluster is full'."
+      - alert: CairnRot
+        expr: increase(cairn_repairs_total[1d]) > 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps finding damaged objects. Check its drives."
