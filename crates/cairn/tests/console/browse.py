@@ -25,8 +25,9 @@ def signal_node(nth, which):
     os.kill(int(Path(manifest["nodes"][nth]["pid_file"]).read_text()), which)
 
 
-def screenshot(page, name):
+def screenshot(page, name, after_ms=0):
     if folder := os.environ.get("CAIRN_SCREENSHOTS"):
+        page.wait_for_timeout(after_ms)  # for the plots to fill
         page.screenshot(path=f"{folder}/{name}.png", full_page=True)
 
 
@@ -47,7 +48,7 @@ def look_at_a_healthy_cluster(page):
     expect(page.locator(".disks canvas")).to_have_count(12)
     inked = "canvas => canvas.getContext('2d').getImageData(0, 0, 200, 50).data.some(Boolean)"
     assert page.evaluate(f"[...document.querySelectorAll('.disks canvas')].every({inked})")
-    screenshot(page, "console")
+    screenshot(page, "console", after_ms=24_000)
 
 
 def browse(page):

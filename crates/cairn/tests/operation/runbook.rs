@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use crate::NO_FAILURES;
 use crate::harness::{Cluster, Load, S3, Signal};
 
+type Answer = Result<Option<Vec<u8>>, String>;
+
 #[test]
 fn a_rolling_restart_fails_no_request_from_a_client_that_tries_the_next_node() {
     let mut cluster = Cluster::dev(&[]);
@@ -19,7 +21,7 @@ fn a_rolling_restart_fails_no_request_from_a_client_that_tries_the_next_node() {
             let (nodes, done) = (&nodes, &done);
             scope.spawn(move || {
                 let in_turn = || nodes.iter().cycle().skip(client).take(3);
-                let retry = |request: &dyn Fn(&S3) -> Result<Option<Vec<u8>>, String>| {
+                let retry = |request: &dyn Fn(&S3) -> Answer| {
                     in_turn().find_map(|s3| request(s3).ok()).expect("three attempts failed")
                 };
                 for count in (0u64..).take_while(|_| !done.load(SeqCst)) {
