@@ -1,6 +1,8 @@
 //! `cargo xtask`: the project's chores.
 
+mod bench;
 mod compare;
+mod store;
 
 use std::process::Command;
 
@@ -21,6 +23,8 @@ enum Task {
     },
     /// Only installs: etcd, Chromium, promtool and others from Debian; the S3 clients from PyPI.
     Tools,
+    /// Measures Cairn against its targets for speed, and says which are met.
+    Bench(bench::Bench),
     /// Measures a fresh Cairn cluster, and any other stores, on both public workloads.
     Compare(compare::Compare),
     /// Runs random faults against real processes under load, and checks every promise.
@@ -38,6 +42,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { arguments } => install_tools().and_then(|()| test(&arguments)),
         Task::Tools => install_tools(),
+        Task::Bench(bench) => bench.run(),
         Task::Compare(compare) => compare.run(),
         Task::Soak { duration, seed } => debian::install().and_then(|()| soak(&duration, seed)),
     }

@@ -207,6 +207,10 @@ fn watch(run: &Run, window: Window) -> (Option<f64>, f64) {
     let progress = progress_bar("warming up", seconds);
     sleep_until(window.start);
     progress.set_prefix("measuring");
+    if progress.is_hidden() {
+        // A script that injects faults takes its cue from this.
+        eprintln!("measuring for {seconds} s");
+    }
     let (mut servers, own_before) =
         (CpuMeter::start(&run.setup.target.pid_files), own_core_seconds());
     for second in 1..=seconds {

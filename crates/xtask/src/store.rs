@@ -1,4 +1,4 @@
-//! Starting and stopping the stores that are compared.
+//! Starting and stopping the stores that are measured.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -6,11 +6,12 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cairn_xtask::run;
+use cairn_xtask::{cargo, repository, run};
 use rustix::process::{Pid, Signal, kill_process};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 
+#[derive(Clone)]
 pub enum Store {
     /// A Cairn binary, and options for its `dev`.
     Cairn { name: String, binary: PathBuf, options: String },
@@ -21,9 +22,9 @@ pub enum Store {
 }
 
 /// Stops the store when dropped.
-pub struct Started<'a> {
+pub struct Started {
     pub cluster_file: PathBuf,
-    store: &'a Store,
+    store: Store,
     folder: PathBuf,
     dev: Option<Child>,
 }
@@ -33,6 +34,30 @@ pub fn pinned(cores: &str, program: impl AsRef<std::ffi::OsStr>) -> Command {
     let mut command = Command::new("taskset");
     command.args(["--cpu-list", cores]).arg(program);
     command
+}
+
+/// Two lists for `taskset`, of the cores that this process may use.
+pub fn halves_of_the_cores() -> Result<(String, String)> {
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    let cores: Vec<_> =
+        (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    ensure!(cores.len() >= 2, "servers and load need a core each");
+    let list = |cores: &[usize]| {
+        let ranges = cores.chunk_by(|a, b| a + 1 == *b);
+        ranges
+            .map(|range| format!("{}-{}", range[0], range[range.len() - 1]))
+            .collect::<Vec<_>>()
+            .join(",")
+    };
+    let (servers, load) = cores.split_at(cores.len() / 2);
+    Ok((list(servers), list(load)))
+}
+
+/// Builds Cairn for release, and says where the binary is.
+pub fn build_cairn() -> Result<PathBuf> {
+    run(cargo().args(["build", "--release", "--bin", "cairn"]))?;
+    let target = std::env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into());
+    Ok(repository().join(target).join("release/cairn"))
 }
 
 impl Store {
@@ -56,10 +81,11 @@ impl Store {
     }
 
     /// Starts it with no data in `folder`, which must not exist.
-    pub fn start(&self, folder: &Path, cores: &str) -> Result<Started<'_>> {
+    pub fn start(&self, folder: &Path, cores: &str) -> Result<Started> {
         ensure!(!folder.exists(), "{} is in the way; remove it", folder.display());
         let cluster_file = folder.join("cluster.json");
-        let mut started = Started { cluster_file, store: self, folder: folder.into(), dev: None };
+        let mut started =
+            Started { cluster_file, store: self.clone(), folder: folder.into(), dev: None };
         match self {
             Self::Running(file) => started.cluster_file.clone_from(file),
             Self::Script(script) => {
@@ -88,7 +114,7 @@ fn script_call(script: &str, verb: &str, folder: &Path) -> [String; 3] {
     ["-c".into(), format!("{script} {verb} \"$0\" >&2"), folder.display().to_string()]
 }
 
-impl Started<'_> {
+impl Started {
     fn stop(&mut self) -> Result<()> {
         if let Some(dev) = &mut self.dev {
             if dev.try_wait()?.is_none() {
@@ -96,7 +122,7 @@ impl Started<'_> {
             }
             dev.wait()?;
         }
-        if let Store::Script(script) = self.store {
+        if let Store::Script(script) = &self.store {
             run(Command::new("sh").args(script_call(script, "down", &self.folder)))?;
         }
         if self.folder.exists() {
@@ -107,7 +133,7 @@ impl Started<'_> {
     }
 }
 
-impl Drop for Started<'_> {
+impl Drop for Started {
     fn drop(&mut self) {
         if let Err(error) = self.stop() {
             eprintln!(

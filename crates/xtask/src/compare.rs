@@ -1,15 +1,12 @@
 //! `cargo xtask compare`: the public workloads on Cairn and on other stores, in one sitting.
 
-mod store;
-
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cairn_xtask::{cargo, repository, run};
 use serde_json::Value;
 
-use store::{Store, pinned};
+use crate::store::{Store, build_cairn, halves_of_the_cores, pinned};
 
 /// Each with its number of live objects.
 const WORKLOADS: [(&str, u32); 2] = [("thumbnails", 20_000), ("archive", 6_000)];
@@ -48,9 +45,7 @@ pub struct Compare {
 
 impl Compare {
     pub fn run(&self) -> Result<()> {
-        run(cargo().args(["build", "--release", "--bin", "cairn"]))?;
-        let target = std::env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into());
-        let cairn = repository().join(target).join("release/cairn");
+        let cairn = build_cairn()?;
         let build = |name, binary: &Path| Store::Cairn {
             name,
             binary: binary.into(),
@@ -112,23 +107,6 @@ impl Compare {
         ensure!(complete, "some runs failed, and are missing from the tables");
         Ok(())
     }
-}
-
-/// Two lists for `taskset`, of the cores that this process may use.
-fn halves_of_the_cores() -> Result<(String, String)> {
-    let allowed = rustix::thread::sched_getaffinity(None)?;
-    let cores: Vec<_> =
-        (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-    ensure!(cores.len() >= 2, "servers and load need a core each");
-    let list = |cores: &[usize]| {
-        let ranges = cores.chunk_by(|a, b| a + 1 == *b);
-        ranges
-            .map(|range| format!("{}-{}", range[0], range[range.len() - 1]))
-            .collect::<Vec<_>>()
-            .join(",")
-    };
-    let (servers, load) = cores.split_at(cores.len() / 2);
-    Ok((list(servers), list(load)))
 }
 
 fn print_table<'a>(workload: &str, rows: impl Iterator<Item = (String, &'a Vec<Value>)>) {

@@ -1,0 +1,60 @@
+//! More than the cluster can serve, and one key that everybody wants.
+
+use anyhow::{Result, ensure};
+
+use super::Verdict;
+use super::rig::Rig;
+
+const CLUSTER: &str = "--disk-size 4GiB";
+const NODES: usize = 3;
+const WORKLOAD: &str = "--workload thumbnails --objects 20000";
+
+const STEADY_SECONDS: usize = 24;
+const SURGE_SECONDS: usize = 10;
+
+/// The defaults for the cache, for bodies in transfer and for bodies being checked.
+const BUDGET_MIB: f64 = 256.0 + 1024.0 + 1024.0;
+
+/// Steady clients ask for half of peak throughout. For a while, others add five times as much.
+pub fn overload(rig: &Rig) -> Result<Vec<Verdict>> {
+    let cluster = rig.cluster(CLUSTER)?;
+    let peak = cluster.peak(WORKLOAD)?;
+    let offer = |share: f64, seconds| {
+        let pace = format!("--rate {:.0} --connections 6144", share * peak);
+        cluster.load(&format!("{WORKLOAD} {pace} --warmup 0s --duration {seconds}s"))
+    };
+    let steady = offer(0.5, STEADY_SECONDS)?;
+    let surge = offer(2.5, SURGE_SECONDS)?;
+    let start = (surge.began - steady.began).as_secs_f64().ceil() as usize;
+    let end = start + SURGE_SECONDS;
+    ensure!(end + 2 < STEADY_SECONDS, "the surge took too long to begin");
+    let (surge, steady) = (surge.finish()?, steady.finish()?);
+
+    let served = surge.rate() + steady.rate_in(start..end - 1);
+    let otherwise = |cause: &str| !cause.ends_with("503 SlowDown");
+    let not_told = [&surge, &steady].map(|it| it.failures(0..usize::MAX, otherwise)).iter().sum();
+    let mut memory_mib: f64 = 0.0;
+    for node in 0..NODES {
+        memory_mib = memory_mib.max(cluster.memory_mib(node, "VmHWM")?);
+    }
+    let afterwards = steady.failures(end + 1..STEADY_SECONDS, |_| true);
+    Ok(vec![
+        Verdict::at_least(&format!("served, % of {peak:.0} ops/s"), 100.0 * served / peak, 80.0),
+        Verdict::at_most("failures other than SlowDown", not_told, 0.0),
+        // Without refusals, requests wait for seconds.
+        Verdict::at_most("median get, ms", surge.figure("/latency_ms/get_first_byte/p50"), 100.0),
+        Verdict::at_most("a node's memory, MiB", memory_mib, BUDGET_MIB),
+        Verdict::at_most("failures from a second after", afterwards, 0.0),
+    ])
+}
+
+pub fn hot_key(rig: &Rig) -> Result<Vec<Verdict>> {
+    let cluster = rig.cluster(CLUSTER)?;
+    let usual = cluster.peak(WORKLOAD)?;
+    let hot = cluster.peak(&format!("{WORKLOAD} --hot-key 50"))?;
+    Ok(vec![Verdict::at_least(
+        &format!("served, % of {usual:.0} ops/s"),
+        100.0 * hot / usual,
+        50.0,
+    )])
+}

@@ -1,0 +1,137 @@
+//! What scenarios are made of: a fresh cluster on half of the cores, and load from the other half.
+
+use std::cell::Cell;
+use std::io::{BufRead, BufReader, Lines};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStderr, Command, Stdio};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use super::report::Report;
+use crate::store::{Started, Store, halves_of_the_cores, pinned};
+
+/// The machine, as one scenario has it.
+pub struct Rig {
+    cairn: PathBuf,
+    dir: PathBuf,
+    port: u16,
+    server_cores: String,
+    load_cores: String,
+    loads: Cell<u32>,
+}
+
+/// A running `cairn dev`. Nodes are counted from 0 here, and named from `n1`.
+pub struct Cluster<'a> {
+    rig: &'a Rig,
+    started: Started,
+    manifest: Value,
+}
+
+/// A running `cairn bench`, which is killed if dropped.
+pub struct Load {
+    /// When it began to measure.
+    pub began: Instant,
+    process: Child,
+    messages: Lines<BufReader<ChildStderr>>,
+    report: PathBuf,
+}
+
+impl Rig {
+    pub fn new(cairn: &Path, dir: &Path, port: u16) -> Result<Self> {
+        std::fs::create_dir_all(dir)?;
+        let (cairn, dir) = (cairn.into(), dir.canonicalize()?);
+        let (server_cores, load_cores) = halves_of_the_cores()?;
+        Ok(Self { cairn, dir, port, server_cores, load_cores, loads: Cell::new(0) })
+    }
+
+    /// Runs `cairn dev` with `options` until the result is dropped.
+    pub fn cluster(&self, options: &str) -> Result<Cluster<'_>> {
+        let options = format!("--port {} {options}", self.port);
+        let store = Store::Cairn { name: "Cairn".into(), binary: self.cairn.clone(), options };
+        let started = store.start(&self.dir.join("data"), &self.server_cores)?;
+        let manifest = serde_json::from_slice(&std::fs::read(&started.cluster_file)?)?;
+        Ok(Cluster { rig: self, started, manifest })
+    }
+}
+
+impl Cluster<'_> {
+    /// Runs `cairn bench` with `options` to its end.
+    pub fn measure(&self, options: &str) -> Result<Report> {
+        self.load(options)?.finish()
+    }
+
+    /// The most that the cluster serves of the workload in `options`, in operations a second.
+    pub fn peak(&self, options: &str) -> Result<f64> {
+        let report = self.measure(&format!("{options} --clients 384 --warmup 1s --duration 5s"))?;
+        Ok(report.rate())
+    }
+
+    /// Starts `cairn bench` with `options`, and returns once it has filled and warmed up.
+    pub fn load(&self, options: &str) -> Result<Load> {
+        let Rig { cairn, dir, load_cores, loads, .. } = self.rig;
+        let report = dir.join(format!("load{}.json", loads.replace(loads.get() + 1)));
+        let mut bench = pinned(load_cores, cairn);
+        bench.args(["bench", "--keep", "--cluster"]).arg(&self.started.cluster_file);
+        bench.arg("--json").arg(&report).args(options.split_whitespace());
+        let mut process = bench.stdout(std::io::stderr()).stderr(Stdio::piped()).spawn()?;
+        let messages = BufReader::new(process.stderr.take().context("no pipe")?).lines();
+        let mut load = Load { began: Instant::now(), process, messages, report };
+        while let Some(message) = load.messages.next().transpose()? {
+            if message.starts_with("measuring") {
+                load.began = Instant::now();
+                return Ok(load);
+            }
+            eprintln!("{message}");
+        }
+        bail!("`cairn bench {options}` ended before it measured anything")
+    }
+
+    /// Runs `cairn admin` with `arguments`, and gives its answer.
+    pub fn admin(&self, arguments: &str) -> Result<Value> {
+        let mut admin = Command::new(&self.rig.cairn);
+        admin.args(["admin", "--json", "--yes", "--cluster"]).arg(&self.started.cluster_file);
+        let output = admin.args(arguments.split_whitespace()).stderr(Stdio::inherit()).output()?;
+        ensure!(output.status.success(), "`cairn admin {arguments}` failed");
+        Ok(serde_json::from_slice(&output.stdout)?)
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        Ok(kill_process(self.pid(node)?, signal)?)
+    }
+
+    /// The file of one of a node's disks.
+    pub fn disk(&self, node: usize, disk: usize) -> Result<&Path> {
+        self.manifest["nodes"][node]["disks"][disk].as_str().map(Path::new).context("no such disk")
+    }
+
+    /// A size from the node's `/proc/PID/status`: `VmRSS` is its memory, `VmHWM` the most it had.
+    pub fn memory_mib(&self, node: usize, field: &str) -> Result<f64> {
+        let pid = self.pid(node)?.as_raw_nonzero();
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let line = status.lines().find(|line| line.starts_with(field));
+        let kib = line.and_then(|line| line.split_whitespace().nth(1)).context("no such field")?;
+        Ok(kib.parse::<f64>()? / 1024.0)
+    }
+
+    pub fn pid(&self, node: usize) -> Result<Pid> {
+        let file = self.manifest["nodes"][node]["pid_file"].as_str().context("no such node")?;
+        Pid::from_raw(std::fs::read_to_string(file)?.trim().parse()?).context("not a process id")
+    }
+}
+
+impl Load {
+    pub fn finish(mut self) -> Result<Report> {
+        self.messages.by_ref().map_while(Result::ok).for_each(|message| eprintln!("{message}"));
+        ensure!(self.process.wait()?.success(), "`cairn bench` failed, or got a wrong answer");
+        Report::load(&self.report)
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        let _usually_ended_already = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
