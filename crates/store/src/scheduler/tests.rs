@@ -137,3 +137,27 @@ fn a_reset_waits_for_the_last_read_of_its_extent() {
     let IoStats { reads, read_bytes, resets, resets_behind_reads, .. } = bench.scheduler.stats;
     assert_eq!((reads, read_bytes, resets, resets_behind_reads), (3, 1536, 1, 1));
 }
+
+#[test]
+fn joining_with_what_is_durable_adds_nothing_and_wanting_visits_each_node_once() {
+    let mut bench = Bench::new();
+    let [a, b] = [(); 2].map(|()| bench.write(1, Priority::Foreground, Dependency::NONE));
+    let scheduler = &mut bench.scheduler;
+    assert_eq!([scheduler.and(a, Dependency::NONE), scheduler.and(Dependency::NONE, a)], [a, a]);
+
+    let before = scheduler.stats.graph_steps;
+    let both = scheduler.and(a, b);
+    assert!(!scheduler.is_wanted(a));
+    scheduler.want(both);
+    scheduler.want(both);
+    assert!(scheduler.is_wanted(a));
+    assert_eq!(scheduler.stats.graph_steps - before, 1 + 3 + 1);
+}
+
+#[test]
+fn only_the_edge_that_is_omitted_is_left_out() {
+    let mut scheduler = Scheduler::<(), ()>::new(1, Some(Edge::RunBeforeRoot));
+    let promise = scheduler.promise();
+    assert_eq!(scheduler.edge(Edge::RunBeforeRoot, promise), Dependency::NONE);
+    assert_eq!(scheduler.edge(Edge::LogBeforeRoot, promise), promise);
+}
