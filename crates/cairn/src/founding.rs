@@ -21,9 +21,11 @@ impl Founding {
     }
 
     /// Founds the cluster, unless this founding already has. Safe to repeat after any failure.
-    pub async fn carry_out(&self, registry: &dyn Registry) -> Result<()> {
+    ///
+    /// Nodes enrol themselves, but those that are in `enrolments` need not compete to.
+    pub async fn carry_out(&self, registry: &dyn Registry, enrolments: &[Change]) -> Result<()> {
         let mut map = Map::new(ClusterId(rand::random()), rand::random());
-        map.apply(&[Change::PutAccessKey(self.key.clone())])?;
+        map.apply(&[&[Change::PutAccessKey(self.key.clone())], enrolments].concat())?;
         let position = Position::founding(self.lineage, map.epoch());
         if let Err(error) = registry.found(None, Snapshot { position, map: map.encode() }).await {
             let Some(head) = registry.read(None).await.ok().and_then(|tail| tail.end()) else {

@@ -6,7 +6,7 @@ use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_map::REPLICAS;
+use cairn_map::{Change, REPLICAS};
 use cairn_net::{Client, Timing};
 
 use crate::config::{Config, Draft, Setting};
@@ -59,6 +59,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     let out = std::path::absolute(&args.out)?;
     let shared = out.join("nodes");
     let (mut files, mut nodes, mut last) = (Vec::new(), Vec::new(), None);
+    let mut enrolments = Vec::new();
     for machine in &machines {
         let (text, config) = draft(&args, machine, machines.len())
             .finish(&args.set, &shared)
@@ -77,6 +78,11 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             file.display()
         );
         nodes.push(ManifestNode::new(&config, "cairn", &file));
+        enrolments.push(Change::PutNode {
+            name: config.name.clone(),
+            zone: config.zone.clone(),
+            address: config.listen.advertised().to_string(),
+        });
         last = Some(config);
     }
     let config = last.context("a cluster has nodes")?;
@@ -88,7 +94,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     if !out.join(Manifest::FILE).exists() {
         let client = Client::new(config.credentials()?, None, Timing::default());
         founding
-            .carry_out(&*config.registry.connect(&client, None)?)
+            .carry_out(&*config.registry.connect(&client, None)?, &enrolments)
             .await
             .context("cannot found the cluster")?;
     }

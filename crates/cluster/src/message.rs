@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cairn_map::registry::{Entry, Position};
-use cairn_map::{DiskId, Epoch, NodeId};
+use cairn_map::{Change, DiskId, Epoch, NodeId};
 use cairn_store::{Attributes, Block, Key, Stat, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::follower::Verdicts;
 use crate::upkeep::{Answer, Question};
 use crate::{ByteRange, Frame, Lane};
 
@@ -32,6 +33,8 @@ pub(crate) enum Request {
     Replica(Target, Op),
     /// The changes to the map after this position. Gives [`Reply::Deltas`].
     Deltas(Position),
+    /// Propose these changes, for a node whose map is at this position. Gives [`Reply::Verdicts`].
+    Propose(Position, Vec<Change>),
     /// Gives [`Reply::Upkeep`].
     Upkeep(Box<Question>),
 }
@@ -128,6 +131,8 @@ pub(crate) enum Reply {
     Received(bool),
     Page(Page),
     Deltas(Vec<Entry>),
+    /// With a position that has the changes which were made.
+    Verdicts(Position, Verdicts),
     Upkeep(Box<Answer>),
 }
 
@@ -265,6 +270,7 @@ impl Request {
         let op = match self {
             Self::Replica(_, op) => op,
             Self::Upkeep(question) if !question.is_bulky() => return Lane::Small,
+            Self::Propose(..) => return Lane::Small,
             Self::Upkeep(_) | Self::Deltas(_) => return Lane::Bulk,
         };
         match op {
@@ -310,6 +316,7 @@ impl Frame {
                 format!("{op:?} to {} in {}", target.disk, target.epoch)
             }
             Request::Deltas(after) => format!("Deltas after {}", after.epoch),
+            Request::Propose(_, changes) => format!("Propose {changes:?}"),
             Request::Upkeep(question) => format!("{question:?}"),
         })
     }

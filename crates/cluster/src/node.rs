@@ -188,6 +188,10 @@ impl Node {
         match request {
             Request::Replica(target, op) => self.serve_replica(from, target, op).await,
             Request::Deltas(after) => Ok(Reply::Deltas(self.follower.deltas_after(after))),
+            Request::Propose(head, changes) => {
+                let gathered = Box::pin(self.follower.gather(head, changes));
+                gathered.await.map_err(|_| Refusal::Unreachable)
+            }
             Request::Upkeep(question) => {
                 let host = self.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
                 Box::pin(host.answer(*question)).await.map(|answer| Reply::Upkeep(answer.into()))

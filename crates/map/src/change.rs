@@ -80,6 +80,25 @@ pub enum Change {
     RemoveAccessKey { id: String },
 }
 
+impl Change {
+    /// Whether it does no harm even after later changes by its own proposer, so that it may be
+    /// left to another node, which may be paused for any time. These are also the changes that all
+    /// nodes make at once.
+    pub fn keeps(&self) -> bool {
+        matches!(
+            self,
+            Self::AddDisk { .. }
+                | Self::OpenDisk { .. }
+                | Self::StopDisk { .. }
+                | Self::MarkBehind { .. }
+                | Self::BeginRound { .. }
+                | Self::FinishRound { .. }
+                | Self::Forgot { .. }
+                | Self::Seal { .. }
+        )
+    }
+}
+
 /// Why a change does not apply to a map.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's message documents it")]

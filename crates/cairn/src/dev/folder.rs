@@ -139,7 +139,11 @@ impl DevFolder {
 
     pub async fn found_once(&mut self, registry: &dyn Registry) -> Result<()> {
         if !self.memory.founded {
-            self.memory.founding.carry_out(registry).await.context("cannot found the cluster")?;
+            self.memory
+                .founding
+                .carry_out(registry, &[])
+                .await
+                .context("cannot found the cluster")?;
             self.memory.founded = true;
             self.remember()?;
         }

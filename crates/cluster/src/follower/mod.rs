@@ -2,6 +2,7 @@
 
 mod divergence;
 mod propose;
+mod relay;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use crate::backoff::Backoff;
 
 pub(crate) use divergence::Standing;
 pub use propose::ProposeError;
+pub(crate) use propose::Verdicts;
 
 /// How many deltas are kept for peers that missed them and cannot reach the registry.
 const RECENT_DELTAS: usize = 256;
@@ -38,6 +40,7 @@ pub(crate) struct Follower {
     problem: Mutex<Option<Error>>,
     has_disowned: AtomicBool,
     proposals: propose::Queue,
+    relay: Mutex<relay::Relay>,
 }
 
 struct Log {
@@ -59,6 +62,7 @@ impl Follower {
             problem: Mutex::new(None),
             has_disowned: AtomicBool::new(false),
             proposals: propose::Queue::default(),
+            relay: Mutex::default(),
         }))
     }
 

@@ -22,7 +22,8 @@ pub enum ProposeError {
     Registry(#[from] Error),
 }
 
-type Verdicts = Vec<Result<(), Refusal>>;
+/// For each change, whether it was made.
+pub(crate) type Verdicts = Vec<Result<(), Refusal>>;
 
 struct Proposal {
     changes: Vec<Change>,
@@ -69,6 +70,7 @@ impl Follower {
     /// Compares and swaps until it wins, taking whatever else arrives meanwhile into `batch`.
     async fn append(&self, batch: &mut Vec<Proposal>) -> Result<Verdicts, Error> {
         let mut backoff = Backoff::new(FIRST_RETRY / 8, LONGEST_RETRY);
+        let mut losses = 0;
         loop {
             batch.append(&mut self.proposals.waiting.lock());
             batch.retain(|proposal| !proposal.answer.is_closed());
@@ -86,6 +88,9 @@ impl Follower {
                 }
                 continue;
             }
+            if let Some(outcome) = self.relay((head, &map), changes()).await {
+                return outcome;
+            }
             let delta = Change::encode(&made);
             match self.env.registry.append(head, delta.clone()).await {
                 Ok(position) => {
@@ -95,6 +100,8 @@ impl Follower {
                 }
                 Err(Error::Conflict | Error::Diverged(_)) => {
                     tracing::debug!(path = "conflict");
+                    losses += 1;
+                    self.note_losses(losses);
                     let share = (self.env.runtime.random() % 1024) as u32;
                     self.env.runtime.sleep(backoff.next_delay() * share / 1024).await;
                     self.refresh().await?;

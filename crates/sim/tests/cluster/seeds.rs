@@ -25,6 +25,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "entry-forgotten",
         "fetched_parts",
         "old-disk",
+        "proposal-relayed",
         "registry-rebuilt",
         "round-merged",
         "round-promoted",

@@ -36,8 +36,10 @@ impl Host {
     /// Acts as the controller whenever this node holds the lease.
     pub(super) async fn stand_for_controller(&self) {
         let lease = self.upkeep.lease;
-        let holds =
-            || async { self.node.env.registry.campaign(self.id(), lease).await == Ok(self.id()) };
+        let holds = || async {
+            let holder = self.node.env.registry.campaign(self.id(), lease).await;
+            holder.inspect(|&it| self.follower().note_controller(self.id(), it)) == Ok(self.id())
+        };
         loop {
             if holds().await {
                 tracing::info!(path = "elected", "this node is now the controller");

@@ -20,8 +20,6 @@ use crate::registry::Error;
 
 /// Longer than an election, which takes etcd one to two seconds by default.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Keeps one reply to a few megabytes: no value is larger than a piece of a blob.
-const PAGE_KEYS: i64 = 64;
 
 pub(super) struct Client {
     members: Vec<(String, Channel)>,
@@ -116,13 +114,15 @@ impl Client {
         Ok(self.call("/etcdserverpb.KV/Range", range).await?.reply)
     }
 
-    /// All of `keys` as they were at `revision`, or if that is zero at one instant of now.
+    /// All of `keys` as they were at `revision`, or if that is zero at one instant of now. One
+    /// reply brings at most `page_keys`, and must arrive within a member's timeout.
     pub(super) async fn scan(
         &self,
         keys: ops::Range<String>,
         revision: i64,
+        page_keys: i64,
     ) -> Result<Vec<KeyValue>, Error> {
-        let mut range = Range { key: keys.start, end: keys.end, limit: PAGE_KEYS, revision };
+        let mut range = Range { key: keys.start, end: keys.end, limit: page_keys, revision };
         let mut pairs = Vec::new();
         loop {
             let page = self.range(range.clone()).await?;

@@ -10,8 +10,10 @@ use crate::registry::{Entry, Error, Position, Snapshot, Tail};
 
 /// Longer records go in blobs. Every watcher is sent every record, wanted or not.
 const INLINE_BYTES: usize = 32 << 10;
-/// Well within the 1.5 MiB that etcd allows a request by default.
-const PIECE_BYTES: usize = 256 << 10;
+/// Pieces are read one at a time, and are small, because all nodes want a blob at the same moment
+/// and share etcd's network.
+const PIECE_BYTES: usize = 64 << 10;
+const DELTAS_PER_PAGE: i64 = 64;
 
 /// The ends of the log at one revision of etcd.
 pub(super) struct Bounds {
@@ -133,7 +135,7 @@ impl Etcd {
         }
         let keys = self.layout.after_delta(after)..self.layout.after_delta(head);
         let mut entries = Vec::new();
-        for pair in self.client.scan(keys, bounds.revision).await? {
+        for pair in self.client.scan(keys, bounds.revision, DELTAS_PER_PAGE).await? {
             entries.push(self.entry(&pair, bounds.revision).await?);
         }
         // The digests lead from `after` to the head only if `after` is in this log.
@@ -171,7 +173,7 @@ impl Etcd {
             Body::Blob { hash } => *hash,
         };
         let keys = self.layout.blob(record.position, hash);
-        let pieces = self.client.scan(keys.clone(), revision).await?;
+        let pieces = self.client.scan(keys.clone(), revision, 1).await?;
         let bytes = pieces.iter().map(|piece| &piece.value[..]).collect::<Vec<_>>().concat();
         if xxh3_128(&bytes) == hash { Ok(bytes.into()) } else { Err(unreadable(&keys.start)) }
     }

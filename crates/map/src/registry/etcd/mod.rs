@@ -19,6 +19,8 @@ use self::messages::Operation;
 use super::{Position, Registry, Reply, Report, Snapshot, Tail};
 use crate::NodeId;
 
+const REPORTS_PER_PAGE: i64 = 512;
+
 /// How to reach etcd.
 #[derive(Clone)]
 pub struct EtcdConfig {
@@ -108,7 +110,7 @@ impl Registry for Etcd {
 
     fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>> {
         Box::pin(async move {
-            let pairs = self.client.scan(self.layout.reports(node), 0).await?;
+            let pairs = self.client.scan(self.layout.reports(node), 0, REPORTS_PER_PAGE).await?;
             let reports = pairs.into_iter().map(|pair| {
                 let node = self.layout.reporter(&pair.key)?;
                 Ok(Report { node, stamp: pair.mod_revision as u64, body: pair.value })
