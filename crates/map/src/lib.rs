@@ -18,6 +18,7 @@ mod map;
 mod members;
 mod partition;
 mod partition_set;
+mod partition_table;
 mod partitioner;
 pub mod placement;
 mod rebuilt;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
     PartitionId, Partitioner, Rule,
@@ -29,7 +30,7 @@ pub struct Map {
     pub(crate) nodes: OrdMap<NodeId, Arc<Node>>,
     pub(crate) disks: OrdMap<DiskId, Arc<Disk>>,
     /// None at first, and then a power of two.
-    pub(crate) partitions: Vector<Partition>,
+    pub(crate) partitions: PartitionTable,
     /// Those with a move under way.
     pub(crate) moving: OrdSet<PartitionId>,
     /// Those with a doubt.
@@ -54,7 +55,7 @@ impl Map {
             last_bucket: BucketId(0),
             nodes: OrdMap::new(),
             disks: OrdMap::new(),
-            partitions: Vector::new(),
+            partitions: PartitionTable::default(),
             moving: OrdSet::new(),
             doubted: OrdSet::new(),
             buckets: OrdMap::new(),
@@ -130,21 +131,26 @@ impl Map {
     }
 
     /// One partition.
-    pub fn partition(&self, id: PartitionId) -> Option<&Partition> {
-        self.partitions.get(id.0 as usize)
+    pub fn partition(&self, id: PartitionId) -> Option<Partition> {
+        self.partitions.get(id)
     }
 
     /// In order of id.
-    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
-        (0..).map(PartitionId).zip(&self.partitions)
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, Partition)> {
+        self.partitions.iter()
     }
 
     /// The partitions that `disk` is a member of, or is joining.
     pub fn partitions_of<'a>(
         &'a self,
         disk: &'a Disk,
-    ) -> impl Iterator<Item = (PartitionId, &'a Partition)> {
-        disk.partitions.iter().map(|id| (id, &self.partitions[id.0 as usize]))
+    ) -> impl Iterator<Item = (PartitionId, Partition)> {
+        disk.partitions.iter().map(|id| (id, self.placed(id)))
+    }
+
+    /// A partition that a disk of this map names.
+    pub(crate) fn placed(&self, id: PartitionId) -> Partition {
+        self.partition(id).expect("partitions are never removed")
     }
 
     /// The partitions with a move under way.

@@ -51,3 +51,12 @@ impl PartitionSet {
         self.0.extend(twins);
     }
 }
+
+impl FromIterator<PartitionId> for PartitionSet {
+    fn from_iter<I: IntoIterator<Item = PartitionId>>(partitions: I) -> Self {
+        let mut sorted = Vec::from_iter(partitions);
+        sorted.sort_unstable();
+        sorted.dedup();
+        Self(sorted)
+    }
+}

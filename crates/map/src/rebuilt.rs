@@ -20,11 +20,13 @@ impl Map {
         map.last_node.0 += ID_MARGIN;
         map.last_disk.0 += ID_MARGIN;
         map.last_bucket.0 += u64::from(ID_MARGIN);
-        for partition in map.partitions.iter_mut() {
+        let renewed = self.partitions().map(|(_, mut partition)| {
             partition.reseated(now);
             // Since this copy, the survivor may have got new peers and missed their writes.
             partition.promoted = false;
-        }
+            partition
+        });
+        map.partitions = renewed.collect();
         for disk in self.disks() {
             let mut disk = disk.clone();
             disk.unsynced = disk.partitions.clone();

@@ -37,7 +37,7 @@ impl Map {
         }
         for entry in self.disks().filter(|disk| !disk.partitions.is_empty()) {
             let (disk, partitions) = (entry.id, entry.partitions.len());
-            let seated = |id: &PartitionId| !self.partitions[id.0 as usize].is_joined_by(disk);
+            let seated = |id: &PartitionId| !self.placed(*id).is_joined_by(disk);
             let unsynced = entry.unsynced.iter().filter(seated).count();
             let behind = entry.behind.iter().filter(seated).count();
             troubles.push(match entry.presence {

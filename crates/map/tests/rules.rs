@@ -83,7 +83,7 @@ impl Cluster {
         self.make(self.copy(disk, sources).0);
     }
 
-    fn partition(&self) -> &Partition {
+    fn partition(&self) -> Partition {
         self.0.partition(P).expect("it was placed")
     }
 

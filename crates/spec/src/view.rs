@@ -19,8 +19,7 @@ impl View {
     /// The key is in the last partition, so that each split moves it to a new one.
     pub fn of(map: Map) -> Self {
         let id = PartitionId(map.partition_count() - 1);
-        let (members, entry) =
-            map.members(id).zip(map.partition(id).cloned()).expect("it is placed");
+        let (members, entry) = map.members(id).zip(map.partition(id)).expect("it is placed");
         let usable = members.disks.iter().filter(|member| !member.is_lost());
         let usable = usable.map(|member| Disk::of(member.disk)).collect();
         Self { map, members, entry, usable }

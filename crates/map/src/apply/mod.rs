@@ -92,16 +92,12 @@ impl Map {
         Ok(disk)
     }
 
-    fn known_partition(&self, id: PartitionId) -> Result<&Partition, Refusal> {
+    fn known_partition(&self, id: PartitionId) -> Result<Partition, Refusal> {
         self.partition(id).ok_or(Refusal::NoSuchPartition(id))
     }
 
     fn disk_mut(&mut self, id: DiskId) -> &mut Disk {
         Arc::make_mut(self.disks.get_mut(&id).expect("checked before anything is changed"))
-    }
-
-    fn partition_mut(&mut self, id: PartitionId) -> &mut Partition {
-        &mut self.partitions[id.0 as usize]
     }
 }
 

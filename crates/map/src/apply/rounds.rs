@@ -52,8 +52,7 @@ impl Map {
     fn credit(&mut self, id: DiskId, synced: &Synced) {
         let &Synced { partition, began, grade, seal, .. } = synced;
         if grade == Grade::Promoted {
-            self.partition_mut(partition).promoted = true;
-            return;
+            return self.partitions.update(partition, |entry| entry.promoted = true);
         }
         let disk = self.disk_mut(id);
         disk.voteless.remove(partition);
@@ -65,18 +64,21 @@ impl Map {
         }
 
         let now = self.epoch;
-        let entry = self.partition_mut(partition);
-        let Some(seat) = entry.seat_of(id) else { return self.finish_move(partition) };
-        entry.newcomers[seat] = false;
-        if grade == Grade::Synced && entry.awaits_settling(id) {
-            entry.settled[seat] = entry.settled[seat].max(seal.min(entry.seal));
-            let settled = entry.settled.into_iter().min().unwrap_or_default();
-            if settled > entry.floor {
-                entry.floor = settled;
-                // A write-back of what one of the tombstones deleted may still be on its way.
-                entry.fenced_at = now;
+        let Some(seat) = self.placed(partition).seat_of(id) else {
+            return self.finish_move(partition);
+        };
+        self.partitions.update(partition, |entry| {
+            entry.newcomers[seat] = false;
+            if grade == Grade::Synced && entry.awaits_settling(id) {
+                entry.settled[seat] = entry.settled[seat].max(seal.min(entry.seal));
+                let settled = entry.settled.into_iter().min().unwrap_or_default();
+                if settled > entry.floor {
+                    entry.floor = settled;
+                    // A write-back of what one of the tombstones deleted may still be on its way.
+                    entry.fenced_at = now;
+                }
             }
-        }
+        });
     }
 
     pub(super) fn forgot(
@@ -102,9 +104,10 @@ impl Map {
         require(self.known_partition(id)?.seal < seal, Refusal::AlreadySo)?;
         let now = self.epoch;
         require(seal < now, Refusal::Overtaken)?;
-        let partition = self.partition_mut(id);
-        partition.seal = seal;
-        partition.fenced_at = now;
+        self.partitions.update(id, |partition| {
+            partition.seal = seal;
+            partition.fenced_at = now;
+        });
         Ok(())
     }
 

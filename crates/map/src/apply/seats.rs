@@ -13,9 +13,11 @@ impl Map {
         )?;
         let numbered = || (0..).map(PartitionId).zip(placement.iter().copied());
         numbered().try_for_each(|(id, seats)| self.check_seats(id, seats, &[]))?;
-        for (id, seats) in numbered() {
-            self.partitions.push_back(Partition::new(seats, self.epoch));
-            seats.into_iter().for_each(|seat| self.disk_mut(seat).partitions.insert(id));
+        self.partitions = placement.iter().map(|&it| Partition::new(it, self.epoch)).collect();
+        let mut held: Vec<_> = numbered().flat_map(|(id, it)| it.map(|seat| (seat, id))).collect();
+        held.sort_unstable();
+        for own in held.chunk_by(|a, b| a.0 == b.0) {
+            self.disk_mut(own[0].0).partitions = own.iter().map(|&(_, id)| id).collect();
         }
         Ok(())
     }
@@ -33,8 +35,11 @@ impl Map {
         require(count > 0 && count == self.partition_count(), Refusal::Overtaken)?;
         require(self.partitions.len() < Partition::MAX_COUNT, Refusal::BadPartitionCount)?;
         let now = self.epoch;
-        self.partitions.iter_mut().for_each(|partition| partition.reseated(now));
-        self.partitions = self.partitions.iter().chain(&self.partitions).cloned().collect();
+        let halves = self.partitions().chain(self.partitions()).map(|(_, mut partition)| {
+            partition.reseated(now);
+            partition
+        });
+        self.partitions = halves.collect();
         for id in self.disks.keys().copied().collect::<Vec<_>>() {
             self.disk_mut(id).sets_mut().into_iter().for_each(|set| set.double(count));
         }
@@ -52,9 +57,10 @@ impl Map {
         require(free && staying.all(|seat| !self.seated(seat).is_lost()), Refusal::Overtaken)?;
         require(self.may_join(id, from, to), Refusal::BadSeats(id))?;
         let now = self.epoch;
-        let partition = self.partition_mut(id);
-        partition.moving = Some(Move { from, to });
-        partition.reseated(now);
+        self.partitions.update(id, |partition| {
+            partition.moving = Some(Move { from, to });
+            partition.reseated(now);
+        });
         self.disk_mut(to).partitions.insert(id);
         self.moving.insert(id);
         Ok(())
@@ -68,49 +74,52 @@ impl Map {
     }
 
     pub(super) fn finish_move(&mut self, id: PartitionId) {
-        let partition = self.partition_mut(id);
-        let Some(Move { from, to }) = partition.moving else { return };
-        let seat = partition.seat_of(from).expect("a move starts from a seat");
-        partition.seats[seat] = to;
-        partition.newcomers[seat] = false;
+        let Some(Move { from, to }) = self.placed(id).moving else { return };
+        self.partitions.update(id, |partition| {
+            let seat = partition.seat_of(from).expect("a move starts from a seat");
+            partition.seats[seat] = to;
+            partition.newcomers[seat] = false;
+        });
         self.end_move(id, from);
     }
 
     fn end_move(&mut self, id: PartitionId, leaving: DiskId) {
         let now = self.epoch;
-        let partition = self.partition_mut(id);
-        partition.moving = None;
-        partition.reseated(now);
+        self.partitions.update(id, |partition| {
+            partition.moving = None;
+            partition.reseated(now);
+        });
         self.disk_mut(leaving).leave(id);
         self.moving.remove(&id);
     }
 
     /// Draws the consequences, for one of its partitions, of `lost` having just been lost.
     pub(super) fn mourn(&mut self, id: PartitionId, lost: DiskId) {
-        if let Some(moving) = self.partitions[id.0 as usize].moving
+        if let Some(moving) = self.placed(id).moving
             && moving.from != lost
         {
             self.end_move(id, moving.to);
         }
-        let partition = &self.partitions[id.0 as usize];
+        let partition = self.placed(id);
         let mut seats = partition.seats.into_iter().zip(partition.newcomers);
         if seats.all(|(seat, newcomer)| newcomer || self.seated(seat).is_lost()) {
             // Nobody is left who held the older keys, so the newcomers have nobody to wait for.
             self.cast_doubt(id);
-            let partition = self.partition_mut(id);
-            partition.promoted = false;
-            partition.newcomers = [false; REPLICAS];
+            self.partitions.update(id, |partition| {
+                partition.promoted = false;
+                partition.newcomers = [false; REPLICAS];
+            });
         }
     }
 
     fn cast_doubt(&mut self, id: PartitionId) {
-        self.partition_mut(id).doubt = Some(self.epoch);
+        self.partitions.update(id, |partition| partition.doubt = Some(self.epoch));
         self.doubted.insert(id);
     }
 
     pub(super) fn reseat(&mut self, id: PartitionId, seats: [DiskId; REPLICAS]) -> Applied {
         require(self.awaits_reseating(id), Refusal::Overtaken)?;
-        let previous = self.known_partition(id)?.clone();
+        let previous = self.known_partition(id)?;
         let lost = previous.seats.map(|seat| self.seated(seat).is_lost());
         let survivor = lost.iter().position(|&lost| !lost);
         require(survivor.is_none_or(|at| seats[at] == previous.seats[at]), Refusal::BadSeats(id))?;
@@ -120,11 +129,12 @@ impl Map {
             self.cast_doubt(id);
         }
         let now = self.epoch;
-        let partition = self.partition_mut(id);
-        partition.seats = seats;
-        partition.promoted = false;
-        partition.newcomers = lost.map(|lost| lost && survivor.is_some());
-        partition.reseated(now);
+        self.partitions.update(id, |partition| {
+            partition.seats = seats;
+            partition.promoted = false;
+            partition.newcomers = lost.map(|lost| lost && survivor.is_some());
+            partition.reseated(now);
+        });
         for at in (0..REPLICAS).filter(|&at| lost[at]) {
             self.disk_mut(previous.seats[at]).leave(id);
             let disk = self.disk_mut(seats[at]);
@@ -140,10 +150,11 @@ impl Map {
         let unproven = self.losses(id) > 1 && !partition.promoted;
         require(unproven || partition.doubt.is_some(), Refusal::AlreadySo)?;
         let now = self.epoch;
-        let partition = self.partition_mut(id);
-        partition.promoted |= unproven;
-        partition.doubt = None;
-        partition.fenced_at = now;
+        self.partitions.update(id, |partition| {
+            partition.promoted |= unproven;
+            partition.doubt = None;
+            partition.fenced_at = now;
+        });
         self.doubted.remove(&id);
         Ok(())
     }

@@ -273,7 +273,7 @@ impl<'a> Planner<'a> {
         disk.presence == Presence::Up && disk.is_unmarked(id)
     }
 
-    fn partition(&self, id: PartitionId) -> &'a Partition {
+    fn partition(&self, id: PartitionId) -> Partition {
         self.map.partition(id).expect("the map lists it")
     }
 }

@@ -54,7 +54,7 @@ impl World {
             }
             self.tend_registry().await;
             let map = self.map();
-            let unproven = |(id, it): (_, &Partition)| {
+            let unproven = |(id, it): (_, Partition)| {
                 it.doubt.is_some() || (map.awaits_reseating(id) && !it.promoted)
             };
             if self.allowances.is_reckless() && map.partitions().any(unproven) {

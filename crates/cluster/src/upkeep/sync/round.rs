@@ -145,7 +145,7 @@ impl Rounds<'_> {
     /// The partitions of this lane that a round with the `present` disks would do some good.
     fn errands(&self, map: &Map, present: impl Fn(DiskId) -> bool) -> Vec<Errand> {
         let Some(disk) = map.disk(self.disk.id()) else { return Vec::new() };
-        let errand = |(id, partition): (PartitionId, &Partition)| {
+        let errand = |(id, partition): (PartitionId, Partition)| {
             let lane = match partition.seat_of(disk.id) {
                 None => Lane::Bulk,
                 Some(seat) if partition.newcomers[seat] => Lane::Bulk,

@@ -1,0 +1,140 @@
+//! All the partitions of a map, kept compactly.
+//!
+//! Every node holds every partition, so this is the one part of its memory that grows much with
+//! the cluster. Nearly all of them are at rest, and then need a quarter of a [`Partition`]'s size.
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, Epoch, Partition, PartitionId, REPLICAS};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartitionTable {
+    rows: Vector<Row>,
+    /// Those that no row can describe.
+    unusual: OrdMap<PartitionId, Partition>,
+}
+
+/// A partition with nothing under way, whose epochs fit in 32 bits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Row {
+    seats: [DiskId; REPLICAS],
+    seal: u32,
+    floor: u32,
+    seated_at: u32,
+    fenced_at: u32,
+}
+
+impl Row {
+    /// Stands in for an unusual partition. Disks are counted from one, so it is no other's row.
+    const ELSEWHERE: Self =
+        Self { seats: [DiskId(0); REPLICAS], seal: 0, floor: 0, seated_at: 0, fenced_at: 0 };
+
+    /// `None` unless the row gives back exactly `partition`.
+    fn of(partition: &Partition) -> Option<Self> {
+        let row = Self {
+            seats: partition.seats,
+            seal: partition.seal.0 as u32,
+            floor: partition.floor.0 as u32,
+            seated_at: partition.seated_at.0 as u32,
+            fenced_at: partition.fenced_at.0 as u32,
+        };
+        (row != Self::ELSEWHERE && row.partition() == *partition).then_some(row)
+    }
+
+    fn partition(&self) -> Partition {
+        let floor = Epoch(self.floor.into());
+        Partition {
+            seal: Epoch(self.seal.into()),
+            floor,
+            settled: [floor; REPLICAS],
+            fenced_at: Epoch(self.fenced_at.into()),
+            ..Partition::new(self.seats, Epoch(self.seated_at.into()))
+        }
+    }
+}
+
+impl PartitionTable {
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    pub fn get(&self, id: PartitionId) -> Option<Partition> {
+        self.rows.get(id.0 as usize).map(|row| self.read(id, row))
+    }
+
+    /// In order of id.
+    pub fn iter(&self) -> impl Iterator<Item = (PartitionId, Partition)> {
+        (0..).map(PartitionId).zip(&self.rows).map(|(id, row)| (id, self.read(id, row)))
+    }
+
+    /// Changes a partition that exists.
+    pub fn update<T>(&mut self, id: PartitionId, change: impl FnOnce(&mut Partition) -> T) -> T {
+        let mut partition = self.get(id).expect("checked before anything is changed");
+        let outcome = change(&mut partition);
+        self.rows[id.0 as usize] = self.write(id, partition);
+        outcome
+    }
+
+    fn read(&self, id: PartitionId, row: &Row) -> Partition {
+        if *row == Row::ELSEWHERE { self.unusual[&id].clone() } else { row.partition() }
+    }
+
+    fn write(&mut self, id: PartitionId, partition: Partition) -> Row {
+        let Some(row) = Row::of(&partition) else {
+            self.unusual.insert(id, partition);
+            return Row::ELSEWHERE;
+        };
+        if self.unusual.contains_key(&id) {
+            self.unusual.remove(&id);
+        }
+        row
+    }
+}
+
+impl FromIterator<Partition> for PartitionTable {
+    fn from_iter<I: IntoIterator<Item = Partition>>(partitions: I) -> Self {
+        let mut table = Self::default();
+        for (id, partition) in (0..).map(PartitionId).zip(partitions) {
+            let row = table.write(id, partition);
+            table.rows.push_back(row);
+        }
+        table
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Move;
+
+    #[test]
+    fn whatever_is_stored_comes_back_and_leaves_nothing_behind() {
+        let at_rest = Partition::new([1, 2, 3].map(DiskId), Epoch(7));
+        let table: PartitionTable = [at_rest.clone(), at_rest.clone()].into_iter().collect();
+        assert!(table.unusual.is_empty());
+        let changes: [fn(&mut Partition); 8] = [
+            |it| it.seal = Epoch(5),
+            |it| it.floor = Epoch(5),
+            |it| it.settled[1] = Epoch(5),
+            |it| it.fenced_at = Epoch(7 + (1 << 32)),
+            |it| it.moving = Some(Move { from: DiskId(1), to: DiskId(4) }),
+            |it| it.promoted = true,
+            |it| it.newcomers[2] = true,
+            |it| it.doubt = Some(Epoch(0)),
+        ];
+        for change in changes {
+            let (mut changed, mut expected) = (table.clone(), at_rest.clone());
+            change(&mut expected);
+            changed.update(PartitionId(1), change);
+            let stored: Vec<_> = changed.iter().map(|(_, it)| it).collect();
+            assert_eq!(stored, [at_rest.clone(), expected]);
+            changed.update(PartitionId(1), |it| *it = at_rest.clone());
+            assert_eq!(changed, table);
+        }
+    }
+}
