@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpSocket;
@@ -30,6 +31,9 @@ impl Dialer {
     pub(crate) async fn dial(&self, address: SocketAddr) -> io::Result<Link> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         if let Some(source) = self.source {
+            // Otherwise binding takes a port for this connection alone, whomever it is to, and the
+            // kernel's search for a free one slows to a crawl at some ten thousand.
+            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
             socket.bind(SocketAddr::new(source, 0))?;
         }
         let tls = rustls::ClientConnection::new(self.tls.clone(), address.ip().into());
@@ -233,7 +237,9 @@ impl Caller {
         let needed = match &*state {
             State::Unused => false,
             State::Open(queue) => !queue.is_empty(),
-            State::Down { last_wanted, .. } => last_wanted.elapsed() < self.dialer.timing.idle,
+            // In a large cluster a peer is seldom wanted by any one node, but all of them
+            // together would dial it thousands of times a second.
+            State::Down { last_wanted, .. } => last_wanted.elapsed() < self.dialer.timing.silence,
         };
         if !needed {
             *state = State::Unused;
