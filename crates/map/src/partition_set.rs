@@ -33,6 +33,10 @@ impl PartitionSet {
         &self.0
     }
 
+    pub(crate) fn reserve(&mut self, more: usize) {
+        self.0.reserve_exact(more);
+    }
+
     pub(crate) fn insert(&mut self, partition: PartitionId) {
         if let Err(at) = self.0.binary_search(&partition) {
             self.0.insert(at, partition);
@@ -49,14 +53,5 @@ impl PartitionSet {
     pub(crate) fn double(&mut self, count: u32) {
         let twins: Vec<_> = self.iter().map(|partition| PartitionId(partition.0 + count)).collect();
         self.0.extend(twins);
-    }
-}
-
-impl FromIterator<PartitionId> for PartitionSet {
-    fn from_iter<I: IntoIterator<Item = PartitionId>>(partitions: I) -> Self {
-        let mut sorted = Vec::from_iter(partitions);
-        sorted.sort_unstable();
-        sorted.dedup();
-        Self(sorted)
     }
 }

@@ -71,8 +71,11 @@ impl File {
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(value).expect("plain data always encodes");
-    [FORMAT, &xxh3_64(&body).to_le_bytes(), &body].concat()
+    let head = [FORMAT, &[0; 8]].concat();
+    let mut bytes = postcard::to_extend(value, head).expect("plain data always encodes");
+    let (checksum, body) = bytes[FORMAT.len()..].split_at_mut(8);
+    checksum.copy_from_slice(&xxh3_64(body).to_le_bytes());
+    bytes
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {

@@ -61,8 +61,9 @@ impl Survey {
         }
         let mut survey = Self { map: map.clone(), only, pages: BTreeMap::new() };
         let (mut verdict, patience) = (Verdict::default(), node.now() + node.config.behind_after);
+        let mut unproven = &disks[..];
         // With every page in hand, no key needs a second look merely because one replica lags.
-        while (awaited > 0 && node.now() < patience) || !survey.is_quorate(&disks) {
+        while (awaited > 0 && node.now() < patience) || !survey.is_quorate(&mut unproven) {
             let now = node.now();
             let until = if awaited > 0 && now < patience { patience } else { deadline };
             match node.env.runtime.within(until - now, calls.next()).await {
@@ -82,18 +83,23 @@ impl Survey {
     }
 
     /// Only partitions with a member that is silent or may not vote can lack a quorum.
-    fn is_quorate(&self, disks: &[&Disk]) -> bool {
+    ///
+    /// This is asked after every page, and no page takes a quorum away. So the disks whose
+    /// partitions all have one are dropped from `unproven`, and never looked at again.
+    fn is_quorate(&self, unproven: &mut &[&Disk]) -> bool {
         let quorate = |id| {
             let members = self.map.members(id);
             members.is_some_and(|m| m.is_quorum(|m| m.votes && self.pages.contains_key(&m.disk)))
         };
-        match self.only {
-            Some(id) => quorate(id),
-            None => disks.iter().all(|disk| match self.pages.contains_key(&disk.id) {
-                true => disk.voteless.iter().all(quorate),
-                false => disk.partitions.iter().all(quorate),
-            }),
+        if let Some(id) = self.only {
+            return quorate(id);
         }
+        let proven = unproven.iter().take_while(|disk| match self.pages.contains_key(&disk.id) {
+            true => disk.voteless.iter().all(quorate),
+            false => disk.partitions.iter().all(quorate),
+        });
+        *unproven = &unproven[proven.count()..];
+        unproven.is_empty()
     }
 
     /// Every page was begun under our map or a later one. If no partition concerned has changed

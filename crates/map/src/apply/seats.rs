@@ -1,5 +1,7 @@
 //! Changes to which disks hold a partition.
 
+use std::collections::BTreeMap;
+
 use super::{Applied, require};
 use crate::{DiskId, Map, Move, Partition, PartitionId, REPLICAS, Refusal};
 
@@ -14,10 +16,12 @@ impl Map {
         let numbered = || (0..).map(PartitionId).zip(placement.iter().copied());
         numbered().try_for_each(|(id, seats)| self.check_seats(id, seats, &[]))?;
         self.partitions = placement.iter().map(|&it| Partition::new(it, self.epoch)).collect();
-        let mut held: Vec<_> = numbered().flat_map(|(id, it)| it.map(|seat| (seat, id))).collect();
-        held.sort_unstable();
-        for own in held.chunk_by(|a, b| a.0 == b.0) {
-            self.disk_mut(own[0].0).partitions = own.iter().map(|&(_, id)| id).collect();
+        let mut counts = BTreeMap::<_, usize>::new();
+        placement.as_flattened().iter().for_each(|&seat| *counts.entry(seat).or_default() += 1);
+        // Sets that grow as they go would end up twice as large, on every node.
+        counts.into_iter().for_each(|(seat, count)| self.disk_mut(seat).partitions.reserve(count));
+        for (id, seats) in numbered() {
+            seats.into_iter().for_each(|seat| self.disk_mut(seat).partitions.insert(id));
         }
         Ok(())
     }
