@@ -1,0 +1,125 @@
+"""An audit of Cairn's promises from outside: see docs/promises.md.
+
+    python3 audit target/debug/cairn --seconds 300 --seed 1
+
+Exits with 0 only if every scenario ran to its end and every promise held.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import doctored
+import history
+from client import BUCKET, Client
+from judge import PROMISES, judge
+from rig import GaveUp, Rig
+from scenarios import SCENARIOS
+
+# Counters that show which rare paths a run reached. They restart with their node, so they are too low.
+REACHED = ["disk_moved_bytes", "repairs", "write_backs", "resumed_streams", "fetched_parts", "epoch_restarts"]
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary", type=lambda path: Path(path).resolve(strict=True))
+    parser.add_argument("--seconds", type=int, default=300, help="of random faults, on three nodes and on five")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--only", default="", help="run the scenarios whose names match this pattern")
+    parser.add_argument("--jobs", type=int, default=5, help="clusters at a time")
+    parser.add_argument("--dir", type=Path, help="for disks (about 7 GB) and, after a failure, the evidence")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def play(arguments):
+    """Runs one scenario, as the first process of its own namespaces, and writes down the verdicts."""
+    folder = arguments.inside
+    scenario = SCENARIOS[folder.name]
+    seed = f"{arguments.seed}/{folder.name}"
+    history.pool()
+    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s)
+    reached = Counter()
+    try:
+        rig.start_all()
+        client = Client(rig.cluster, rig.recorder, seed)
+        rig.wait_for("the bucket is made", lambda: client.call(0, "PUT", BUCKET).status in (200, 409))
+        scenario.play(rig, client, arguments.seconds)
+        for node in rig.nodes:
+            for name, count in re.findall(r"^cairn_(\w+)_total\S* (\d+)", rig.admin(node, "/metrics")[1], re.MULTILINE):
+                reached[name] += int(count) * (name in REACHED)
+    except GaveUp as error:
+        rig.expect("P6", False, str(error))
+    entries = history.load(folder)
+    verdicts = judge(entries)
+    summary = {
+        "checked": verdicts.checked,
+        "broken": {promise: cases for promise, cases in verdicts.broken.items() if cases},
+        "requests": Counter(f"{e.get('how', e['op'])} {e['outcome']}" for e in entries if e["op"] != "event"),
+        "faults": Counter(e["what"] for e in entries if e["op"] == "event" and e["what"] != "expect"),
+        "reached": +reached,
+        "forgeries": Counter(doctored.try_forgeries(entries)),
+    }
+    (folder / "summary.json").write_text(json.dumps(summary, indent=1))
+
+
+def run_apart(arguments, folder):
+    folder.mkdir()
+    unshare = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    unshare += ["--map-root-user"] if os.geteuid() else []
+    command = [sys.executable, "-B", Path(__file__).parent, arguments.binary, "--inside", folder]
+    subprocess.run([*unshare, *command, f"--seconds={arguments.seconds}", f"--seed={arguments.seed}"], check=False)
+    if not (folder / "summary.json").exists():
+        print(f"NOT RUN  {folder.name}", flush=True)
+        return None
+    summary = json.loads((folder / "summary.json").read_text())
+    verdict = "BROKEN" if summary["broken"] else "held"
+    if SCENARIOS[folder.name].beyond_the_limits:
+        verdict = "caught" if summary["broken"].get("P2") else "MISSED"
+        summary.update(broken={}, checked={})
+    print(f"{verdict:8} {folder.name}: {sum(summary['requests'].values())} requests", flush=True)
+    for promise, cases in summary["broken"].items():
+        print(f"  {promise}, {len(cases)} times: {cases[0]['why']}", flush=True)
+    if verdict.islower():
+        shutil.rmtree(folder)
+    return summary
+
+
+def report(summaries):
+    def total(name):
+        return sum((Counter(summary[name]) for summary in summaries), Counter())
+
+    for name in ("requests", "faults", "reached"):
+        print(f"\n{name}: " + ", ".join(f"{count} {what}" for what, count in sorted(total(name).items())))
+    print(f"\nforgeries caught: {', '.join(sorted(total('forgeries')))}\n")
+    for promise, words in PROMISES.items():
+        broken = sum(len(summary["broken"].get(promise, [])) for summary in summaries)
+        checked = total("checked")[promise]
+        verdict = f"BROKEN {broken}x" if broken else "held" if checked else "untested"
+        print(f"{promise:3}{verdict:12}{checked:>9} checks  {words}")
+
+
+def main():
+    arguments = parse_arguments()
+    if arguments.inside:
+        return play(arguments)
+    print("The search agrees with brute force, rejecting %d of %d made-up histories." % doctored.compare_with_brute_force(arguments.seed))
+    root = Path(tempfile.mkdtemp(prefix="audit-", dir=arguments.dir)).resolve()
+    folders = [root / name for name in SCENARIOS if re.search(arguments.only, name)]
+    with ThreadPoolExecutor(arguments.jobs) as threads:
+        summaries = list(threads.map(lambda folder: run_apart(arguments, folder), folders))
+    report([summary for summary in summaries if summary])
+    if any(root.iterdir()):
+        return f"\nFAILED. The records, logs and disks are in {root}; see summary.json in each folder."
+    return root.rmdir()
+
+
+sys.exit(main())

@@ -1,0 +1,127 @@
+"""The clients that run while faults happen: one process for each node, so that a stuck node stalls only its own."""
+
+import contextlib
+import multiprocessing
+import threading
+import time
+
+from client import BUCKET, PART_BYTES, Client
+from history import Recorder, now
+
+HOT_NAMES = ["a", "b", "folder/x", "folder/y"]
+# Hot keys are replaced this often. A delete of unknown outcome can excuse one 404 for ever after, so
+# keys that had collected many would prove little.
+HOT_LIFE_S = 5
+BIG_KEYS = 8
+LEAST_BYTES = 64
+
+
+def sized(client, most):
+    return int(LEAST_BYTES * (most / LEAST_BYTES) ** client.random.random())
+
+
+def hot(client, node, _name):
+    """A few keys that every client fights over."""
+    chance = client.random
+    while True:
+        folder = f"{BUCKET}/hot/{int(now() / HOT_LIFE_S)}/"
+        key = folder + chance.choices(HOT_NAMES, [8, 2, 1, 1])[0]
+        first = chance.randrange(LEAST_BYTES)
+        yield chance.choices(*zip(
+            (lambda: client.get(node, key), 40),
+            (lambda: client.get(node, key, span=(first, first + sized(client, 100_000))), 8),
+            (lambda: client.get(node, key, head=True), 12),
+            (lambda: client.put(node, key, sized(client, 100_000)), 22),
+            (lambda: client.put(node, key, sized(client, 100_000), spoil=chance.choice(["short", "digest"])), 1),
+            (lambda: client.delete(node, key), 7),
+            (lambda: client.list(node, folder, chance.random() < 0.5, chance.choice([1, 1000, 1000])), 5),
+        ))[0]()
+
+
+def once(client, node, name):
+    """Keys that are put once, and some then overwritten or deleted once, so that nothing hides a loss."""
+    chance, puts, untouched = client.random, [], []
+    while True:
+        key = f"{BUCKET}/once/{name}/{len(puts) // 20}/{len(puts)}"
+        put = client.put(node, key, sized(client, 60_000))
+        if put["outcome"] != "refused":
+            puts.append(put)
+        yield put
+        anywhere = chance.randrange(len(client.hosts))
+        if put["outcome"] == "acknowledged":
+            untouched.append(key)
+            if chance.random() < 0.1:
+                yield client.copy(node, f"{key}-copy", put)
+                untouched.pop()
+        if untouched and chance.random() < 0.5:
+            old = untouched.pop(chance.randrange(len(untouched)))
+            yield client.delete(node, old) if chance.random() < 0.7 else client.put(node, old, sized(client, 60_000))
+        for old in chance.choices(puts, k=2) if puts else []:
+            yield client.get(node, old["key"])
+        if puts and chance.random() < 0.1:
+            yield client.list(anywhere, chance.choice(puts)["key"].rsplit("/", 1)[0] + "/", page=7)
+        time.sleep(0.05)
+
+
+def big(client, node, _name):
+    """Objects of many windows, which also keep reclamation at work."""
+    chance = client.random
+
+    def any_node():
+        return chance.choice([node, chance.randrange(len(client.hosts))])
+
+    def race_an_abort(key, upload):
+        if chance.random() < 0.3:
+            rival = Client(client.cluster, client.recorder, 0)
+            threading.Timer(chance.random() * 0.02, rival.abort, (any_node(), key, upload)).start()
+
+    while True:
+        key = f"{BUCKET}/big/{chance.randrange(BIG_KEYS)}"
+        size, first = chance.randrange(1 << 20, 7 << 20), chance.randrange(1 << 20)
+        yield chance.choices(*zip(
+            (lambda: client.put(node, key, size), 35),
+            (lambda: client.put(node, key, size, spoil=chance.choice(["short", "digest"])), 4),
+            (lambda: client.upload(key, PART_BYTES + size, any_node, lambda id: race_an_abort(key, id)), 12),
+            (lambda: client.get(node, key), 20),
+            (lambda: client.get(node, key, dawdle_s=0.4), 2),
+            (lambda: client.get(node, key, span=(first, first + sized(client, 4 << 20))), 15),
+            (lambda: client.delete(node, key), 4),
+            (lambda: client.list(node, f"{BUCKET}/big/"), 3),
+        ))[0]()
+        time.sleep(0.05)
+
+
+def run_clients(cluster, folder, node, name, seed, kinds, stop):
+    def run(kind, name):
+        for entry in kind(Client(cluster, recorder, f"{seed}/{name}"), node, name):
+            if stop.is_set():
+                return
+            time.sleep(0.1 if entry is None or entry["outcome"] in ("failed", "unknown", "refused") else 0.002)
+
+    def failed(arguments):
+        recorder.event("expect", promise="S", holds=False, that=f"a client understands its answer: {arguments.exc_value!r}")
+
+    recorder = Recorder(folder, f"clients-{name}")
+    threading.excepthook = failed
+    threads = [threading.Thread(target=run, args=(kind, f"{name}-{n}")) for n, kind in enumerate(kinds)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+@contextlib.contextmanager
+def running(rig, kinds=(hot, hot, once, once, big)):
+    stop, name = multiprocessing.Event(), f"{rig.random.getrandbits(24):06x}"
+    processes = [
+        multiprocessing.Process(target=run_clients, args=(rig.cluster, rig.folder, node, f"{name}-{node}", name, kinds, stop))
+        for node in rig.nodes
+    ]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        for process in processes:
+            process.join()

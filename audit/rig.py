@@ -1,0 +1,250 @@
+"""A `cairn dev` cluster, known only through cluster.json, and the ways to hurt it. Every fault is recorded."""
+
+import contextlib
+import json
+import mmap
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from history import Recorder, now
+
+REGISTRY = "registry"
+PATIENCE_S = 240
+
+
+class GaveUp(Exception):
+    """The cluster did not do something that the rest of the run depends on."""
+
+
+def thread_states(pid):
+    states = set()
+    for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):
+            states.add(stat.read_text().rsplit(")", 1)[1].split()[0])
+    return states - {"Z", "X"}
+
+
+def copy_sparse(source, target):
+    subprocess.run(["cp", "-aT", "--sparse=always", source, target], check=True)
+
+
+class Rig:
+    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s):
+        self.folder, self.random = folder, random.Random(seed)
+        self.recorder = Recorder(folder, "faults")
+        self.nodes, self.down, self.rebuild_after_s = list(range(nodes)), set(), rebuild_after_s
+        # Upkeep is hurried, so that tombstones are dropped and disks scrubbed and rebuilt many times in a run.
+        settings = {"rebuild_after": f"{rebuild_after_s}s", "seal_every": "2s", "scrub_every": "20s", "scrub_rate": "32MiB"}
+        self.command = [binary, "dev", "--faults", "--dir", folder / "data", "--nodes", str(nodes), "--disks", str(disks)]
+        self.command += ["--disk-size", "256MiB", "--cache-size", "4MiB"]
+        self.command += [word for name, value in settings.items() for word in ("--set", f"cluster.{name}={value}")]
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+    def expect(self, promise, holds, that):
+        self.recorder.event("expect", promise=promise, holds=bool(holds), that=that)
+        return holds
+
+    def wait_for(self, what, condition):
+        deadline = now() + PATIENCE_S
+        while not condition():
+            if now() > deadline:
+                raise GaveUp(f"{what}: not within {PATIENCE_S} s; {self.admin(self.nodes[0], '/health/whole')}")
+            time.sleep(0.05)
+
+    def spawn(self, command, log):
+        with (self.folder / log).open("a") as file:
+            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
+
+    def start_all(self, meanwhile=lambda: None):
+        description = self.folder / "data/cluster.json"
+        description.unlink(missing_ok=True)
+        dev = self.spawn(self.command, "dev.log")
+        meanwhile()
+        self.wait_for("dev starts", lambda: description.exists() or dev.poll() is not None)
+        if not description.exists():
+            raise GaveUp("dev ended: see dev.log")
+        self.cluster = json.loads(description.read_text())
+        self.down.clear()
+
+    def admin(self, node, path, command=None):
+        token = {"Authorization": f"Bearer {self.cluster['admin_token']}", "Content-Type": "application/json"}
+        request = urllib.request.Request(self.cluster["nodes"][node]["admin"] + path, command and json.dumps(command).encode(), token)
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=20) as response:
+                return response.status, response.read().decode()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+        except OSError as error:
+            return 0, str(error)
+
+    def order(self, command, via=0, **details):
+        """An operator's command. Returns whether it was accepted."""
+        status, text = self.admin(via, "/v1/commands", {"command": command, **details})
+        self.recorder.event(command if status == 200 else "refused-command", answer=text)
+        return status == 200
+
+    def wait_whole(self):
+        def whole():
+            for node in self.nodes:
+                if not thread_states(self.pid(node)):
+                    self.expect("P6", False, f"node {node} ended by itself")
+                    self.start(node)
+            time.sleep(0.2)
+            return all(self.admin(node, "/health/whole")[0] == 200 for node in self.nodes)
+
+        self.wait_for("the cluster becomes whole", whole)
+        self.expect("P6", True, "the cluster becomes whole")
+
+    # Processes
+
+    def pid(self, who):
+        file = self.cluster["other_pid_files"][0] if who == REGISTRY else self.cluster["nodes"][who]["pid_file"]
+        return int(Path(file).read_text())
+
+    def signal(self, number, targets, done):
+        pids = [self.pid(who) for who in targets]
+        for who, pid in zip(targets, pids):
+            if not thread_states(pid):
+                self.expect("P6", False, f"node {who} ended by itself")
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        self.wait_for(f"{number.name} takes effect", lambda: all(done(thread_states(pid)) for pid in pids))
+        self.recorder.event(number.name, targets=targets)
+
+    def kill(self, *targets, cleanly=False):
+        self.signal(signal.SIGTERM if cleanly else signal.SIGKILL, targets, lambda states: not states)
+        self.down.update(targets)
+
+    def pause(self, *targets):
+        self.signal(signal.SIGSTOP, targets, lambda states: states <= {"T"})
+
+    def resume(self, *targets):
+        self.signal(signal.SIGCONT, targets, lambda states: True)
+
+    def start(self, *nodes):
+        for node in nodes:
+            description = self.cluster["nodes"][node]
+            Path(description["pid_file"]).write_text(str(self.spawn(description["command"], f"node-{node}.log").pid))
+            self.down.discard(node)
+        self.recorder.event("start", targets=nodes)
+
+    @contextlib.contextmanager
+    def alone(self, node):
+        """Vouches that `node` can reach no other for as long as the block runs."""
+        since = now()
+        yield
+        self.recorder.event("was-alone", node=node, since=since)
+
+    # The network
+
+    def address(self, who):
+        return "127.0.0.10" if who == REGISTRY else urlsplit(self.cluster["nodes"][who]["s3"]).hostname
+
+    def others(self, *nodes):
+        return [node for node in self.nodes if node not in nodes]
+
+    def block(self, links, only=""):
+        """Replaces all rules by ones that drop the packets of these (from, to) pairs."""
+        rules = "".join(f"ip saddr {self.address(a)} ip daddr {self.address(b)} {only} drop\n" for a, b in links)
+        script = f"flush ruleset\ntable ip audit {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        self.recorder.event("partition" if links else "heal", links=links, only=only)
+
+    def block_calls(self, links):
+        """One-way for calls, not packets: the second of each pair can still call the first, and is answered."""
+        self.block(links, only="tcp dport 9001-9099")
+
+    def cut(self, side, other_side):
+        self.block([link for a in side for b in other_side for link in ((a, b), (b, a))])
+
+    def isolate(self, node):
+        self.cut([node], [*self.others(node), REGISTRY])
+
+    def heal(self):
+        self.block([])
+
+    # Disks
+
+    def disks(self, node):
+        return [Path(path) for path in self.cluster["nodes"][node]["disks"]]
+
+    def wipe(self, disks):
+        for disk in disks:
+            disk.unlink()
+        self.recorder.event("wipe", disks=list(map(str, disks)))
+
+    def snapshot(self, node):
+        """Copies the folder that holds the node's disks, as a snapshot of its whole machine would."""
+        copy = self.folder / f"snapshot-{node}"
+        shutil.rmtree(copy, ignore_errors=True)
+        running = node not in self.down
+        if running:
+            self.pause(node)
+        copy_sparse(self.disks(node)[0].parent, copy)
+        if running:
+            self.resume(node)
+
+    def roll_back(self, node, disks=None):
+        """Puts back these disks or, with none named, all that the node keeps beside them too."""
+        copy, home = self.folder / f"snapshot-{node}", self.disks(node)[0].parent
+        for path in disks or [home / path.name for path in copy.iterdir() if path.name != "log"]:
+            copy_sparse(copy / path.name, path)
+        shutil.rmtree(copy)
+        self.recorder.event("roll-back", node=node, disks=disks and list(map(str, disks)))
+
+    @contextlib.contextmanager
+    def mapped(self, disk):
+        with disk.open("r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+            yield contents
+
+    def written_sectors(self, disk, count):
+        with disk.open("rb") as file:
+            size = os.fstat(file.fileno()).st_size
+            places = (self.random.randrange(size // 4096) * 4096 for _ in range(count * 50))
+            return [at for at, _ in zip((at for at in places if any(os.pread(file.fileno(), 64, at))), range(count))]
+
+    def flip_bits(self, node, count):
+        for disk in self.disks(node):
+            with self.mapped(disk) as contents:
+                for sector in self.written_sectors(disk, count):
+                    contents[sector + self.random.randrange(4096)] ^= 1 << self.random.randrange(8)
+        self.recorder.event("flip-bits", node=node, count=count)
+
+    def misplace_sectors(self, node, count):
+        for disk in self.disks(node):
+            sectors = self.written_sectors(disk, count)
+            with self.mapped(disk) as contents:
+                for source, target in zip(sectors, sectors[1:]):
+                    contents[source : source + 4096] = contents[target : target + 4096]
+        self.recorder.event("misplace-sectors", node=node, count=count)
+
+    def rot(self, node, patterns):
+        """Flips a bit wherever one of these byte strings lies on the node's disks. Returns how many."""
+        hits = 0
+        for disk in self.disks(node):
+            with self.mapped(disk) as contents:
+                for pattern in patterns:
+                    at = -1
+                    while (at := contents.find(pattern, at + 1)) >= 0:
+                        contents[at] ^= 1
+                        hits += 1
+        self.recorder.event("aimed-rot", node=node, hits=hits)
+        return hits
+
+    @contextlib.contextmanager
+    def misbehaving(self, disk, control):
+        """See "Injected faults" in docs/disk-assumptions.md."""
+        file = Path(f"{disk}.faults")
+        file.write_text(json.dumps(control))
+        self.recorder.event("bad-disk", disk=str(disk), control=control)
+        yield
+        file.unlink()

@@ -1,0 +1,454 @@
+"""What is done to each cluster. Every scenario gets a fresh one, with the bucket made."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from threading import local
+from typing import Callable
+
+import history
+import load
+from client import BUCKET, PART_BYTES, Client
+from episodes import EPISODES
+from history import body, now
+from rig import REGISTRY, copy_sparse
+
+A, B, C = 0, 1, 2
+SCENARIOS = {}
+
+
+@dataclass
+class Scenario:
+    play: Callable
+    nodes: int
+    disks: int
+    rebuild_after_s: int
+    beyond_the_limits: bool  # Wrong answers are expected, and the audit must find them.
+
+
+def scenario(nodes=3, disks=1, rebuild_after_s=6, beyond_the_limits=False):
+    def register(play):
+        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, beyond_the_limits)
+        return play
+
+    return register
+
+
+def in_parallel(rig, work, items):
+    mine = local()
+
+    def call(item):
+        if not hasattr(mine, "client"):
+            mine.client = Client(rig.cluster, rig.recorder, rig.random.random())
+        return work(mine.client, item)
+
+    with ThreadPoolExecutor(8) as threads:
+        return list(threads.map(call, items))
+
+
+def insist(rig, write):
+    """Each attempt is a request of its own in the record."""
+    rig.wait_for("a write is acknowledged", lambda: write()["outcome"] == "acknowledged")
+
+
+def written_keys(rig):
+    return sorted({entry["key"] for entry in history.load(rig.folder) if entry["op"] == "put"})
+
+
+def read_all(rig, keys, nodes, must=False, stale=False):
+    """A read that must succeed may first be refused with a 503: a busy machine looks like a fault."""
+
+    def read(client, item):
+        if not must or client.get(*item, stale=stale)["error"] not in (None, "NoSuchKey"):
+            time.sleep(must * 0.5)
+            return client.get(*item, must=must, stale=stale)
+        return None
+
+    in_parallel(rig, read, [(node, key) for node in nodes for key in keys])
+
+
+def conclude(rig, client):
+    """With the faults lifted the cluster must become whole, and serve every key through every node."""
+    rig.wait_whole()
+    read_all(rig, written_keys(rig), rig.nodes, must=True)
+    for node in rig.nodes:
+        client.list(node, f"{BUCKET}/", must=True)
+
+
+def probe(rig, client, keys, nodes, seconds):
+    """Errors are allowed. Whatever else comes back is judged."""
+    deadline = now() + seconds
+    while now() < deadline:
+        in_parallel(rig, lambda c, key: c.get(c.random.choice(nodes), key), rig.random.sample(keys, min(len(keys), 16)))
+        in_parallel(rig, lambda c, node: c.list(node, f"{BUCKET}/witness/"), nodes)
+        time.sleep(0.1)
+
+
+def witnesses(kind, count=24):
+    return [f"{BUCKET}/witness/{kind}-{n}" for n in range(count)]
+
+
+KEPT, REPLACED, DELETED, ADDED = map(witnesses, ["kept", "replaced", "deleted", "added"])
+WITNESSES = KEPT + REPLACED + DELETED + ADDED
+
+
+def put_all(rig, node, keys, size=20_000):
+    in_parallel(rig, lambda client, key: insist(rig, lambda: client.put(node, key, size)), keys)
+
+
+def first_writes(rig):
+    put_all(rig, A, KEPT + REPLACED + DELETED)
+    rig.wait_whole()
+
+
+def later_writes(rig, node=A):
+    put_all(rig, node, REPLACED + ADDED)
+    in_parallel(rig, lambda client, key: insist(rig, lambda: client.delete(node, key)), DELETED)
+
+
+def destroy(rig, *nodes):
+    rig.kill(*nodes)
+    rig.recorder.event("two-lost")
+    for node in nodes:
+        rig.wipe(rig.disks(node))
+
+
+def random_faults(rig, client, seconds):
+    deck, deadline = [], now() + seconds
+    with load.running(rig):
+        put_all(rig, A, [f"{BUCKET}/ballast/{n}" for n in range(400)], size=300_000)
+        while now() < deadline:
+            deck = deck or rig.random.sample(EPISODES, len(EPISODES))
+            episode = deck.pop()
+            rig.recorder.event("episode", name=episode.__name__)
+            episode(rig)
+            rig.wait_whole()
+            time.sleep(1)
+    conclude(rig, client)
+
+
+@scenario(nodes=3, disks=2)
+def random_on_three(rig, client, seconds):
+    random_faults(rig, client, seconds)
+
+
+@scenario(nodes=5, disks=2)
+def random_on_five(rig, client, seconds):
+    random_faults(rig, client, seconds)
+
+
+@scenario()
+def two_are_wiped_and_the_third_is_synced(rig, client, _seconds):
+    """Three times over, so that each disk is once the only copy."""
+    first_writes(rig)
+    insist(rig, lambda: client.upload(f"{BUCKET}/witness/parts", PART_BYTES + 100, lambda: A) or {"outcome": None})
+    for survivor in rig.nodes:
+        later_writes(rig, survivor)
+        rig.wait_whole()
+        destroy(rig, *rig.others(survivor))
+        if survivor == B:
+            rig.kill(B, cleanly=True)
+        rig.start(*rig.down)
+        conclude(rig, client)
+
+
+@scenario()
+def two_are_wiped_under_load(rig, client, _seconds):
+    """The survivor is slow, so it has received much that it has not flushed. It may be marked, so errors are allowed."""
+    with load.running(rig), rig.misbehaving(rig.disks(C)[0], {"slowdown": rig.random.choice([1, 30, 300])}):
+        time.sleep(4)
+        destroy(rig, A, B)
+        with rig.alone(C):
+            time.sleep(2)
+        rig.start(A, B)
+        time.sleep(10)
+    read_all(rig, written_keys(rig), rig.nodes)
+
+
+def accept_survivors(rig, keys_that_survived):
+    rig.wait_for("the survivors are accepted", lambda: rig.order("accept-survivors"))
+    rig.wait_whole()
+    read_all(rig, keys_that_survived, rig.nodes, must=True)
+
+
+def doubt_is_an_error(rig, client):
+    """C alone is left, and lacks the later writes."""
+    probe(rig, client, WITNESSES, rig.nodes, rig.rebuild_after_s + 6)
+    fresh = witnesses("fresh")
+    put_all(rig, B, fresh + REPLACED[:8])
+    in_parallel(rig, lambda c, key: insist(rig, lambda: c.delete(A, key)), KEPT[:8])
+    read_all(rig, fresh + REPLACED[:8], rig.nodes, must=True)
+    probe(rig, client, WITNESSES, rig.nodes, 8)  # Long enough for the tombstones to be dropped.
+    rig.kill(*rig.nodes)
+    rig.start(*rig.nodes)
+    put_all(rig, C, fresh)
+    read_all(rig, WITNESSES, rig.nodes)
+    for key in KEPT[8:]:
+        rig.wait_for("a possibly stale read is answered", lambda: client.get(A, key, stale=True)["outcome"] != "failed")
+        rig.expect("P1", client.get(A, key, stale=True)["outcome"] == "found", "what the survivor has can be read as possibly stale")
+    accept_survivors(rig, KEPT + REPLACED[:8] + fresh)
+
+
+@scenario()
+def two_are_wiped_and_the_third_was_cut_off(rig, client, _seconds):
+    first_writes(rig)
+    rig.isolate(C)
+    later_writes(rig)
+    destroy(rig, A, B)
+    rig.heal()
+    rig.start(A, B)
+    doubt_is_an_error(rig, client)
+
+
+def roll_two_back_while_the_third_is_stopped(rig):
+    first_writes(rig)
+    rig.snapshot(A)
+    rig.snapshot(B)
+    rig.kill(C, cleanly=True)
+    later_writes(rig)
+    time.sleep(4)  # Until the flush counts have been reported.
+    rig.kill(A, B)
+    rig.recorder.event("two-lost")
+    rig.roll_back(A)
+    rig.roll_back(B)
+    rig.start(A, B, C)
+
+
+@scenario(nodes=5, rebuild_after_s=20)
+def two_are_rolled_back_and_the_third_had_stopped(rig, client, _seconds):
+    roll_two_back_while_the_third_is_stopped(rig)
+    doubt_is_an_error(rig, client)
+
+
+@scenario()
+def two_are_rolled_back_with_no_node_to_spare(rig, client, _seconds):
+    """An old disk is kept untouched, so here new writes have nowhere to go until the operator decides."""
+    roll_two_back_while_the_third_is_stopped(rig)
+    probe(rig, client, WITNESSES, rig.nodes, rig.rebuild_after_s + 12)
+    accept_survivors(rig, KEPT)
+    put_all(rig, B, witnesses("fresh"))
+
+
+@scenario()
+def two_are_wiped_after_writes_that_the_registry_never_heard_of(rig, client, _seconds):
+    """C cannot be recorded as behind, so it will be promoted: nothing that it lacks may be acknowledged."""
+    first_writes(rig)
+    rig.block([link for a in (A, B) for b in (C, REGISTRY) for link in ((a, b), (b, a))])
+    in_parallel(rig, lambda c, key: c.put(A, key, 20_000), REPLACED[:4] + ADDED[:4])
+    in_parallel(rig, lambda c, key: c.delete(B, key), DELETED[:8])
+    destroy(rig, A, B)
+    rig.heal()
+    rig.start(A, B)
+    conclude(rig, client)
+
+
+@scenario()
+def all_three_are_rolled_back_or_wiped(rig, client, _seconds):
+    """Everything is lost. That must be said, and not passed off as the past, or as an empty bucket."""
+    first_writes(rig)
+    rig.snapshot(A)
+    rig.snapshot(B)
+    later_writes(rig)
+    time.sleep(4)
+    rig.kill(A, B, C)
+    rig.roll_back(A)
+    rig.roll_back(B)
+    rig.wipe(rig.disks(C))
+    rig.start(A, B, C)
+    probe(rig, client, WITNESSES, rig.nodes, rig.rebuild_after_s + 12)
+
+
+@scenario()
+def the_names_of_the_latest_writes_rot(rig, client, _seconds):
+    """A's record of what C missed is made unreadable, and B is away for longer than the cluster waits."""
+    first_writes(rig)
+    rig.isolate(C)
+    later_writes(rig)
+    time.sleep(4)
+    rig.kill(A)
+    rig.expect("S", rig.rot(A, [b"witness/added", b"witness/deleted-1"]), "the rot finds its aim")
+    rig.isolate(B)
+    rig.start(A)
+    probe(rig, client, WITNESSES, [A, C], rig.rebuild_after_s + 12)
+    rig.heal()
+    conclude(rig, client)
+
+
+@scenario()
+def objects_rot_on_two_disks_and_on_three(rig, client, _seconds):
+    put_all(rig, A, REPLACED, size=100)
+    # The values share no bytes, so that rot which is aimed at one hits no other.
+    sizes = [20_000, 300_000, 1_900_000]
+    puts = [client.put(A, key, sizes[n % 3], offset=n * max(sizes)) for n, key in enumerate(REPLACED)]
+    rig.expect("S", all(put["outcome"] == "acknowledged" for put in puts), "a healthy cluster takes puts")
+    rig.wait_whole()
+    rig.kill(*rig.nodes, cleanly=True)  # Empties the caches.
+
+    def marks(some):
+        return [bytes(body(put["offset"] + put["size"] - 1000, 12)) for put in some]
+
+    for node in rig.nodes:
+        spared = [put for n, put in enumerate(puts[:12]) if n % 4 % 3 != node]
+        rig.expect("S", rig.rot(node, marks(spared + puts[12:])), "the rot finds its aim")
+    rig.start(*rig.nodes)
+    rig.wait_for("the nodes serve", lambda: all(client.get(node, KEPT[0])["outcome"] == "absent" for node in rig.nodes))
+    read_all(rig, REPLACED[:12], rig.nodes, must=True)
+    read_all(rig, REPLACED[12:], rig.nodes)
+    for key in REPLACED[12:]:
+        client.copy(A, f"{key}-copy", puts[REPLACED.index(key)])
+        client.get(B, f"{key}-copy")
+    put_all(rig, B, REPLACED[:12])  # The wipe may take the only good copy of these.
+    rig.kill(A)
+    rig.wipe(rig.disks(A))
+    rig.start(A)
+    probe(rig, client, REPLACED, rig.nodes, 8)
+    put_all(rig, B, REPLACED[12:])
+    conclude(rig, client)
+
+
+@scenario()
+def everything_rots(rig, client, _seconds):
+    """Far more than the copies can make up for, so only wrong answers count."""
+    first_writes(rig)
+    with load.running(rig):
+        for _ in range(3):
+            time.sleep(4)
+            for node in rig.nodes:
+                rig.flip_bits(node, 1500)
+                rig.misplace_sectors(node, 50)
+        rig.recorder.event("two-lost")
+    read_all(rig, written_keys(rig), [A])
+
+
+@scenario()
+def the_disks_fill_up(rig, client, _seconds):
+    def fill(name):
+        def until_full(c, lane):
+            keys = []
+            while len(keys) < 200 and c.put(lane % 3, key := f"{BUCKET}/{name}/{lane}-{len(keys)}", 700_000)["error"] != "InsufficientStorage":
+                keys.append(key)
+            return keys
+
+        return sum(in_parallel(rig, until_full, range(8)), [])
+
+    keys = fill("first")
+    rig.expect("S", 200 < len(keys) < 1600, "full disks say so, and not before they are")
+    with load.running(rig, kinds=(load.hot, load.once)):
+        for round_ in range(3):
+            rig.random.shuffle(keys)
+            in_parallel(rig, lambda c, key: insist(rig, lambda: c.delete(A, key)), keys[:40])
+            keys = keys[40:] + fill(f"again-{round_}")
+            victims = rig.random.sample(rig.nodes, round_ + 1)
+            rig.kill(*victims)
+            rig.start(*victims)
+    in_parallel(rig, lambda c, key: insist(rig, lambda: c.delete(A, key)), keys[:80])
+    conclude(rig, client)
+
+
+@scenario()
+def buckets_are_removed_under_puts_and_behind_a_nodes_back(rig, client, _seconds):
+    def create(node, bucket):
+        rig.wait_for("a bucket is made", lambda: client.call(node, "PUT", bucket).status in (200, 409))
+
+    def race(c, step):
+        time.sleep(c.random.random() * 0.02)
+        return c.put(B, f"{bucket}/key", 5000) if step else c.remove_bucket(C, bucket)
+
+    for n in range(40):
+        create(A, bucket := f"raced-{n}")
+        in_parallel(rig, race, [0, 1])
+        client.get(A, f"{bucket}/key")
+    create(A, "reborn")
+    put_all(rig, C, ["reborn/old"])
+    rig.cut([C], [REGISTRY])
+    insist(rig, lambda: client.delete(A, "reborn/old"))
+    rig.wait_for("a bucket is removed", lambda: client.remove_bucket(A, "reborn")["error"] in (None, "NoSuchBucket"))
+    for bucket in ("reborn", "newborn"):
+        create(A, bucket)
+        put_all(rig, A, [f"{bucket}/new"])
+        client.get(C, f"{bucket}/new")
+        client.list(C, f"{bucket}/")
+        client.put(C, f"{bucket}/from-the-stale-node", 5000)
+    rig.heal()
+    conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600)
+def service_goes_on(rig, client, _seconds):
+    """With the registry down, with any one node down, and when all lose power and one never returns."""
+    first_writes(rig)
+    rig.pause(REGISTRY)
+    for node in rig.nodes:
+        later_writes(rig, node)
+        read_all(rig, WITNESSES, rig.nodes, must=True)
+    rig.resume(REGISTRY)
+    for node in rig.nodes:
+        rig.wait_whole()
+        rig.isolate(node)
+        later_writes(rig, rig.others(node)[0])
+        read_all(rig, WITNESSES, rig.others(node), must=True)
+        rig.heal()
+    rig.wait_whole()
+    rig.kill(A, B, C)
+    rig.start(B, C)
+    later_writes(rig, B)
+    read_all(rig, WITNESSES, [B, C], must=True)
+    rig.start(A)
+    conclude(rig, client)
+
+
+@scenario()
+def the_registry_is_restored_from_a_backup(rig, client, _seconds):
+    """The backup does not know that C is behind. B, which knows what C missed, is then cut off."""
+
+    def rebuild():
+        probe(rig, client, WITNESSES, rig.nodes, rig.rebuild_after_s + 6)
+        rig.heal()
+        rig.wait_for("the registry is rebuilt", lambda: rig.order("rebuild-registry"))
+        rig.isolate(B)
+        probe(rig, client, WITNESSES, [A, C], rig.rebuild_after_s + 6)
+        rig.heal()
+
+    first_writes(rig)
+    registry, backup = rig.folder / "data/registry", rig.folder / "backup"
+    rig.pause(REGISTRY)
+    copy_sparse(registry, backup)
+    rig.resume(REGISTRY)
+    rig.isolate(C)
+    later_writes(rig)
+    time.sleep(4)  # Until the nodes have saved their copies of the map.
+    rig.kill(REGISTRY, *rig.nodes)
+    copy_sparse(backup, registry)
+    rig.isolate(B)
+    rig.start_all(meanwhile=rebuild)
+    conclude(rig, client)
+
+
+def roll_back_unnoticed(rig, client):
+    """A loses writes that nobody heard it report, C had missed them, and B is cut off."""
+    first_writes(rig)
+    rig.isolate(C)
+    put_all(rig, A, witnesses("that-put-c-behind", 600), size=100)
+    rig.cut([C], [A, B])
+    time.sleep(3)
+    rig.pause(REGISTRY)
+    rig.snapshot(A)
+    later_writes(rig)
+    rig.kill(A)
+    rig.roll_back(A)
+    rig.isolate(B)
+    rig.resume(REGISTRY)
+    rig.start(A)
+    probe(rig, client, WITNESSES, [A, C], 30)
+
+
+@scenario(rebuild_after_s=600)
+def a_roll_back_goes_unnoticed_and_the_other_holder_returns(rig, client, _seconds):
+    roll_back_unnoticed(rig, client)
+    rig.heal()
+    conclude(rig, client)
+
+
+@scenario(beyond_the_limits=True)
+def a_roll_back_goes_unnoticed_and_the_other_holder_is_given_up(rig, client, _seconds):
+    roll_back_unnoticed(rig, client)
