@@ -66,7 +66,7 @@ def play(arguments):
         "requests": Counter(f"{e.get('how', e['op'])} {e['outcome']}" for e in entries if e["op"] != "event"),
         "faults": Counter(e["what"] for e in entries if e["op"] == "event" and e["what"] != "expect"),
         "reached": +reached,
-        "forgeries": Counter(doctored.try_forgeries(entries)),
+        "forgeries": Counter(() if any(verdicts.broken.values()) else doctored.try_forgeries(entries)),
     }
     (folder / "summary.json").write_text(json.dumps(summary, indent=1))
 

@@ -84,6 +84,18 @@ def links_come_and_go(rig):
 
 
 @episode
+def puts_reach_one_disk_while_readers_change_sides(rig):
+    [node] = some(rig, 1)
+    rig.block_bodies([(node, other) for other in rig.others(node)])
+    for _ in range(6):
+        [away] = some(rig, 1)
+        rig.cut([away], rig.others(away))
+        linger(rig, 1.5)
+    rig.heal()
+    rig.block_bodies([])
+
+
+@episode
 def the_cluster_splits(rig):
     side = some(rig, len(rig.nodes) // 2)
     rig.cut([*side, REGISTRY], rig.others(*side))
@@ -215,6 +227,10 @@ def one_returns_with_a_copy_of_anothers_disk(rig):
     node, other = some(rig, 2)
     rig.kill(node)
     copy_sparse(rig.disks(other)[0], rig.disks(node)[0])
+    rig.start(node)
+    linger(rig)
+    rig.kill(node)  # A node rightly leaves another's disk alone, so it has to be taken out again.
+    rig.wipe(rig.disks(node)[:1])
     rig.start(node)
 
 

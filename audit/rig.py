@@ -152,16 +152,20 @@ class Rig:
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]
 
-    def block(self, links, only=""):
-        """Replaces all rules by ones that drop the packets of these (from, to) pairs."""
+    def block(self, links, only="", layer="cuts"):
+        """Replaces a layer's rules by ones that drop the packets of these (from, to) pairs."""
         rules = "".join(f"ip saddr {self.address(a)} ip daddr {self.address(b)} {only} drop\n" for a, b in links)
-        script = f"flush ruleset\ntable ip audit {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
+        script = f"table ip {layer}\nflush table ip {layer}\ntable ip {layer} {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
         self.recorder.event("partition" if links else "heal", links=links, only=only)
 
     def block_calls(self, links):
         """One-way for calls, not packets: the second of each pair can still call the first, and is answered."""
         self.block(links, only="tcp dport 9001-9099")
+
+    def block_bodies(self, links):
+        """Short calls pass, so a put gets its version and then fails to deliver its bytes."""
+        self.block(links, only="tcp dport 9001-9099 meta length > 8000", layer="bodies")
 
     def cut(self, side, other_side):
         self.block([link for a in side for b in other_side for link in ((a, b), (b, a))])

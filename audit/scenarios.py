@@ -306,6 +306,28 @@ def objects_rot_on_two_disks_and_on_three(rig, client, _seconds):
     conclude(rig, client)
 
 
+@scenario(rebuild_after_s=600)
+def puts_reach_only_one_disk(rig, client, _seconds):
+    """Some are then read, and must not be unread. The others rot, and must not cost the value before them."""
+    first_writes(rig)
+    rig.block_bodies([(A, B), (A, C)])
+    strays = []
+    for n, key in enumerate(REPLACED[:8]):
+        rig.wait_for("A reaches its peers", lambda: client.get(A, KEPT[0])["outcome"] == "found")
+        strays.append(client.put(A, key, 20_000, offset=n * 20_000))
+        if n % 2:
+            for away, reader in ((C, B), (A, C)):
+                rig.cut([away], rig.others(away))
+                rig.wait_for("two nodes serve", lambda: client.get(reader, key)["outcome"] == "found")
+            rig.heal()
+    rig.kill(A)
+    rig.rot(A, [bytes(body(put["offset"] + 1000, 12)) for put in strays[::2]])
+    rig.start(A)
+    probe(rig, client, REPLACED[:8], rig.nodes, 8)
+    rig.block_bodies([])
+    conclude(rig, client)
+
+
 @scenario()
 def everything_rots(rig, client, _seconds):
     """Far more than the copies can make up for, so only wrong answers count."""
