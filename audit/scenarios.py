@@ -34,7 +34,7 @@ def scenario(nodes=3, disks=1, rebuild_after_s=6, beyond_the_limits=False):
     return register
 
 
-def in_parallel(rig, work, items):
+def in_parallel(rig, work, items, width=8):
     mine = local()
 
     def call(item):
@@ -42,7 +42,7 @@ def in_parallel(rig, work, items):
             mine.client = Client(rig.cluster, rig.recorder, rig.random.random())
         return work(mine.client, item)
 
-    with ThreadPoolExecutor(8) as threads:
+    with ThreadPoolExecutor(width) as threads:
         return list(threads.map(call, items))
 
 
@@ -135,6 +135,40 @@ def random_on_three(rig, client, seconds):
 @scenario(nodes=5, disks=2)
 def random_on_five(rig, client, seconds):
     random_faults(rig, client, seconds)
+
+
+@scenario()
+def the_power_fails_and_takes_the_only_fast_disk(rig, client, _seconds):
+    """What was acknowledged must have been flushed by one of the slow ones."""
+    slow = {"slowdown": 1000}
+    with load.running(rig, kinds=(load.hot, *[load.once] * 4)):
+        for fast in rig.nodes * 2:
+            first, second = (rig.disks(node)[0] for node in rig.others(fast))
+            with rig.misbehaving(first, slow), rig.misbehaving(second, slow):
+                time.sleep(rig.random.uniform(2, 3))
+                rig.kill(*rig.nodes)
+            rig.wipe(rig.disks(fast))
+            rig.start(*rig.nodes)
+            rig.wait_whole()
+    conclude(rig, client)
+
+
+@scenario()
+def a_node_is_left_alone(rig, client, _seconds):
+    """Also after its peers have been given up, and with every value in its cache."""
+
+    def ask(c, key):
+        c.random.choice([c.get, c.delete, lambda *place: c.put(*place, c.random.choice([100, 2 << 20]))])(A, key)
+
+    first_writes(rig)
+    for strike, lift in [(rig.kill, rig.start), (rig.pause, rig.resume), (lambda *_: rig.cut([A], [B, C]), lambda *_: rig.heal())]:
+        read_all(rig, WITNESSES, [A])
+        strike(B, C)
+        with rig.alone(A):
+            in_parallel(rig, ask, WITNESSES, width=32)
+        lift(B, C)
+        rig.wait_whole()
+    conclude(rig, client)
 
 
 @scenario()
