@@ -6,6 +6,7 @@ import hmac
 import http.client
 import random
 import socket
+import threading
 import time
 import zlib
 from dataclasses import dataclass, field
@@ -46,7 +47,7 @@ class Answer:
         """What docs/s3.md lets a client conclude about a write."""
         if self.status in (200, 204) and self.complete and b"<Error>" not in self.data:
             return "acknowledged"
-        return "refused" if not self.sent or self.status in (400, 403, 501) else "unknown"
+        return "refused" if not self.sent or self.status // 100 == 4 or self.status == 501 else "unknown"
 
 
 def signed(cluster, host, method, path, query, headers):
@@ -134,8 +135,8 @@ class Client:
         value = {name: source[name] for name in ("offset", "size", "etag")}
         return self.record("put", node, key, start, answer, outcome=answer.outcome(), how="copy", **value)
 
-    def upload(self, key, size, pick_node, before_completing=lambda upload: None):
-        """A multipart put, each step through another node. Only the last step may change the key."""
+    def upload(self, key, size, pick_node, abort_within_s=None):
+        """A multipart put, each step through another node. Only the completion may change the key."""
         value = self.new_value(size)
         begun = self.call(pick_node(), "POST", key, {"uploads": ""}, {"x-amz-meta-offset": value["offset"]})
         if not (upload := begun.xml().findtext("{*}UploadId")):
@@ -151,7 +152,10 @@ class Client:
             digests += hashlib.md5(part).digest()
             parts += f'<Part><PartNumber>{number}</PartNumber><ETag>"{digests[-16:].hex()}"</ETag></Part>'
         value["etag"] = f"{hashlib.md5(digests).hexdigest()}-{number}"
-        before_completing(upload)
+        if abort_within_s:
+            rival = Client(self.cluster, self.recorder, upload)
+            threading.Timer(self.random.random() * abort_within_s, rival.abort, (pick_node(), key, upload)).start()
+            time.sleep(self.random.random() * abort_within_s)
         node, start = pick_node(), now()
         request = f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode()
         answer = self.call(node, "POST", key, {"uploadId": upload}, data=request)

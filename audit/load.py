@@ -33,6 +33,7 @@ def hot(client, node, _name):
             (lambda: client.get(node, key, head=True), 12),
             (lambda: client.put(node, key, sized(client, 100_000)), 22),
             (lambda: client.put(node, key, sized(client, 100_000), spoil=chance.choice(["short", "digest"])), 1),
+            (lambda: client.upload(key, sized(client, 100_000), lambda: node, chance.choice([None, 0.01])), 3),
             (lambda: client.delete(node, key), 7),
             (lambda: client.list(node, folder, chance.random() < 0.5, chance.choice([1, 1000, 1000])), 5),
         ))[0]()
@@ -70,18 +71,13 @@ def big(client, node, _name):
     def any_node():
         return chance.choice([node, chance.randrange(len(client.hosts))])
 
-    def race_an_abort(key, upload):
-        if chance.random() < 0.3:
-            rival = Client(client.cluster, client.recorder, 0)
-            threading.Timer(chance.random() * 0.02, rival.abort, (any_node(), key, upload)).start()
-
     while True:
         key = f"{BUCKET}/big/{chance.randrange(BIG_KEYS)}"
         size, first = chance.randrange(1 << 20, 7 << 20), chance.randrange(1 << 20)
         yield chance.choices(*zip(
             (lambda: client.put(node, key, size), 35),
             (lambda: client.put(node, key, size, spoil=chance.choice(["short", "digest"])), 4),
-            (lambda: client.upload(key, PART_BYTES + size, any_node, lambda id: race_an_abort(key, id)), 12),
+            (lambda: client.upload(key, PART_BYTES + size, any_node, chance.choice([None, None, 0.02])), 12),
             (lambda: client.get(node, key), 20),
             (lambda: client.get(node, key, dawdle_s=0.4), 2),
             (lambda: client.get(node, key, span=(first, first + sized(client, 4 << 20))), 15),

@@ -362,6 +362,25 @@ def puts_reach_only_one_disk(rig, client, _seconds):
     conclude(rig, client)
 
 
+@scenario(rebuild_after_s=600)
+def completions_race_aborts(rig, client, _seconds):
+    """One that is refused must have left nothing, whichever two disks are asked."""
+
+    def race(c, key):
+        c.upload(key, 20_000, lambda: c.random.choice(rig.nodes), c.random.choice([0.002, 0.01, 0.05]))
+
+    keys = witnesses("raced", 900)
+    for slow in rig.nodes:
+        with rig.misbehaving(rig.disks(slow)[0], {"slowdown": 10 ** (slow + 1)}):
+            in_parallel(rig, race, keys[slow::3])
+    for away in rig.nodes:
+        rig.kill(away, cleanly=True)
+        read_all(rig, keys, rig.others(away)[:1])
+        rig.start(away)
+        rig.wait_whole()
+    conclude(rig, client)
+
+
 @scenario()
 def everything_rots(rig, client, _seconds):
     """Far more than the copies can make up for, so only wrong answers count."""
