@@ -2,27 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use cairn_cluster::key::Parsed;
 use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
-use cairn_disk::Image;
-use cairn_map::{Disk, DiskId, Partition};
+use cairn_map::{Disk, DiskId};
 use cairn_store::Key;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 
 use super::machinery::executor::{self, Scheduling};
 use super::oracle::Autopsy;
 use super::world::{until, until_nothing};
-use super::{Machine, Value, World, ms};
+use super::{Value, World, operator};
 use crate::Violation;
 
 /// Further ahead than any clock has jumped, so that every upload is seen to be abandoned.
 const MUCH_LATER_MS: i64 = 24 * 3_600_000;
-
-/// How long a drive that does not open is given to recover.
-const HOPE: Duration = ms(5000);
 
 const NAMES_AT_ONCE: usize = 32;
 
@@ -31,6 +25,9 @@ impl World {
     pub async fn finale(self: &Rc<Self>) -> Result<(), Violation> {
         // A wrong answer says more than the trouble that may follow from it.
         self.history.check(&self.allowances)?;
+        executor::set_scheduling(Scheduling { stall_chance: 0.0, ..self.layout.scheduling });
+        self.machines().iter().for_each(|machine| machine.start());
+        executor::spawn(operator::attend(self.clone()));
         self.heal().await?;
         self.read_everything().await?;
         self.history.check(&self.allowances)?;
@@ -39,27 +36,11 @@ impl World {
         until_nothing(async || self.leak().await).await
     }
 
-    async fn heal(self: &Rc<Self>) -> Result<(), Violation> {
+    async fn heal(&self) -> Result<(), Violation> {
         tracing::info!("FINALE: the cluster must heal");
-        executor::set_scheduling(Scheduling { stall_chance: 0.0, ..self.layout.scheduling });
-        self.machines().iter().for_each(|machine| machine.start());
-        let lifted_at = executor::now();
         until("every request has ended", || self.requests_in_flight() == 0).await?;
         until_nothing(async || {
-            for machine in self.machines() {
-                machine.offer_drives();
-                if executor::now() > lifted_at + HOPE {
-                    self.replace_dead_drives(&machine);
-                }
-            }
-            self.tend_registry().await;
             let map = self.map();
-            let unproven = |(id, it): (_, Partition)| {
-                it.doubt.is_some() || (map.awaits_reseating(id) && !it.promoted)
-            };
-            if self.allowances.is_reckless() && map.partitions().any(unproven) {
-                self.accept_survivors().await;
-            }
             let unserved = |disk: &&Disk| !disk.is_lost() && self.replica(disk).is_none();
             let amnesia = self.registry.has_amnesia().then(|| "the registry is not rebuilt".into());
             (amnesia.or_else(|| map.troubles().first().map(ToString::to_string)))
@@ -69,31 +50,15 @@ impl World {
         .await
     }
 
-    /// A drive that has rotted so far that it cannot even be opened is for people to replace.
-    fn replace_dead_drives(&self, machine: &Machine) {
-        for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
-            if state.to_string().contains("is unreadable); replace it") {
-                tracing::info!(path = "an operator had to replace a drive");
-                self.roll_back(machine.id, Machine::slot(&path), Image::default());
-                machine.start();
-            }
-        }
-    }
-
-    /// First gives the cluster a last chance to answer wrongly where it should refuse.
-    async fn accept_survivors(self: &Rc<Self>) {
-        let hasty = || self.client(self.any_machine().id).hanging_up_after(ms(500));
-        join_all(self.history.names().iter().map(|name| hasty().get(name))).await;
-        tracing::info!(path = "an operator had to accept survivors");
-        self.allowances.note_acceptance(self);
-        self.operate(self.any_machine().id, Operation::AcceptSurvivors).await.ok();
-    }
-
     async fn read_everything(self: &Rc<Self>) -> Result<(), Violation> {
         tracing::info!("FINALE: everything must be readable");
         self.insist_for_each_name(async |name| {
             let error = self.client(self.any_machine().id).get(name).await.err()?;
-            Some(self.mend_by_hand(name, error).await)
+            if error == Error::Damaged && self.allowances.is_reckless() {
+                tracing::info!(path = "an object was lost, and that was reported");
+                self.client(self.any_machine().id).delete(name).await.ok();
+            }
+            Some(format!("{name} cannot be read: {error}"))
         })
         .await
     }
@@ -108,19 +73,6 @@ impl World {
         let insist = |name| until_nothing(async move || attempt(name).await);
         let names = futures::stream::iter(&names).map(|name| Ok(name.as_str()));
         names.try_for_each_concurrent(NAMES_AT_ONCE, insist).await
-    }
-
-    /// Does what `error` asks of an operator or a client, if the faults were bad enough for that.
-    async fn mend_by_hand(self: &Rc<Self>, name: &str, error: Error) -> String {
-        match error {
-            Error::PossiblyStale if self.allowances.is_reckless() => self.accept_survivors().await,
-            Error::Damaged if self.allowances.is_reckless() => {
-                tracing::info!(path = "an object was lost, and that was reported");
-                self.client(self.any_machine().id).delete(name).await.ok();
-            }
-            _ => {}
-        }
-        format!("{name} cannot be read: {error}")
     }
 
     async fn demand_three_good_copies(self: &Rc<Self>) -> Result<(), Violation> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
 use cairn_map::registry::Snapshot;
-use cairn_map::{Epoch, NodeId};
+use cairn_map::{DiskId, Epoch, NodeId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -86,6 +86,11 @@ impl Machine {
     /// The epoch of the map that it has saved.
     pub fn archived(&self) -> Epoch {
         self.archive.map.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
+    }
+
+    /// The flush count that it has saved for `disk`.
+    pub fn archived_flush_count(&self, disk: DiskId) -> Option<u64> {
+        self.archive.flush_counts.lock().iter().find(|(id, _)| *id == disk).map(|(_, count)| *count)
     }
 
     /// The disks that its node serves.

@@ -9,6 +9,7 @@ mod finale;
 mod layout;
 mod machine;
 pub mod machinery;
+mod operator;
 mod oracle;
 mod storm;
 mod value;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::{NodeReport, Operation, OperationError, Replica};
+use cairn_cluster::{NodeReport, Operation, Replica};
 use cairn_disk::Image;
 use cairn_map::registry::{Call, Position, Snapshot};
 use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Map, NodeId, PartitionId};
@@ -175,42 +175,28 @@ impl World {
         done
     }
 
-    /// Does what an operator must for a registry that has lost its log, if this one has.
-    pub async fn tend_registry(&self) {
-        if self.registry.has_amnesia() {
-            let rebuild = Operation::RebuildRegistry { without: Vec::new() };
-            let restorations = self.registry.restorations();
-            let outcome = self.operate(self.any_machine().id, rebuild).await;
-            if outcome == Err(OperationError::RegistryIsSound.to_string())
-                && restorations == self.registry.restorations()
-                && self.registry.has_amnesia()
-            {
-                self.registry.pass_for_current();
-            }
-        }
-    }
-
     /// Cuts a machine's power, and puts `image` on one of its drives. The default image is blank.
     pub fn roll_back(&self, node: NodeId, slot: usize, image: Image) {
         let (machine, map) = (self.machine(node), self.map());
         machine.crash(Crash::Power);
         let kept = Autopsy::of(image.clone(), self.layout.geometry).map(|it| it.opened.flush_count);
         let disk = map.disk_at(node, &Machine::path(slot));
+        let archived = disk.and_then(|disk| machine.archived_flush_count(disk.id));
         let reported = disk.and_then(|disk| self.reported_flush_count(disk));
-        tracing::info!(
-            "drive {slot} of n{} is back at flush {kept:?}; {reported:?} reported",
-            node.0
-        );
+        tracing::info!(?kept, ?archived, ?reported, "drive {slot} of n{} goes back", node.0);
         self.allowances.note_harm(self, node, slot);
-        // Rebuilding a registry drops its reports.
-        if kept.is_some() && (kept >= reported || self.registry.has_amnesia()) {
-            self.allowances.note_forgetful(node, slot);
+        if kept.is_some() && kept >= archived {
+            self.allowances.note_told_only_by_report(node, slot);
+            // Rebuilding a registry drops its reports.
+            if kept >= reported || self.registry.has_amnesia() {
+                self.allowances.note_forgetful(node, slot);
+            }
         }
         machine.drives()[slot].disk().roll_back(image);
     }
 
     /// The flush count that the registry has for `disk`.
-    pub fn reported_flush_count(&self, disk: &Disk) -> Option<u64> {
+    fn reported_flush_count(&self, disk: &Disk) -> Option<u64> {
         let report = self.registry.reports().into_iter().find(|report| report.node == disk.node)?;
         let report = NodeReport::decode(&report.body)?;
         report.disk(disk.id).map(|it| it.flush_count)

@@ -22,6 +22,8 @@ pub struct Allowances {
     harmed: RefCell<BTreeSet<Bay>>,
     /// Drives that may come back without their latest flushed writes, and with no sign of it.
     forgetful: RefCell<BTreeSet<Bay>>,
+    /// Drives that went back so little that only the registry's report could tell.
+    told_only_by_report: RefCell<BTreeSet<Bay>>,
     /// Whether a disk may be harmed before the cluster has recovered from the last.
     reckless: Cell<bool>,
     /// For a name, the time from which its history proves nothing.
@@ -53,9 +55,14 @@ impl Allowances {
         self.forgetful.borrow_mut().insert((node, Machine::path(slot)));
     }
 
+    /// A drive went back to a state that is no older than its node's own note of it.
+    pub fn note_told_only_by_report(&self, node: NodeId, slot: usize) {
+        self.told_only_by_report.borrow_mut().insert((node, Machine::path(slot)));
+    }
+
     /// The registry has lost the reports by which old disks are told.
     pub fn note_lost_reports(&self) {
-        self.forgetful.borrow_mut().extend(self.harmed.borrow().iter().cloned());
+        self.forgetful.borrow_mut().extend(self.told_only_by_report.borrow().iter().cloned());
     }
 
     /// An operator is about to take survivors that may have missed writes for the truth.

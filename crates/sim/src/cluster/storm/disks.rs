@@ -8,11 +8,12 @@ use std::rc::Rc;
 use cairn_cluster::Operation;
 use cairn_disk::{Faults, Image};
 use cairn_map::NodeId;
+use cairn_store::Key;
 
 use super::Storm;
 use crate::cluster::Machine;
-use crate::cluster::layout::ms;
-use crate::cluster::machinery::{Drive, dice};
+use crate::cluster::layout::{WINDOW_BYTES, ms};
+use crate::cluster::machinery::{Drive, dice, executor};
 
 /// The one drive that may be harmed for now.
 #[derive(Debug, Clone, Copy)]
@@ -137,6 +138,21 @@ impl Storm {
             }
         };
         self.suffer(&victim, faults).await;
+    }
+
+    /// Rot aimed at live objects, which take too small a share of a drive to be hit by chance.
+    pub(super) async fn rotting_objects(&self) {
+        let (victim, map) = (self.doom(), self.world.map());
+        self.world.allowances.note_forgetful(victim.machine.id, victim.slot);
+        let disk = map.disk_at(victim.machine.id, &Machine::path(victim.slot));
+        let Some(replica) = disk.and_then(|disk| self.world.replica(disk)) else { return };
+        let page = victim.machine.perform(move |_| replica.store.scan(Key::new(), None, 64));
+        let Some(Ok(page)) = executor::timeout(ms(100), page).await.flatten() else { return };
+        let objects = page.entries.iter().filter_map(|(_, stat)| stat.object);
+        for object in objects.filter(|object| !object.damaged && dice::chance(0.5)) {
+            let offset = object.position + dice::within(0..=object.size_bytes.min(WINDOW_BYTES));
+            victim.drive.disk().flip_bit(offset);
+        }
     }
 
     async fn suffer(&self, victim: &Victim, faults: Faults) {

@@ -47,6 +47,7 @@ const LOCAL_FAULTS: &[Fault] = faults![
     full_disk: 2,
     failing_disk: 2,
     rotting_disk: 2,
+    rotting_objects: 3,
     blank_disk: 3,
     old_disk: 3,
 ];

@@ -5,6 +5,7 @@ use cairn_map::registry::State;
 use super::Storm;
 use crate::cluster::layout::ms;
 use crate::cluster::machinery::{REGISTRY, Weather, dice};
+use crate::cluster::operator;
 
 /// How the requests begin that are worth holding back; the likeliest to do harm, several times.
 const STEPS: [&str; 10] =
@@ -102,6 +103,6 @@ impl Storm {
         self.world.allowances.note_lost_reports();
         self.world.registry.restore(state);
         self.endure().await;
-        self.world.tend_registry().await;
+        operator::rebuild_registry(&self.world).await;
     }
 }

@@ -1,0 +1,74 @@
+//! The few things that Cairn leaves to people, each done only when the cluster asks for it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use cairn_cluster::{Operation, OperationError};
+use cairn_disk::Image;
+use cairn_map::Partition;
+use futures::future::join_all;
+
+use super::machinery::executor;
+use super::{Machine, World, ms};
+
+/// How long after the faults a drive that does not open is given to recover.
+const HOPE: Duration = ms(5000);
+
+/// Makes the rounds for the rest of the run. Rot may come to light long after the faults.
+pub(super) async fn attend(world: Rc<World>) {
+    let hopeless_at = executor::now() + HOPE;
+    loop {
+        for machine in world.machines() {
+            machine.offer_drives();
+            if executor::now() > hopeless_at {
+                replace_unreadable_drives(&world, &machine);
+            }
+        }
+        rebuild_registry(&world).await;
+        if world.allowances.is_reckless() {
+            accept_survivors(&world).await;
+        }
+        executor::sleep(ms(500)).await;
+    }
+}
+
+/// Does nothing unless the registry has lost its log, or the end of it.
+pub(super) async fn rebuild_registry(world: &World) {
+    let registry = &world.registry;
+    if !registry.has_amnesia() {
+        return;
+    }
+    let (rebuild, restorations) =
+        (Operation::RebuildRegistry { without: Vec::new() }, registry.restorations());
+    let outcome = world.operate(world.any_machine().id, rebuild).await;
+    let still_so = registry.has_amnesia() && restorations == registry.restorations();
+    if still_so && outcome == Err(OperationError::RegistryIsSound.to_string()) {
+        registry.pass_for_current();
+    }
+}
+
+fn replace_unreadable_drives(world: &World, machine: &Machine) {
+    for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
+        if state.to_string().contains("is unreadable); replace it") {
+            tracing::info!(path = "an operator had to replace a drive");
+            world.roll_back(machine.id, Machine::slot(&path), Image::default());
+            machine.start();
+        }
+    }
+}
+
+/// First gives the cluster a last chance to answer wrongly where it should refuse.
+async fn accept_survivors(world: &Rc<World>) {
+    let map = world.map();
+    let unproven = |(id, partition): (_, Partition)| {
+        partition.doubt.is_some() || (map.awaits_reseating(id) && !partition.promoted)
+    };
+    if !map.partitions().any(unproven) {
+        return;
+    }
+    let hasty = || world.client(world.any_machine().id).hanging_up_after(ms(500));
+    join_all(world.history.names().iter().map(|name| hasty().get(name))).await;
+    tracing::info!(path = "an operator had to accept survivors");
+    world.allowances.note_acceptance(world);
+    world.operate(world.any_machine().id, Operation::AcceptSurvivors).await.ok();
+}
