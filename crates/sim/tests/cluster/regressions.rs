@@ -58,3 +58,16 @@ fn a_registry_is_not_rebuilt_from_an_older_map_while_the_newest_is_cut_off_from_
         Ok(())
     });
 }
+
+#[test]
+fn a_get_that_hears_of_a_new_epoch_does_not_wait_for_a_silent_replica() {
+    holds(async |stage| {
+        let _stale = stage.cut(REGISTRY, [WRITER, B]);
+        let _silent = stage.hold(WRITER, [C], "");
+        stage.order(Operation::Split).await?;
+        sleep(ms(20)).await;
+        let get = stage.client(WRITER).hanging_up_after(ms(500)).get(KEY).await;
+        assert!(get.is_ok(), "{get:?}");
+        Ok(())
+    });
+}

@@ -1,0 +1,73 @@
+# Simulating the cluster
+
+The machine was very busy throughout (a load of 50 to 170 on 32 cores), so times are processor time unless they say otherwise.
+
+## The executor
+
+The cluster's logic is `async` code over handed-in traits, so something has to run it. We wrote our own executor, of about 400 lines, by
+reasoning alone: a crash must drop one node's tasks wherever they stand, a pause must hold them while their clock goes on, and every
+choice must come from the seed. Its state is thread-local, which lets handles be plain ids that are `Send`, as the traits demand.
+
+The first 200 seeds took 39 ms each, and the profile is flat (the top entry is `memmove`, 8%). One run at 150 nodes of 12 disks, from
+founding through the loss of a node to the finale, passed and took 77 s. It first took 105 s, with a third of the samples in encoding the map:
+our own first fix for bug 4 below made every node save every map until the first placement. We did not profile the rest. The test suite
+keeps a run of 30 nodes.
+
+## Going beyond the fault model
+
+A drive that silently loses its last flush, with its peer away, may cause a wrong answer, and the documents say so. The simulator could
+avoid such combinations or excuse them. Avoiding them means that rot never meets a crash, which is where bugs should be. So any fault may
+meet any other, and the map itself says when a limit applies: a disk that could have forgotten is voting while still unsynced. Only that
+partition's later reads are excused. In 10,000 runs that and the other limits excused 49,129 reads, and 1,366,117 were checked.
+
+## Can it fail?
+
+Each rule was left out in turn, for 1,000 seeds. The figures are the runs that ended in a wrong answer or a broken invariant.
+
+| Left out | First storm | With held-back steps, a lossy climate and double losses | A scene catches it |
+|---|---|---|---|
+| Durable versions only | 452 | 337 | yes |
+| Write-back | 9 | 25 | yes |
+| Old disks are lost | 12 | 10 | yes |
+| Joint quorums | 5 | 10 | yes |
+| Unsynced disks do not vote | 5 | 5 | yes |
+| Behind records | 1 | 1 | yes |
+| The seal | 0 | 0 | yes |
+| Fencing | 0 | 0 | yes |
+
+We expected holding back one node's commits for seconds to expose fencing and the seal. It did not. Their scenes need five or so particular
+steps in order, and a thousand random runs do not get there. **So a clean campaign says little about those two rules.** What stands behind
+them is the scenes, which fail without them, and the [model](modelling-the-protocol.md).
+
+Random rot was as blunt: live objects are a tiny share of a drive, and the first 200 runs repaired one object. With rot aimed at
+objects, 10,000 runs repaired 1,249, passed on 102 losses and voided 7 failed puts, a path that no run had reached before.
+
+## Bugs that it found
+
+| | Found by | What was wrong | Now |
+|---|---|---|---|
+| 1 | Seeds 1482, 3134, 4814, 7392: stale reads, and a deleted value back | A node that had been down since a backup saw nothing wrong with the restored registry, and appended to it. Two histories then used the same epochs for different things. | A replica demands equal epochs, and the first node to notice ends the restored log. A race remains, and is a stated limit: 15 runs in 10,000. |
+| 2 | Seeds 215, 540 | A node that could not reach the registry was counted as agreeing with it. An empty registry was called sound, and one could have been rebuilt from an older map. | Every node must have compared itself with it. |
+| 3 | Seeds 195, 563: the copies differ | A put that was never acknowledged stayed on one or two disks for ever, in a cluster that called itself whole, though a get may have shown it. | Each scrub ends with a comparison with both peers. |
+| 4 | Seeds 2099, 6928 | With every node restarted within its first second and the registry lost, the map was rebuilt from before the first placement. | That placement is saved at once. Runs now also wait for it: the moment before remains open. |
+| 5 | The scene with no room to rebuild | The planner held the bytes of objects against whole devices, so it saw room that the stores did not have. Rebuilds filled the survivors, and overwrites were refused. | It goes by the share of its own capacity that each store reports. |
+| 6 | The scene of three parts, one seed in 24 | Told by one replica that the epoch had passed, a request went on waiting for the other two. With one of them silent it failed at its deadline. | It starts over at once. |
+
+Bug 6 gives no wrong answer, and random runs allow any request to fail, so they could never have found it. That is why there is now a
+test in which one node is faulty and no request through another may fail. With the fix taken out it fails on one seed of 300.
+
+What those who wrote the data path found with the same seeds is in [reading-without-a-leader.md](reading-without-a-leader.md).
+
+About half of the failing seeds were the simulator's own mistakes. It began the finale with puts still in flight. It restored backups that
+were ahead of the log. It granted an excuse up to 400 ms late. Its operator went home before latent rot came to light, and did not add back a
+disk that had been declared lost.
+
+## Seeds do not keep
+
+Of ten seeds that failed before one rebase, none failed after it, with the bugs still there: any change to timing gives a seed another run. They
+are kept as a test, but what guards against each bug is its scene.
+
+## Not covered
+
+Creating and deleting buckets under faults (only staged tests of the data path do that), adding a node after the registry was rebuilt, a
+node whose own folder goes back together with its disks, and corruption on the wire.
