@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 const MIB: u64 = 1 << 20;
+const BACKGROUND_PATIENCE: u32 = 10;
 const SLOWEST_COPY_BYTES_PER_MS: u64 = 5000;
 
 /// A node's settings. Times and sizes bear on speed and memory, never on what is answered.
@@ -64,6 +65,13 @@ impl Default for Config {
 }
 
 impl Config {
+    /// How long one call may take. A busy disk gives background reads a small share of its time,
+    /// and goes on with those whose caller has given up: a caller who gave up as soon as a client
+    /// would, and asked again, could keep the disk busy for ever and get nothing.
+    pub(crate) fn call_timeout(&self, background: bool) -> Duration {
+        self.quorum_timeout * if background { BACKGROUND_PATIENCE } else { 1 }
+    }
+
     /// As much of `range` as lies in the window where it starts.
     pub fn first_window(&self, range: &Range<u64>) -> Range<u64> {
         let next = (range.start / self.window_bytes + 1).saturating_mul(self.window_bytes);

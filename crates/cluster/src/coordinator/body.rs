@@ -133,7 +133,7 @@ impl Body {
     }
 
     async fn fetch(&mut self) -> Result<(), Refusal> {
-        let timeout = self.node.config.quorum_timeout;
+        let timeout = self.node.config.call_timeout(self.priority == Priority::Background);
         let read_ahead_bytes = READ_AHEAD as u64 * self.node.config.window_bytes;
         if self.unread.end - self.unread.start > read_ahead_bytes {
             self.hold_elsewhere();

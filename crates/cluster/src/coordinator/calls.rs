@@ -224,7 +224,8 @@ impl Node {
         seat: Seat,
         op: Op,
     ) -> Result<Reply, Refusal> {
-        let answer = self.env.runtime.within(self.config.quorum_timeout, self.ask(route, seat, op));
+        let limit = self.config.call_timeout(matches!(op, Op::Open { background: true, .. }));
+        let answer = self.env.runtime.within(limit, self.ask(route, seat, op));
         answer.await.unwrap_or(Err(Refusal::Unreachable))
     }
 
