@@ -69,6 +69,5 @@ async fn accept_survivors(world: &Rc<World>) {
     let hasty = || world.client(world.any_machine().id).hanging_up_after(ms(500));
     join_all(world.history.names().iter().map(|name| hasty().get(name))).await;
     tracing::info!(path = "an operator had to accept survivors");
-    world.allowances.note_acceptance(world);
     world.operate(world.any_machine().id, Operation::AcceptSurvivors).await.ok();
 }

@@ -11,7 +11,8 @@ use crate::stage::{breaks_a_promise, expect_broken_promise};
 
 /// Every seed that has found a bug. A change to the code soon gives a seed another run, so each of
 /// these bugs also has a scene in `regressions.rs`.
-const ONCE_FAILED: &[u64] = &[195, 215, 311, 540, 563, 1482, 2099, 3134, 4814, 6928, 7392];
+const ONCE_FAILED: &[u64] =
+    &[195, 215, 311, 540, 563, 1482, 2099, 3134, 4814, 6928, 7392, 47398, 53975];
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {

@@ -32,7 +32,7 @@ struct Contents {
     /// The last map that was written, even if the registry has since lost it.
     latest: Arc<Map>,
     /// The maps written since [`SimRegistry::take_maps`] was last called.
-    unseen: Vec<Arc<Map>>,
+    unseen: Vec<(Arc<Map>, Vec<Change>)>,
     controller: Option<NodeId>,
     amnesia: bool,
     misled: bool,
@@ -65,8 +65,8 @@ impl SimRegistry {
         self.0.contents.lock().latest.clone()
     }
 
-    /// Every map that was written since the last call, in order.
-    pub fn take_maps(&self) -> Vec<Arc<Map>> {
+    /// Every map that was written since the last call, in order, with the changes that led to it.
+    pub fn take_maps(&self) -> Vec<(Arc<Map>, Vec<Change>)> {
         std::mem::take(&mut self.0.contents.lock().unseen)
     }
 
@@ -116,10 +116,10 @@ impl SimRegistry {
         if matches!(call, Call::Found { .. } | Call::Append { .. }) {
             self.0.changed.notify_waiters();
         }
-        let map = match (call, &answer) {
+        let (map, changes) = match (call, &answer) {
             (Call::Found { .. }, _) => {
                 contents.amnesia = false;
-                replay(&contents.state)
+                (replay(&contents.state), Vec::new())
             }
             // A node that knows better ends a restored log like this.
             (Call::Append { delta, .. }, _) if delta.is_empty() => {
@@ -140,7 +140,7 @@ impl SimRegistry {
             _ => return Ok(answer),
         };
         let map = Arc::new(map);
-        contents.unseen.push(map.clone());
+        contents.unseen.push((map.clone(), changes));
         contents.latest = map;
         Ok(answer)
     }
@@ -181,15 +181,15 @@ fn replay(state: &State) -> Map {
     let tail = state.read(None).expect("it was just written to");
     let snapshot = tail.snapshot.expect("a read from the start has a snapshot");
     let map = Map::decode(&snapshot.map).expect("a snapshot is a map");
-    tail.entries.iter().fold(map, |map, entry| advance(map, &entry.delta))
+    tail.entries.iter().fold(map, |map, entry| advance(map, &entry.delta).0)
 }
 
-fn advance(mut map: Map, delta: &[u8]) -> Map {
+fn advance(mut map: Map, delta: &[u8]) -> (Map, Vec<Change>) {
     trace::absorb_bytes(delta);
     let changes = Change::decode(delta).expect("a delta is changes");
     map.apply(&changes).expect("what is appended applies to the head");
     tracing::info!("{}: {changes:?}", map.epoch());
-    map
+    (map, changes)
 }
 
 fn describe(call: &Call) -> String {

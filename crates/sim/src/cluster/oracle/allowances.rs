@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_bench::history::{Action, Operation, Outcome};
-use cairn_map::{Disk, Map, NodeId};
+use cairn_map::{Change, Disk, Map, NodeId};
 
 use crate::cluster::machinery::trace;
 use crate::cluster::{Machine, World};
@@ -65,17 +65,6 @@ impl Allowances {
         self.forgetful.borrow_mut().extend(self.told_only_by_report.borrow().iter().cloned());
     }
 
-    /// An operator is about to take survivors that may have missed writes for the truth.
-    pub fn note_acceptance(&self, world: &World) {
-        let map = world.map();
-        for name in world.history.names() {
-            let id = world.partition(&map, &name);
-            if map.losses(id) > 1 || map.doubted().any(|doubted| doubted == id) {
-                self.void(name, world.history.tick());
-            }
-        }
-    }
-
     /// A registry that was restored from a backup passes for current if a node that knows no better
     /// gets to it before any that does. Done when that has happened: nothing is promised after it.
     pub async fn until_all_is_void(&self, world: &World) {
@@ -108,9 +97,25 @@ impl Allowances {
         self.void_from.borrow_mut().entry(name).or_insert(from);
     }
 
+    /// Must see every map as it is made.
+    pub(super) fn review(&self, world: &World, map: &Map, changes: &[Change]) {
+        self.review_votes(world, map);
+        for change in changes {
+            // An operator takes a survivor that may have missed writes for the truth.
+            if let Change::AcceptSurvivor { partition } = *change {
+                let names = world.history.names().into_iter();
+                let accepted = names.filter(|name| world.partition(map, name) == partition);
+                accepted.for_each(|name| self.void(name, world.history.tick()));
+            }
+        }
+        if map.partitions().any(|(id, _)| map.losses(id) > 1) {
+            self.note_destruction(world);
+        }
+    }
+
     /// A disk that silently lost flushed writes goes unnoticed if the only other holder is away.
     /// The map shows when that can be: the disk votes without having heard from both peers.
-    pub(super) fn review(&self, world: &World, map: &Map) {
+    fn review_votes(&self, world: &World, map: &Map) {
         for disk in map.disks().filter(|disk| self.is_forgetful(disk) && !disk.is_lost()) {
             let unvouched = |id| disk.unsynced.contains(id) && !disk.voteless.contains(id);
             for name in world.history.names() {
@@ -119,9 +124,6 @@ impl Allowances {
                     self.void(name, world.history.tick());
                 }
             }
-        }
-        if map.partitions().any(|(id, _)| map.losses(id) > 1) {
-            self.note_destruction(world);
         }
     }
 

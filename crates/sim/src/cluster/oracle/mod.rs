@@ -22,8 +22,9 @@ use super::machinery::executor;
 pub async fn watch(world: Rc<World>) {
     let versions = RefCell::new(versions::Versions::default());
     let review = || {
-        for map in world.registry.take_maps().iter().filter(|map| map.partition_count() > 0) {
-            world.allowances.review(&world, map);
+        let maps = world.registry.take_maps();
+        for (map, changes) in maps.iter().filter(|(map, _)| map.partition_count() > 0) {
+            world.allowances.review(&world, map, changes);
             versions.borrow_mut().review(map);
         }
     };
