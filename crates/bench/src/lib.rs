@@ -14,6 +14,7 @@ mod sizes;
 mod target;
 mod verify;
 
+pub use load::workload::{Choice, Sampler, Workload};
 pub use load::{BenchArgs, bench};
 pub use sizes::Sizes;
 pub use target::Target;

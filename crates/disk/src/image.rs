@@ -5,6 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+const SPARSE_FROM_BYTES: usize = 64 * 1024;
+const ZEROS: [u8; 1024] = [0; 1024];
+
 /// The contents of a disk: zeros, but for what was written. Clones share their bytes.
 #[derive(Debug, Clone, Default)]
 pub struct Image {
@@ -18,7 +21,11 @@ impl Image {
         if data.is_empty() {
             return;
         }
-        let end = offset + data.len() as u64;
+        self.erase(offset..offset + data.len() as u64);
+        self.pieces.insert(offset, data);
+    }
+
+    fn erase(&mut self, Range { start: offset, end }: Range<u64>) {
         for (start, piece) in self.excerpt(offset..end).pieces {
             if start + piece.len() as u64 > end {
                 self.pieces.insert(end, piece.slice((end - start) as usize..));
@@ -29,7 +36,20 @@ impl Image {
                 self.pieces.remove(&start);
             }
         }
-        self.pieces.insert(offset, data);
+    }
+
+    /// The same, but the zeros of a long write take no memory, so large disks can be simulated.
+    pub(crate) fn write_sparsely(&mut self, mut offset: u64, data: Bytes) {
+        if data.len() < SPARSE_FROM_BYTES {
+            return self.write(offset, data);
+        }
+        self.erase(offset..offset + data.len() as u64);
+        for grain in data.chunks(ZEROS.len()) {
+            if grain != ZEROS {
+                self.pieces.insert(offset, Bytes::copy_from_slice(grain));
+            }
+            offset += grain.len() as u64;
+        }
     }
 
     /// The `len` bytes from `offset` on.

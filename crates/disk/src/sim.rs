@@ -254,7 +254,7 @@ impl SimDisk {
 
     fn persist(&mut self, writes: Vec<CachedWrite>) {
         for write in writes {
-            self.medium.write(write.offset, write.data);
+            self.medium.write_sparsely(write.offset, write.data);
         }
     }
 

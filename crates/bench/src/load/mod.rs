@@ -7,7 +7,7 @@ mod measure;
 mod population;
 mod report;
 mod worker;
-mod workload;
+pub mod workload;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;

@@ -77,10 +77,14 @@ impl FromStr for Mix {
 /// The next thing to do. A rank is a place in the order of popularity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
+    /// A get.
     Get {
+        /// Of which object.
         rank: usize,
     },
+    /// A put to a live key.
     Overwrite {
+        /// Of which object.
         rank: usize,
     },
     /// A new put, or the delete of the object that one displaced.
@@ -94,6 +98,7 @@ pub struct Sampler {
 }
 
 impl Workload {
+    /// Prepares to draw from it.
     pub fn sampler(&self) -> Sampler {
         let zipf = Zipf::new(self.objects as f64, ZIPF_EXPONENT).expect("there are objects");
         Sampler { workload: self.clone(), zipf }
@@ -120,6 +125,7 @@ impl Workload {
 }
 
 impl Sampler {
+    /// What to do next.
     pub fn choice(&self, random: &mut impl Rng) -> Choice {
         let Workload { mix: Mix { gets, new_puts, overwrites }, hot_key, .. } = self.workload;
         let card = random.random_range(0..gets + overwrites + 2 * new_puts);
@@ -141,6 +147,7 @@ impl Sampler {
         }
     }
 
+    /// The size of the next put.
     pub fn size_bytes(&self, random: &mut impl Rng) -> u64 {
         let class = match (self.workload.name, random.random_range(0..10_000)) {
             (Name::Thumbnails, _) | (Name::Archive, 0..7000) => Sizes::between(4 * KIB, 32 * KIB),

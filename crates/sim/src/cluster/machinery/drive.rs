@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_disk::{Command, Device, Hdd, Io, IoId, SimDisk, Sink};
+use cairn_disk::{Command, Device, Hdd, Io, IoId, SimDisk, Sink, Usage};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::dice;
@@ -30,6 +30,7 @@ struct State {
     flushes_stuck_until: Duration,
     /// Every store numbers its requests from the start, and a closed one may have some in flight.
     last_id: u64,
+    usage: Usage,
 }
 
 /// One process's way to a drive.
@@ -54,7 +55,8 @@ impl Drive {
     pub fn new(size_bytes: u64, sector_bytes: usize, timing: Timing) -> Self {
         let disk = SimDisk::new(size_bytes, sector_bytes, dice::bits());
         let flushes_stuck_until = Duration::ZERO;
-        let state = State { disk, timing, slowdown: 1, flushes_stuck_until, last_id: 0 };
+        let usage = Usage::default();
+        let state = State { disk, timing, slowdown: 1, flushes_stuck_until, last_id: 0, usage };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -66,6 +68,11 @@ impl Drive {
     /// The disk itself, to do harm to.
     pub fn disk(&self) -> MappedMutexGuard<'_, SimDisk> {
         MutexGuard::map(self.0.lock(), |state| &mut state.disk)
+    }
+
+    /// Where its time has gone in the life of its last process, if it is timed as a hard disk.
+    pub fn usage(&self) -> Usage {
+        self.0.lock().usage
     }
 
     /// Makes every request from now on take this many times as long.
@@ -98,6 +105,8 @@ impl Cable {
         loop {
             let next = self.queue.lock().hdd.pop();
             let Some((io, back, price)) = next else { break };
+            let usage = self.queue.lock().hdd.usage();
+            self.drive.0.lock().usage = usage;
             self.serve(io, back, price).await;
         }
         self.queue.lock().busy = false;

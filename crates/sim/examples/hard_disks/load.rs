@@ -1,0 +1,188 @@
+//! The clients. A body is its put's number and then zeros, which a simulated disk need not store.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_bench::{Choice, Sampler, Workload};
+use cairn_cluster::{ByteRange, Error, Node};
+use cairn_map::NodeId;
+use cairn_sim::cluster::World;
+use cairn_sim::cluster::machinery::{dice, executor};
+use futures::StreamExt;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::report::Latencies;
+
+const MIB: u64 = 1 << 20;
+const METADATA: Bytes = Bytes::from_static(b"content-type: application/octet-stream");
+static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
+
+pub struct Load {
+    world: Rc<World>,
+    sampler: Sampler,
+    /// Requests go to the nodes up to this one.
+    doors: u32,
+    /// The live keys, by popularity.
+    ranks: RefCell<Vec<u64>>,
+    /// Keys that have lost their rank, and are yet to be deleted.
+    displaced: RefCell<VecDeque<u64>>,
+    serial: Cell<u64>,
+    latencies: RefCell<Latencies>,
+}
+
+/// Apart from the simulator's dice, so that two builds meet the same requests.
+pub type Random = Xoshiro256PlusPlus;
+
+/// By rank.
+pub fn first_sizes(workload: &Workload, random: &mut Random) -> Vec<u64> {
+    let sampler = workload.sampler();
+    (0..workload.objects).map(|_| sampler.size_bytes(random)).collect()
+}
+
+impl Load {
+    pub fn new(world: Rc<World>, workload: &Workload, doors: u32) -> Self {
+        let (ranks, displaced, serial, latencies) = Default::default();
+        Self { world, sampler: workload.sampler(), doors, ranks, displaced, serial, latencies }
+    }
+
+    pub async fn fill(&self, sizes: Vec<u64>) {
+        self.ranks.replace(sizes.iter().map(|_| self.next_serial()).collect());
+        let put = |(key, size_bytes)| async move {
+            assert!(self.put(key, size_bytes).await, "the objects do not fit");
+        };
+        let mut objects: Vec<_> = (0..).zip(sizes).collect();
+        objects.shuffle(&mut Random::seed_from_u64(dice::bits()));
+        futures::stream::iter(objects).for_each_concurrent(self.clients(), put).await;
+    }
+
+    pub async fn age(&self, objects: u64, random: &mut Random) {
+        let replace = |_| {
+            let mut random = Random::from_rng(random);
+            async move {
+                self.displace(&mut random).await;
+                self.delete_displaced().await;
+            }
+        };
+        futures::stream::iter(0..objects).for_each_concurrent(self.clients(), replace).await;
+        self.take_latencies();
+    }
+
+    /// Requests arrive at random times, whatever the cluster does.
+    pub async fn offer(self: &Rc<Self>, per_second: f64, duration: Duration, random: &mut Random) {
+        let end = executor::now() + duration;
+        while executor::now() < end {
+            let gap = -(1.0 - random.random::<f64>()).ln() / per_second;
+            executor::sleep(Duration::from_secs_f64(gap)).await;
+            let (load, mut random) = (self.clone(), Random::from_rng(random));
+            executor::spawn(async move {
+                match load.sampler.choice(&mut random) {
+                    Choice::Get { rank } => load.get(rank).await,
+                    Choice::Overwrite { rank } => {
+                        load.put(load.key_at(rank), load.sampler.size_bytes(&mut random)).await;
+                    }
+                    Choice::Turnover if random.random() => load.displace(&mut random).await,
+                    Choice::Turnover => load.delete_displaced().await,
+                }
+            });
+        }
+    }
+
+    /// Of the requests that have ended since the last call.
+    pub fn take_latencies(&self) -> Latencies {
+        self.latencies.take()
+    }
+
+    fn clients(&self) -> usize {
+        8 * self.world.layout.nodes as usize * self.world.layout.drives
+    }
+
+    fn next_serial(&self) -> u64 {
+        self.serial.replace(self.serial.get() + 1)
+    }
+
+    fn key_at(&self, rank: usize) -> u64 {
+        self.ranks.borrow()[rank]
+    }
+
+    async fn displace(&self, random: &mut Random) {
+        let key = self.next_serial();
+        if self.put(key, self.sampler.size_bytes(random)).await {
+            let mut ranks = self.ranks.borrow_mut();
+            let rank = random.random_range(0..ranks.len());
+            self.displaced.borrow_mut().push_back(std::mem::replace(&mut ranks[rank], key));
+        }
+    }
+
+    /// With none to delete it deletes a key that never was, which costs as much.
+    async fn delete_displaced(&self) {
+        let key = self.displaced.borrow_mut().pop_front().unwrap_or_else(|| self.next_serial());
+        let bucket = self.world.bucket.clone();
+        self.ask(async move |node| node.delete(&bucket, &key.to_string()).await).await;
+    }
+
+    async fn put(&self, key: u64, size_bytes: u64) -> bool {
+        let (bucket, began) = (self.world.bucket.clone(), executor::now());
+        let tag = (u128::from(key) << 64 | u128::from(self.next_serial())).to_le_bytes();
+        let done = self.ask(async move |node| {
+            let mut put = node.put(&bucket, &key.to_string(), size_bytes);
+            put.write(Bytes::copy_from_slice(&tag)).await?;
+            for offset in (tag.len() as u64..size_bytes).step_by(MIB as usize) {
+                let bytes = MIB.min(size_bytes - offset) as usize;
+                put.write(Bytes::from_static(&ZEROS[..bytes])).await?;
+            }
+            put.commit(tag, METADATA).await
+        });
+        let done = done.await.is_some();
+        let latencies = &mut *self.latencies.borrow_mut();
+        let class = if size_bytes > MIB { &mut latencies.large_puts } else { &mut latencies.puts };
+        class.push(executor::now() - began);
+        done
+    }
+
+    async fn get(&self, rank: usize) {
+        let (bucket, key, began) = (self.world.bucket.clone(), self.key_at(rank), executor::now());
+        let got = self.ask(async move |node| {
+            let mut object = match node.get(&bucket, &key.to_string(), ByteRange::ALL.into()).await
+            {
+                Err(Error::NoSuchKey) => return Ok(None),
+                object => object?,
+            };
+            let first = object.body.next().await?.expect("no body is empty");
+            let (first_byte, mut bytes) = (executor::now() - began, first.len() as u64);
+            assert!(first.starts_with(&object.info.attributes.etag));
+            assert_eq!(first[8..16], key.to_le_bytes());
+            while let Some(block) = object.body.next().await? {
+                bytes += block.len() as u64;
+            }
+            assert_eq!(bytes, object.info.size_bytes);
+            Ok(Some((first_byte, bytes)))
+        });
+        match got.await {
+            Some(Some((first_byte, bytes))) => {
+                let mut latencies = self.latencies.borrow_mut();
+                latencies.first_bytes.push(first_byte);
+                latencies.large_gets.extend((bytes > MIB).then(|| executor::now() - began));
+            }
+            Some(None) => assert_ne!(self.key_at(rank), key, "missing, yet not deleted"),
+            None => {}
+        }
+    }
+
+    /// `None`, and counted, if it fails.
+    async fn ask<T: 'static>(
+        &self,
+        request: impl AsyncFnOnce(Arc<Node>) -> Result<T, Error> + 'static,
+    ) -> Option<T> {
+        let machine = self.world.machine(NodeId(dice::within(1..=self.doors)));
+        let answer = machine.perform(|host| request(host.node().clone())).await;
+        let answer = answer.and_then(Result::ok);
+        self.latencies.borrow_mut().failures += u64::from(answer.is_none());
+        answer
+    }
+}

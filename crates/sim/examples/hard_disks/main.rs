@@ -1,0 +1,104 @@
+//! A cluster of hard disks under an open loop, in simulated time: the shipped code with its default
+//! settings, at the prices of the `hdd` profile. Computing takes no time here, and a busy machine
+//! cannot disturb the figures.
+//!
+//! `cargo run --release --example hard_disks -- --workload archive --objects 7500 --phase 142x30`
+
+mod load;
+mod report;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use cairn_bench::Workload;
+use cairn_cluster::{Config, Upkeep};
+use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::{Timing, executor};
+use cairn_sim::cluster::{Crash, Layout, World};
+use cairn_sim::{Run, Violation};
+use cairn_store::Geometry;
+use clap::Parser;
+use rand::SeedableRng;
+
+use self::load::{Load, Random};
+use self::report::Reading;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 3)]
+    nodes: u32,
+    /// Of each node
+    #[arg(long, default_value_t = 4)]
+    disks: usize,
+    #[arg(long, default_value_t = 4)]
+    disk_gib: u64,
+    /// All caches together, as a share of the live bytes, each object counted once
+    #[arg(long, default_value_t = 2.0)]
+    cache_percent: f64,
+    /// First replace this share of the objects, as fast as the disks allow
+    #[arg(long, default_value_t = 0)]
+    age_percent: u64,
+    /// Operations a second a disk, and for how long. Each phase is reported by itself
+    #[arg(long = "phase", value_name = "RATExSECONDS", value_parser = phase, required = true)]
+    phases: Vec<(u32, u64)>,
+    /// Kill the last node, which has no clients, as this phase begins. The first is 1
+    #[arg(long, value_name = "PHASE")]
+    kill_in: Option<usize>,
+    /// How long a silent disk is waited for before it is rebuilt
+    #[arg(long, default_value_t = Upkeep::default().rebuild_after.as_secs())]
+    rebuild_after_seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    workload: Workload,
+}
+
+fn phase(text: &str) -> Result<(u32, u64), &'static str> {
+    let parse = |(rate, seconds): (&str, &str)| rate.parse().ok().zip(seconds.parse().ok());
+    text.split_once('x').and_then(parse).ok_or("give a rate and seconds, such as 142x30")
+}
+
+fn main() {
+    let args = Args::parse();
+    executor::run(Run::quiet(args.seed), run(args)).expect("every answer is right");
+}
+
+async fn run(args: Args) -> Result<(), Violation> {
+    let random = &mut Random::seed_from_u64(args.seed);
+    let sizes = load::first_sizes(&args.workload, random);
+    let world = World::found(layout(&args, sizes.iter().sum())).await?;
+    let doors = args.nodes - u32::from(args.kill_in.is_some());
+    let load = Rc::new(Load::new(world.clone(), &args.workload, doors));
+    load.fill(sizes).await;
+    load.age(args.workload.objects * args.age_percent / 100, random).await;
+    world.until_whole().await?;
+    for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+        if args.kill_in == Some(nth) {
+            world.machine(NodeId(args.nodes)).crash(Crash::Process);
+        }
+        let before = Reading::of(&world);
+        let total_rate = f64::from(rate * args.nodes) * args.disks as f64;
+        load.offer(total_rate, Duration::from_secs(seconds), random).await;
+        println!("{rate} operations a second a disk for {seconds} s");
+        report::print(load.take_latencies(), &before, &Reading::of(&world));
+    }
+    Ok(())
+}
+
+fn layout(args: &Args, live_bytes: u64) -> Layout {
+    let cache_bytes = live_bytes as f64 * args.cache_percent / 100.0 / f64::from(args.nodes);
+    let mut layout = Layout {
+        drives: args.disks,
+        geometry: Geometry::new(args.disk_gib << 30, None),
+        timing: Timing::Hdd,
+        config: Config { cache_bytes: cache_bytes as u64, ..Config::default() },
+        upkeep: Upkeep {
+            first_nodes: args.nodes as usize,
+            rebuild_after: Duration::from_secs(args.rebuild_after_seconds),
+            ..Upkeep::default()
+        },
+        ..Layout::plain(args.nodes)
+    };
+    layout.weather.delay = Duration::from_micros(400);
+    layout
+}
