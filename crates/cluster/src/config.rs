@@ -31,9 +31,10 @@ pub struct Config {
     pub min_hedge: Duration,
     /// How long a disk that failed to answer is asked last, before it is tried again.
     pub shun_for: Duration,
-    /// Background copying slows down while clients' requests take a disk longer than this.
+    /// Background copying slows down while clients' reads take a disk longer than this, or their
+    /// writes twice as long.
     pub yield_above: Duration,
-    /// It never slows to less than this for one disk.
+    /// It never slows to less than this to one disk, nor from one.
     pub min_copy_bytes_per_second: u64,
     /// How long a replica keeps an unused upload or reader for a coordinator.
     pub lease: Duration,
@@ -56,7 +57,7 @@ impl Default for Config {
             min_hedge: Duration::from_millis(10),
             shun_for: Duration::from_millis(500),
             yield_above: Duration::from_millis(40),
-            min_copy_bytes_per_second: 10 * MIB,
+            min_copy_bytes_per_second: 14 * MIB,
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),

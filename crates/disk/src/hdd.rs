@@ -105,7 +105,7 @@ impl<T> Hdd<T> {
     /// Queues `io`.
     pub fn push(&mut self, io: Io, tag: T) {
         match io.priority {
-            Priority::Foreground => self.foreground.push_back((io, tag)),
+            Priority::Foreground | Priority::Bulk => self.foreground.push_back((io, tag)),
             Priority::Background => self.background.push_back((io, tag)),
         }
     }
@@ -128,7 +128,7 @@ impl<T> Hdd<T> {
         let time = self.head.serve(&io.command);
         self.run = if time.seek.is_zero() { self.run + time.transfer } else { time.transfer };
         match io.priority {
-            Priority::Foreground => {
+            Priority::Foreground | Priority::Bulk => {
                 self.usage.foreground += time;
                 self.background_debt = self.background_debt.saturating_sub(time.total());
             }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -60,6 +61,8 @@ impl Command {
 pub enum Priority {
     /// A client waits for it.
     Foreground,
+    /// A client waits for it, but only as part of something long, such as a large get.
+    Bulk,
     /// Housekeeping, which may be overtaken but not starved.
     Background,
 }
@@ -102,6 +105,11 @@ pub type Sink = Arc<dyn Fn(Completion) + Send + Sync>;
 pub trait Device: Send + Sync {
     /// The device's size.
     fn size_bytes(&self) -> u64;
+
+    /// The time by a steady clock, from any origin. A device that has none seems infinitely fast.
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Starts `io` without blocking. Its completion goes to `sink` exactly once: never from inside
     /// this call, and with no lock of the device held, so that the sink may submit more.

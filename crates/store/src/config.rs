@@ -170,7 +170,7 @@ impl Geometry {
 
     /// How much of an extent reclamation and scrub read at a time.
     pub(crate) fn sweep_bytes(&self) -> u32 {
-        (4 * self.chunk_footprint()).max(MIB).min(self.extent_bytes / 2)
+        (2 * self.chunk_footprint()).max(2 * MIB).min(self.extent_bytes / 2)
     }
 
     /// What reclamation can be sure to pack into an extent. Emptying one that holds less gains room.

@@ -23,6 +23,10 @@ pub struct Object {
     pub damage: Option<u64>,
     /// The body, in order. The metadata is in the last one.
     pub chunks: Chunks,
+    /// A copy of the metadata, if that is short and the body long. It spares a get the seek from
+    /// one end of the object to the other.
+    #[serde(skip)]
+    pub metadata: Option<Box<[u8]>>,
 }
 
 /// How an entry is encoded. Every byte counts in a resident index, so the usual kind of object has
@@ -41,6 +45,7 @@ enum Stored<O> {
         modified_ms: u64,
         chunk: Chunk,
     },
+    WithMetadata(Version, O, Box<[u8]>),
 }
 
 impl Serialize for Entry {
@@ -48,6 +53,9 @@ impl Serialize for Entry {
         let Version { epoch, counter, writer, step } = self.version;
         let stored = match (&self.object, self.chunks()) {
             (None, _) => Stored::Tombstone(self.version),
+            (Some(object @ Object { metadata: Some(metadata), .. }), _) => {
+                Stored::WithMetadata(self.version, object, metadata.clone())
+            }
             (Some(Object { attributes, damage: None, .. }), &[chunk])
                 if step == 0 && attributes.parts == 0 =>
             {
@@ -65,9 +73,17 @@ impl From<Stored<Object>> for Entry {
         match stored {
             Stored::Tombstone(version) => Self { version, object: None },
             Stored::Object(version, object) => Self { version, object: Some(object) },
+            Stored::WithMetadata(version, object, metadata) => {
+                Self { version, object: Some(Object { metadata: Some(metadata), ..object }) }
+            }
             Stored::Plain { epoch, counter, writer, etag, modified_ms, chunk } => {
                 let attributes = Attributes { etag, parts: 0, modified_ms };
-                let object = Some(Object { attributes, damage: None, chunks: [chunk].into() });
+                let object = Some(Object {
+                    attributes,
+                    damage: None,
+                    chunks: [chunk].into(),
+                    metadata: None,
+                });
                 Self { version: Version { epoch, counter, writer, step: 0 }, object }
             }
         }

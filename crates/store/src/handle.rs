@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
-use cairn_disk::{Device, IoError, Sink};
+use cairn_disk::{Device, IoError, Priority, Sink};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -100,9 +100,14 @@ impl Handle {
 
     /// Writes an object that is small enough to be in memory.
     pub fn put(&self, header: Header, body: Vec<Block>) -> Pending<Written> {
+        self.put_at(Priority::Foreground, header, body)
+    }
+
+    /// The same, but unless it is in the foreground it lets other puts go first on a busy disk.
+    pub fn put_at(&self, priority: Priority, header: Header, body: Vec<Block>) -> Pending<Written> {
         self.request(|store| {
-            let upload =
-                store.new_upload(body.iter().map(|block| block.bytes().len() as u64).sum());
+            let size_bytes = body.iter().map(|block| block.bytes().len() as u64).sum();
+            let upload = store.new_upload(size_bytes, priority);
             store.commit(upload, body, header, Vec::new())
         })
     }
@@ -110,7 +115,7 @@ impl Handle {
     /// Reserves room for an object of exactly `size_bytes`, to be streamed.
     pub fn upload(&self, size_bytes: u64) -> Pending<Upload> {
         let begin = |store: &mut Store| {
-            let upload = store.new_upload(size_bytes);
+            let upload = store.new_upload(size_bytes, Priority::Bulk);
             (upload, store.reserve(upload))
         };
         self.request_with_hold(begin, |hold, ()| Upload { hold })
@@ -120,7 +125,7 @@ impl Handle {
     /// from then on, whatever becomes of the parts.
     pub fn link(&self, header: Header, parts: Vec<(Key, Version)>) -> Pending<Written> {
         self.request(|store| {
-            let upload = store.new_upload(0);
+            let upload = store.new_upload(0, Priority::Foreground);
             store.commit(upload, Vec::new(), header, parts)
         })
     }
@@ -129,7 +134,12 @@ impl Handle {
     /// taken for the latest. A put of the same version mends it.
     pub fn put_lost(&self, header: Header, size_bytes: u64) -> Pending<Written> {
         let Header { key, version, attributes, .. } = header;
-        let object = Some(Object { attributes, damage: Some(size_bytes), chunks: Chunks::new() });
+        let object = Some(Object {
+            attributes,
+            damage: Some(size_bytes),
+            chunks: Chunks::new(),
+            metadata: None,
+        });
         self.request(|store| store.put_entry(key, Entry { version, object }))
     }
 
@@ -217,6 +227,7 @@ impl Handle {
             State::Running(store) => store,
             State::Stopped(error, _) => return Err(error.clone()),
         };
+        store.set_time(self.0.device.now());
         let value = step(store);
         let outputs: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_output()).collect();
         let mut ios: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_io()).collect();

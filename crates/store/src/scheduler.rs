@@ -7,13 +7,18 @@
 //! Flushing is lazy. Nothing is flushed until somebody *wants* a dependency that needs it, and
 //! then one flush serves every write that has completed.
 
+mod elevator;
+mod gauge;
+
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::{Command, Completion, Io, IoError, IoId, Priority};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::elevator::Elevator;
 use crate::Edge;
 use crate::extent::ExtentId;
 
@@ -134,7 +139,7 @@ pub struct Scheduler<A, R> {
     window_bytes: u64,
 
     omit: Option<Edge>,
-    ios: VecDeque<Io>,
+    elevator: Elevator,
     notices: VecDeque<Notice<A, R>>,
     pub stats: IoStats,
 }
@@ -154,7 +159,7 @@ impl<A, R> Scheduler<A, R> {
             pending_bytes: 0,
             window_bytes,
             omit,
-            ios: VecDeque::new(),
+            elevator: Elevator::default(),
             notices: VecDeque::new(),
             stats: IoStats::default(),
         }
@@ -194,7 +199,35 @@ impl<A, R> Scheduler<A, R> {
     /// Whether anything but a read is under way.
     pub fn is_busy(&self) -> bool {
         let reads: usize = self.readers.values().map(|readers| readers.reads as usize).sum();
-        self.in_flight.len() > reads || self.flush_due.is_some()
+        self.in_flight.len() > reads || self.flush_due.is_some() || self.elevator.turn_awaited
+    }
+
+    /// The device's time, which bears only on the order of requests.
+    pub fn set_time(&mut self, now: Duration) {
+        self.elevator.now = now;
+    }
+
+    /// Whether the device behaves like a hard disk.
+    pub fn seeks(&self) -> bool {
+        self.elevator.seeks()
+    }
+
+    /// Whether a commit should begin now. If not, ask again after the next completion.
+    pub fn may_commit(&mut self) -> bool {
+        self.elevator.take_turn()
+    }
+
+    /// Whether more writes would make the next commit slow. The log is one chain, so a small put
+    /// waits for every byte that was appended before it.
+    pub fn is_turn_full(&self) -> bool {
+        self.elevator.is_turn_full()
+    }
+
+    /// A reader waits for `dependency`, and has less time than a writer.
+    pub fn hurry(&mut self, dependency: Dependency) {
+        if !self.is_durable(dependency) {
+            self.elevator.hurry();
+        }
     }
 
     /// Durable when both are.
@@ -290,7 +323,18 @@ impl<A, R> Scheduler<A, R> {
         }
     }
 
-    pub fn handle_completion(&mut self, Completion { id, result }: Completion) {
+    pub fn handle_completion(&mut self, completion: Completion) {
+        let parts = match self.in_flight.get(&completion.id) {
+            None | Some(InFlight::Yield) => None,
+            Some(_) => self.elevator.complete(&completion),
+        };
+        match parts {
+            None => self.complete(completion),
+            Some(parts) => parts.into_iter().for_each(|part| self.complete(part)),
+        }
+    }
+
+    fn complete(&mut self, Completion { id, result }: Completion) {
         let Some(in_flight) = self.in_flight.remove(&id) else { return };
         match (in_flight, result) {
             (InFlight::Read(extent, reader), result) => {
@@ -332,14 +376,16 @@ impl<A, R> Scheduler<A, R> {
     }
 
     pub fn poll_io(&mut self) -> Option<Io> {
-        if self.ios.is_empty() && self.flush_is_ripe() {
+        if self.flush_is_ripe() && self.elevator.admit_flush() {
             self.flush_due = None;
             self.flushing = true;
             self.stats.flushes += 1;
             let flush = InFlight::Flush(std::mem::take(&mut self.unflushed));
             self.issue(Command::Flush, Priority::Foreground, flush);
+        } else if self.flush_due.is_none() {
+            self.elevator.end_idle_turn();
         }
-        self.ios.pop_front()
+        self.elevator.pop()
     }
 
     fn flush_soon(&mut self) {
@@ -356,7 +402,7 @@ impl<A, R> Scheduler<A, R> {
     }
 
     fn await_write(&mut self, io: IoId, priority: Priority) {
-        if priority == Priority::Foreground {
+        if priority != Priority::Background {
             self.awaited_writes.insert(io);
         }
     }
@@ -416,7 +462,7 @@ impl<A, R> Scheduler<A, R> {
         let id = IoId(self.next_io);
         self.next_io += 1;
         self.in_flight.insert(id, in_flight);
-        self.ios.push_back(Io { id, command, priority });
+        self.elevator.push(Io { id, command, priority });
         id
     }
 

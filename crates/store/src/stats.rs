@@ -30,6 +30,8 @@ pub struct Stats {
     pub index_memory_bytes: u64,
     /// Bytes that have been handed in and are not yet durable: a measure of backlog.
     pub queued_bytes: u64,
+    /// Whether the device behaves like a hard disk, and so has its requests put in order.
+    pub seeks: bool,
     /// Whether a checkpoint is under way.
     pub checkpointing: bool,
     /// Whether reclamation is in the middle of an extent.

@@ -26,6 +26,7 @@ const DISK_METRICS: &[DiskMetric] = &[
     ("entries", Gauge, "Entries in the index", |s| s.entries),
     ("index_memory_bytes", Gauge, "Memory that the index takes", |s| s.index_memory_bytes),
     ("queued_bytes", Gauge, "Bytes that wait to be written", |s| s.queued_bytes),
+    ("seeks", Gauge, "Whether the device behaves like a hard disk", |s| s.seeks.into()),
     ("reads", Counter, "Reads of the device", |s| s.io.reads),
     ("writes", Counter, "Writes to the device", |s| s.io.writes),
     ("flushes", Counter, "Flushes of the device", |s| s.io.flushes),

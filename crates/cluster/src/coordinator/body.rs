@@ -79,6 +79,10 @@ impl Body {
         &self.key
     }
 
+    pub(crate) fn priority(&self) -> Priority {
+        self.priority
+    }
+
     pub(super) fn unread(&self) -> Range<u64> {
         self.unread.clone()
     }
@@ -134,8 +138,7 @@ impl Body {
 
     async fn fetch(&mut self) -> Result<(), Refusal> {
         let timeout = self.node.config.call_timeout(self.priority == Priority::Background);
-        let read_ahead_bytes = READ_AHEAD as u64 * self.node.config.window_bytes;
-        if self.unread.end - self.unread.start > read_ahead_bytes {
+        if self.unread.end > self.node.config.window_bytes {
             self.hold_elsewhere();
         }
         let mut answer = self.await_source(self.node.config.min_hedge).await;

@@ -20,8 +20,9 @@ use crate::{Error, Instant, Node};
 /// How many windows a member may lack before the client has to wait.
 pub(super) const WINDOWS_AHEAD: u64 = 3;
 
-/// A laggard may cause one part in this many of a put's time.
-const LAGGARD_SHARE: u32 = 3;
+/// A laggard may cause this share of a put's time. Healthy hard disks under uneven load differ in
+/// speed several times over, and leaving one behind costs far more than waiting for it.
+const LAGGARD_SHARE: f64 = 0.75;
 
 pub(super) struct Feed {
     calls: Calls,
@@ -126,9 +127,11 @@ impl Feed {
             limit if self.calls.is_shunned(laggard) => limit / 4,
             limit => limit,
         };
-        (at_once + (now - self.began) / LAGGARD_SHARE)
+        // When every member is slow, a record and the round that follows it only add to the load.
+        let usual = (now - self.began).saturating_sub(self.indulged) / self.pushed as u32;
+        (at_once + (now - self.began).mul_f64(LAGGARD_SHARE))
             .saturating_sub(self.indulged)
-            .min(at_once * 2)
+            .min(at_once * 2 + usual * 4)
     }
 
     /// Gives each idle member its next window, and lets go of those that all have.

@@ -158,7 +158,8 @@ impl Node {
             while let Some(blocks) = body.next_blocks().await? {
                 whole.extend(blocks);
             }
-            return Ok(Box::new(move |store| store.put(header, whole)));
+            let priority = body.priority();
+            return Ok(Box::new(move |store| store.put_at(priority, header, whole)));
         }
         let mut upload = store.upload(object.size_bytes).await?;
         while let Some(blocks) = body.next_blocks().await? {

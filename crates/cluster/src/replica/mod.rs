@@ -20,6 +20,7 @@ use cairn_store::{Handle, Key, Pending, Stat, Version};
 use parking_lot::RwLock;
 
 use self::leases::Leases;
+pub(crate) use self::pace::Way;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::route::Route;

@@ -20,7 +20,14 @@ const OVERHEAD_BYTES: u64 = 4096;
 /// A shorter wait is carried over to the next copy, rather than cost a timer.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 
-/// One disk's allowance for background copies, to it and from it.
+/// Whether bytes go to a disk or come from it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Way {
+    In,
+    Out,
+}
+
+/// One disk's allowance for background copies, each way.
 #[derive(Default)]
 pub(crate) struct Pace {
     requests: AtomicU32,
@@ -31,21 +38,24 @@ pub(crate) struct Pace {
 struct Allowance {
     bytes_per_second: u64,
     adjusted_at: Instant,
-    spent_until: Instant,
+    /// By [`Way`].
+    spent_until: [Instant; 2],
 }
 
 impl Pace {
-    /// Times something that a client waits for.
-    pub async fn time<T>(&self, node: &Node, request: impl Future<Output = T>) -> T {
+    /// Times something that a client waits for. A write may take twice as long as a read.
+    pub async fn time<T>(&self, node: &Node, way: Way, request: impl Future<Output = T>) -> T {
         let start = node.now();
         let answer = request.await;
-        self.note(node.now() - start > node.config.yield_above);
+        self.note(
+            node.now() - start > node.config.yield_above * if way == Way::In { 2 } else { 1 },
+        );
         answer
     }
 
     /// Waits for the turn of a copy of `bytes`.
-    pub async fn admit(&self, node: &Node, bytes: u64) {
-        let wait = self.spend(bytes, node.now(), &node.config);
+    pub async fn admit(&self, node: &Node, way: Way, bytes: u64) {
+        let wait = self.spend(way, bytes, node.now(), &node.config);
         if wait >= SHORTEST_WAIT {
             node.env.runtime.sleep(wait).await;
         }
@@ -58,12 +68,12 @@ impl Pace {
         }
     }
 
-    fn spend(&self, bytes: u64, now: Instant, config: &Config) -> Duration {
+    fn spend(&self, way: Way, bytes: u64, now: Instant, config: &Config) -> Duration {
         let mut allowance = self.allowance.lock();
         let fresh = Allowance {
             bytes_per_second: MAX_BYTES_PER_SECOND,
             adjusted_at: now,
-            spent_until: now,
+            spent_until: [now; 2],
         };
         let Allowance { bytes_per_second: rate, adjusted_at, spent_until } =
             allowance.get_or_insert(fresh);
@@ -73,6 +83,7 @@ impl Pace {
             let wanted = if slow > all / TOLERATED { *rate / 2 } else { *rate + *rate / 4 };
             *rate = wanted.min(MAX_BYTES_PER_SECOND).max(config.min_copy_bytes_per_second);
         }
+        let spent_until = &mut spent_until[way as usize];
         let start = now.max(*spent_until);
         *spent_until =
             start + Duration::from_secs_f64((bytes + OVERHEAD_BYTES) as f64 / *rate as f64);
@@ -90,7 +101,7 @@ mod tests {
         let (mut now, mut copied) = (Instant(Duration::from_secs(seconds.start)), 0);
         while now < end {
             (1..=100).for_each(|request| pace.note(request % one_in == 0));
-            now = now + pace.spend(1 << 20, now, &config);
+            now = now + pace.spend(Way::In, 1 << 20, now, &config);
             copied += 1;
         }
         copied / (seconds.end - seconds.start)
@@ -101,7 +112,7 @@ mod tests {
         let pace = Pace::default();
         assert!(mib_a_second(&pace, 0..2, 100) > 1000);
         mib_a_second(&pace, 2..4, 5);
-        assert!((9..=11).contains(&mib_a_second(&pace, 4..14, 5)));
+        assert!((13..=15).contains(&mib_a_second(&pace, 4..14, 5)));
         mib_a_second(&pace, 14..20, 100);
         assert!(mib_a_second(&pace, 20..22, 100) > 1000);
     }

@@ -8,7 +8,7 @@ use cairn_disk::Priority;
 use cairn_store::{Handle, Key, Reader, Span, Version};
 use parking_lot::Mutex;
 
-use super::{Visit, is_damaged};
+use super::{Visit, Way, is_damaged};
 use crate::ByteRange;
 use crate::budget::Share;
 use crate::message::{
@@ -98,16 +98,22 @@ impl Visit<'_> {
         }
         let (pace, read) = (&self.replica.pace, opened.read_disk(&range, with_metadata));
         let (metadata, window) = match opened.priority {
-            Priority::Foreground => pace.time(self.node, read).await?,
+            Priority::Foreground if with_metadata => pace.time(self.node, Way::Out, read).await?,
+            Priority::Foreground | Priority::Bulk => read.await?,
             Priority::Background => {
-                pace.admit(self.node, range.end - range.start).await;
+                pace.admit(self.node, Way::Out, range.end - range.start).await;
                 read.await?
             }
         };
         if opened.priority == Priority::Foreground {
             cache.insert(&opened.key, &range, stat, metadata.as_ref(), &window);
         }
-        Ok(Contents { metadata: metadata.unwrap_or_default(), window, lease: None, hot: false })
+        Ok(Contents {
+            metadata: metadata.unwrap_or_default(),
+            window,
+            lease: None,
+            hot: false,
+        })
     }
 }
 
@@ -117,8 +123,9 @@ impl Opened {
         range: &Range<u64>,
         metadata: bool,
     ) -> Result<(Option<Bytes>, Window), Refusal> {
-        let span =
-            |start, metadata| Span { range: start..range.end, metadata, priority: self.priority };
+        // Only the first window comes with the metadata, and only that holds up the first byte.
+        let priority = if metadata { self.priority } else { self.priority.max(Priority::Bulk) };
+        let span = |start, metadata| Span { range: start..range.end, metadata, priority };
         let first = self.reader.read(span(range.start, metadata)).await?;
         let mut window = Window { offset: first.offset, blocks: first.blocks };
         while !window.covers(range) {

@@ -7,7 +7,7 @@ use cairn_map::Rule;
 use cairn_store::{Block, Handle, Header, Key, Pending, Upload, Version, Written};
 use futures::StreamExt;
 
-use super::{Visit, holds};
+use super::{Visit, Way, holds};
 use crate::counters::Event;
 use crate::key;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
@@ -114,7 +114,7 @@ impl Visit<'_> {
         };
         let written = self.admit(key, submit).await??;
         if self.node.peek_map().obeys(Rule::DurableVersions) {
-            self.replica.pace.time(self.node, written).await?;
+            self.replica.pace.time(self.node, Way::In, written).await?;
         }
         Ok(Reply::Done)
     }

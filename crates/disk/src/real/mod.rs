@@ -15,6 +15,7 @@ mod threads;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,7 @@ pub struct Disk {
     driver: Arc<dyn Driver>,
     paced: Option<Paced>,
     description: String,
+    opened_at: Instant,
 }
 
 /// Carries out requests, as [`Device::submit`] describes.
@@ -95,7 +97,7 @@ pub fn open(path: &Path, options: &Options) -> Result<Arc<Disk>, OpenError> {
             Some(Paced::start(driver.clone(), control).map_err(failed)?)
         }
     };
-    Ok(Arc::new(Disk { size_bytes, driver, paced, description }))
+    Ok(Arc::new(Disk { size_bytes, driver, paced, description, opened_at: Instant::now() }))
 }
 
 fn drive(
@@ -132,6 +134,10 @@ impl Disk {
 impl Device for Disk {
     fn size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    fn now(&self) -> Duration {
+        self.opened_at.elapsed()
     }
 
     fn submit(&self, io: Io, sink: &Sink) {

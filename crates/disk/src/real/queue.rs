@@ -18,7 +18,7 @@ pub(super) struct Queue {
 impl Queue {
     pub fn push(&mut self, io: Io, sink: &Sink) {
         match io.priority {
-            Priority::Foreground => self.foreground.push_back((io, sink.clone())),
+            Priority::Foreground | Priority::Bulk => self.foreground.push_back((io, sink.clone())),
             Priority::Background => self.background.push_back((io, sink.clone())),
         }
     }

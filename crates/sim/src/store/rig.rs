@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_disk::{Device, Io, IoId, SimDisk, Sink};
 use cairn_store::Geometry;
@@ -26,6 +27,8 @@ struct State {
     /// Counts processes, so that one that has crashed can do no more.
     process: u64,
     stragglers: u32,
+    /// If it works like a hard disk: when it will have done all that it was given.
+    busy_until: Option<u64>,
     rng: Xoshiro256PlusPlus,
 }
 
@@ -45,8 +48,14 @@ impl Rig {
             now: 0,
             process: 0,
             stragglers,
+            busy_until: None,
             rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
         })))
+    }
+
+    /// Has it do one thing at a time and tell the time, so that a store takes it for a hard disk.
+    pub fn seek(&self) {
+        self.0.lock().busy_until = Some(0);
     }
 
     /// The disk itself, to be looked at or harmed.
@@ -100,12 +109,19 @@ impl Device for Cable {
         self.rig.disk().size_bytes()
     }
 
+    fn now(&self) -> Duration {
+        let state = self.rig.0.lock();
+        state.busy_until.map_or(Duration::ZERO, |_| Duration::from_millis(state.now))
+    }
+
     fn submit(&self, io: Io, sink: &Sink) {
         let state = &mut *self.rig.0.lock();
         if state.process == self.process {
             let straggles = state.rng.random_ratio(state.stragglers, 100);
             let delay = state.rng.random_range(0..if straggles { 3_000 } else { 30 });
-            state.due.push(Reverse((state.now + delay, io.id)));
+            let due = state.busy_until.unwrap_or(0).max(state.now) + delay;
+            state.busy_until = state.busy_until.and(Some(due));
+            state.due.push(Reverse((due, io.id)));
             state.sink = Some(sink.clone());
             state.disk.submit(io);
         }

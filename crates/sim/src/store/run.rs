@@ -68,6 +68,9 @@ impl Conformance {
             Rig::new(setup.geometry, setup.stragglers, setup.seed),
             Rc::new(RefCell::new(Oracle::new(&setup))),
         );
+        if setup.seeks {
+            rig.seek();
+        }
         let format = Start::Format { label: Label([7; 32]), geometry: setup.geometry };
         let mut run = Self { setup, rig, oracle, process: None, rotted: false };
         let started = run.start(format, u64::MAX).expect("it was given all the time it needs");
@@ -276,6 +279,7 @@ impl Conformance {
         let mut oracle = self.oracle.borrow_mut();
         oracle.counters.hit(Counters::CRASHES);
         oracle.counters.add("crashes in mid-move", stats.moving.into());
+        oracle.counters.add("crashes with requests in order", stats.seeks.into());
         oracle.counters.add("crashes in a checkpoint", stats.checkpointing.into());
         oracle.counters.add("crashes with a reset pending", (stats.resetting_extents > 0).into());
         oracle.counters.add("crashes with requests in flight", (unanswered > 0).into());

@@ -28,6 +28,8 @@ pub struct Setup {
     pub largest_bytes: u32,
     /// How many in a hundred I/Os are overtaken by many others.
     pub stragglers: u32,
+    /// The disk works like a hard disk, so that the store puts its requests in order.
+    pub seeks: bool,
     /// What the disk suffers from, beside crashes.
     pub hazard: Hazard,
 }
@@ -166,7 +168,16 @@ impl Setup {
         (any::<u64>(), shape, config(), select(vec![0, 2, 10, 40]), hazard).prop_map(
             |(seed, (extents, keys, largest_bytes), config, stragglers, hazard)| {
                 let geometry = Geometry::tiny(extents);
-                Self { seed, geometry, config, keys, largest_bytes, stragglers, hazard }
+                Self {
+                    seed,
+                    geometry,
+                    config,
+                    keys,
+                    largest_bytes,
+                    stragglers,
+                    seeks: false,
+                    hazard,
+                }
             },
         )
     }

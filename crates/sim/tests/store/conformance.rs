@@ -39,6 +39,17 @@ fn fixed_seeds_conform_and_reach_the_rare_paths() {
 }
 
 #[test]
+fn fixed_seeds_conform_on_a_disk_that_seeks() {
+    let on_hard_disk = |run: Run| {
+        let mut scenario = store::scenario(run.seed);
+        scenario.setup.seeks = true;
+        scenario.run(false)
+    };
+    let counters = Campaign::new(0, 1000).run(on_hard_disk).expect_no_violation();
+    assert!(counters.get("crashes with requests in order") > 100);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     for &seed in REGRESSIONS {
         assert_eq!(store::simulate(Run::quiet(seed)).err(), None, "seed {seed}");

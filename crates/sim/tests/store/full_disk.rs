@@ -50,8 +50,16 @@ fn a_disk_kept_full_through_crashes_keeps_every_promise_of_room() {
         let config = cairn_sim::store::scenario(run.seed).setup.config;
         let (geometry, hazard) = (Geometry::tiny(rng.random_range(32..64)), Hazard::Healthy);
         let keys = (geometry.disk_bytes * 2 / u64::from(largest_bytes + 900)) as u32 * 2;
-        let setup =
-            Setup { seed: run.seed, geometry, config, keys, largest_bytes, stragglers: 5, hazard };
+        let setup = Setup {
+            seed: run.seed,
+            geometry,
+            config,
+            keys,
+            largest_bytes,
+            stragglers: 5,
+            seeks: false,
+            hazard,
+        };
         let mut run = Conformance::new(setup)?;
         for _ in 0..150 {
             run.apply(&Op::Burst(rng.random_range(0..300)))?;

@@ -12,7 +12,16 @@ fn put(key: u32, size: u16) -> Op {
 fn setup(seed: u64, extent_bytes: u32, keys: u32, largest_bytes: u32, config: Config) -> Setup {
     let disk_bytes = 1024 * u64::from(extent_bytes);
     let geometry = Geometry { disk_bytes, extent_bytes, sector_bytes: 512, block_bytes: 4096 };
-    Setup { seed, geometry, config, keys, largest_bytes, stragglers: 5, hazard: Hazard::Healthy }
+    Setup {
+        seed,
+        geometry,
+        config,
+        keys,
+        largest_bytes,
+        stragglers: 5,
+        seeks: false,
+        hazard: Hazard::Healthy,
+    }
 }
 
 /// Every recovery reads all objects back and audits every pointer, and so does the store while

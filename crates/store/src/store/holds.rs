@@ -21,6 +21,8 @@ pub struct HoldId(u64);
 pub struct Upload {
     /// As announced.
     pub size_bytes: u64,
+    /// Its chunks wait rather than make the commit of small puts slow.
+    pub gives_way: bool,
     pub received_bytes: u64,
     /// Received, and not in the log yet.
     pub buffer: VecDeque<Block>,
@@ -61,9 +63,9 @@ pub struct Holds {
 }
 
 impl Holds {
-    pub fn new_upload(&mut self, size_bytes: u64) -> HoldId {
+    pub fn new_upload(&mut self, size_bytes: u64, gives_way: bool) -> HoldId {
         let id = self.next_id();
-        self.uploads.insert(id, Upload { size_bytes, ..Upload::default() });
+        self.uploads.insert(id, Upload { size_bytes, gives_way, ..Upload::default() });
         id
     }
 

@@ -23,6 +23,7 @@ mod walks;
 mod write;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cairn_disk::{Completion, Io, Priority};
 use rand::{Rng, SeedableRng};
@@ -150,6 +151,11 @@ impl Store {
         self.advance();
     }
 
+    /// Tells it the device's time, by which it orders the requests to a hard disk.
+    pub fn set_time(&mut self, now: Duration) {
+        self.medium.scheduler.set_time(now);
+    }
+
     /// Marks the passing of about a second.
     pub fn handle_tick(&mut self) {
         self.vouch_due = true;
@@ -188,6 +194,7 @@ impl Store {
             index_bytes: self.index.runs.iter().map(|run| run.bytes).sum(),
             index_memory_bytes: self.index.memory_bytes(),
             queued_bytes: scheduler.pending_bytes() + self.holds.committed_bytes,
+            seeks: scheduler.seeks(),
             checkpointing: self.checkpoints.is_running(),
             moving: self.reclaim.is_moving(),
             scrubbed_percent: self.scrub.percent(extents.live_bytes),

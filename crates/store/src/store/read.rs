@@ -17,7 +17,7 @@ use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, Span, Stat, Version}
 /// The most that one read brings, not counting checksums.
 const READ_BYTES: u32 = 1 << 20;
 /// Reading through a gap this short is cheaper than a second read.
-const GAP_BYTES: u32 = 128 << 10;
+const GAP_BYTES: u32 = 768 << 10;
 /// The most entries that one page goes through.
 const PAGE_ENTRIES: usize = 4096;
 
@@ -46,6 +46,7 @@ impl Store {
         self.request(Kind::Read, move |store, pocket| {
             let found = store.index.get(&key, pocket)?;
             let stat = found.entry.map(|entry| entry.stat(&store.medium.geometry));
+            store.medium.scheduler.hurry(found.dependency);
             Ok(store.show(stat, found.dependency))
         })
     }
@@ -59,6 +60,7 @@ impl Store {
             if let Some(entry) = found.entry {
                 store.holds.open(reader, &key, entry);
             }
+            store.medium.scheduler.hurry(found.dependency);
             Ok(store.show(stat, found.dependency))
         });
         (reader, outcome)
@@ -116,6 +118,11 @@ impl Store {
         let entry = &snapshot.entry;
         if entry.is_damaged() && entry.chunks().is_empty() {
             return self.answer(read.reply, Err(Error::Damaged(entry.version)), Dependency::NONE);
+        }
+        if let Some(metadata) = entry.object.as_ref().and_then(|object| object.metadata.as_ref())
+            && std::mem::take(&mut read.span.metadata)
+        {
+            read.piece.metadata = Some(Bytes::copy_from_slice(metadata));
         }
         read.parts = plan(entry.chunks(), &read.span, &self.medium.geometry);
         if read.failures > 0 {

@@ -24,6 +24,9 @@ use crate::{Edge, Event, Key, Policy};
 
 /// How many stretches may be written and not yet in the index.
 const MOVES_IN_FLIGHT: usize = 8;
+/// A hard disk at its peak has little time to reclaim, so it keeps room for a minute or so of that
+/// even while it is busy. More would cost: what is free is not spread over the extents as garbage.
+const BURST_BYTES: u64 = 1 << 30;
 
 /// Chunks that were copied together, and whose owners do not know yet.
 struct Move {
@@ -169,13 +172,16 @@ impl Store {
 
     fn wants_victim(&self) -> bool {
         let (extents, geometry) = (&self.medium.extents, &self.medium.geometry);
+        let extent_bytes = u64::from(geometry.extent_bytes);
         let mut target = self.low_water();
-        if self.reclaim.idle {
-            let needed = (self.used_bytes() / u64::from(geometry.extent_bytes))
-                .min(geometry.extents().into());
-            target = target
-                .max((geometry.extents() - needed as u32) / 3)
-                .min(target + geometry.extents() / 8);
+        if self.reclaim.idle || self.medium.scheduler.seeks() {
+            let needed = (self.used_bytes() / extent_bytes).min(geometry.extents().into()) as u32;
+            let most = match self.reclaim.idle {
+                true => geometry.extents() / 8,
+                false => (BURST_BYTES / extent_bytes) as u32,
+            };
+            let share = if self.reclaim.idle { 3 } else { 4 };
+            target = target.max((geometry.extents() - needed) / share).min(target + most);
         }
         self.reclaim.forced || extents.free_count() + extents.resetting < target
     }

@@ -34,17 +34,20 @@ pub enum Need {
     Record,
     /// A client's bytes.
     Chunk,
+    /// The same, of a long body or a copy.
+    Stream,
 }
 
 impl Need {
-    pub const ALL: [Self; 4] = [Self::Move, Self::Survivors, Self::Record, Self::Chunk];
+    pub const ALL: [Self; 5] =
+        [Self::Move, Self::Survivors, Self::Record, Self::Chunk, Self::Stream];
 
     fn spare_extents(self) -> u32 {
         match self {
             Self::Move => 0,
             Self::Survivors => 1,
             Self::Record => 3,
-            Self::Chunk => 4,
+            Self::Chunk | Self::Stream => 4,
         }
     }
 }
@@ -108,6 +111,7 @@ impl Store {
             Need::Move | Need::Survivors => checkpoints_keep_up,
             Need::Record => checkpoints_keep_up && index.runs.len() < MOST_RUNS,
             Need::Chunk => checkpoints_keep_up && medium.scheduler.has_window(),
+            Need::Stream => self.has_room(Need::Chunk) && !medium.scheduler.is_turn_full(),
         };
         pace_is_right && medium.extents.free_count() > self.floor(need)
     }
@@ -139,7 +143,7 @@ impl Store {
     /// Housekeeping is a client's work too, once a client is waiting for the room that it makes.
     pub(super) fn housekeeping_priority(&self) -> Priority {
         let short = self.medium.extents.free_count() <= self.floor(Need::Chunk);
-        if short { Priority::Foreground } else { Priority::Background }
+        if short { Priority::Bulk } else { Priority::Background }
     }
 
     /// A larger disk takes longer to survey, and so starts reclaiming sooner.

@@ -2,13 +2,14 @@
 
 use std::cmp::Ordering;
 
+use cairn_disk::Priority;
 use smallvec::SmallVec;
 
 use super::holds::Upload;
 use super::operation::{Attempt, Halt, Kind};
 use super::space::Need;
 use super::{HoldId, Outcome, Store};
-use crate::entry::{Chunks, Entry, Object};
+use crate::entry::{Chunks, Entry, Object, body_bytes};
 use crate::extent::ExtentId;
 use crate::index::{Found, Pocket};
 use crate::log::Record;
@@ -18,10 +19,12 @@ use crate::{Block, Edge, Error, Header, Key, MAX_KEY_BYTES, Version, Written, co
 /// An upload gathers this much before it writes, so that it can be read back in long stretches
 /// however many others are being written beside it.
 const GATHER_BYTES: u32 = 1 << 20;
+/// The most metadata that the index keeps a copy of.
+const INDEXED_METADATA_BYTES: usize = 256;
 
 impl Store {
-    pub fn new_upload(&mut self, size_bytes: u64) -> HoldId {
-        self.holds.new_upload(size_bytes)
+    pub fn new_upload(&mut self, size_bytes: u64, priority: Priority) -> HoldId {
+        self.holds.new_upload(size_bytes, priority != Priority::Foreground)
     }
 
     pub fn release(&mut self, hold: HoldId) {
@@ -103,7 +106,10 @@ impl Store {
             return Err(Error::TooLarge.into());
         }
         self.need(Need::Record)?;
-        let object = Some(Object { attributes: *attributes, damage: None, chunks });
+        let long = body_bytes(&chunks) > geometry.batch_bytes().min(GATHER_BYTES).into();
+        let copied = long && (1..=INDEXED_METADATA_BYTES).contains(&header.metadata.len());
+        let metadata = copied.then(|| header.metadata[..].into());
+        let object = Some(Object { attributes: *attributes, damage: None, chunks, metadata });
         Ok(self.write(key, &found, Some(Entry { version: *version, object }), Written::Applied))
     }
 
@@ -290,7 +296,8 @@ impl Store {
     }
 
     fn write_chunk(&mut self, upload: HoldId, metadata: Option<Block>) -> Result<(), Halt> {
-        self.need(Need::Chunk)?;
+        let gives_way = self.upload(upload)?.gives_way;
+        self.need(if gives_way { Need::Stream } else { Need::Chunk })?;
         let (blocks, bytes) = self.next_chunk(upload)?;
         let state = self.holds.upload(upload).ok_or(Error::Closed)?;
         if state.chunks.len() == self.medium.geometry.most_chunks() {

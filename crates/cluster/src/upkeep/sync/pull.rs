@@ -12,7 +12,7 @@ use super::digests::{Slices, Table};
 use super::source::{PAGE_ENTRIES, yield_now};
 use crate::key;
 use crate::message::Refusal;
-use crate::replica::counts;
+use crate::replica::{Way, counts};
 use crate::upkeep::disk::ServingDisk;
 use crate::upkeep::{Answer, Host, Question};
 
@@ -153,7 +153,7 @@ impl Pull<'_> {
                 return Err(Refusal::Full);
             }
         }
-        replica.pace.admit(node, size_bytes.min(node.config.window_bytes)).await;
+        replica.pace.admit(node, Way::In, size_bytes.min(node.config.window_bytes)).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
         let _memory = self.host.copy_kib.acquire_many(held_kib).await;
         tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);

@@ -118,6 +118,10 @@ impl Device for Cable {
         self.drive.disk().size_bytes()
     }
 
+    fn now(&self) -> Duration {
+        executor::now()
+    }
+
     fn submit(&self, mut io: Io, sink: &Sink) {
         // What a dying process drops may still try to write.
         if !self.process.is_alive() {

@@ -1,0 +1,278 @@
+//! The order in which a disk that seeks is given its work. Any other gets everything at once.
+//!
+//! A hard disk gets one *run* of neighbouring requests at a time, so that the choice of the next is
+//! made as late as possible. The first bytes of a get go first. A commit costs a seek and a flush
+//! however little it carries, so while there is other work, commits take *turns* at intervals, and
+//! each carries all that has gathered. A disk with nothing else to do commits at once, which is why
+//! no timer is needed: whoever is made to wait, waits for a completion.
+//!
+//! Nothing here bears on safety: requests that are issued together may happen in any order.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_disk::{Command, Completion, Io, IoId, Priority};
+use rustc_hash::FxHashMap;
+
+use super::gauge::{Gauge, transfer_time};
+
+/// Half of what a put may take. The rest is for the run in the way, and for the commit itself.
+const TURN_INTERVAL: Duration = Duration::ZERO;
+/// Long bodies and copies wait while this much is queued for the next turn.
+const TURN_BYTES: u64 = 1536 << 10;
+/// A longer run would hold up a first byte for more than three seeks' time.
+const RUN_BYTES: u64 = 3328 << 10;
+/// Lazy writes let background reads pass until there are this many bytes of them.
+const GATHER_BYTES: u64 = 2 << 20;
+/// Reading through a gap this short is quicker than seeking over it.
+const GAP_BYTES: u64 = 768 << 10;
+/// How far down each queue to look for neighbours.
+const LOOKAHEAD: usize = 64;
+/// Of a long queue of first reads, the disk gets one in so many at once, to sort by what only it
+/// knows. That also lets a device that is slow but parallel show that it is no hard disk.
+const SORTED_SHARE: usize = 4;
+const MOST_SORTED: usize = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Class {
+    /// Reads that a client's first byte waits for.
+    First,
+    /// Writes that a client waits for, or will. They go in turns.
+    Commit,
+    /// Later reads of large objects.
+    Bulk,
+    /// Reads for reclamation, scrub and copies.
+    Background,
+    /// Writes that no client waits for.
+    Lazy,
+}
+
+/// For how long each class may be passed over, so that none starves.
+const PATIENCE: [(Class, Duration); 4] = [
+    (Class::Commit, Duration::from_millis(30)),
+    (Class::Lazy, Duration::from_millis(250)),
+    (Class::Background, Duration::from_millis(250)),
+    (Class::Bulk, Duration::from_millis(100)),
+];
+
+impl Class {
+    fn of(io: &Io) -> Self {
+        match (io.priority, is_read(io)) {
+            (Priority::Foreground, true) => Self::First,
+            (Priority::Bulk, true) => Self::Bulk,
+            (Priority::Foreground | Priority::Bulk, false) => Self::Commit,
+            (Priority::Background, true) => Self::Background,
+            (Priority::Background, false) => Self::Lazy,
+        }
+    }
+}
+
+fn is_read(io: &Io) -> bool {
+    matches!(io.command, Command::Read { .. })
+}
+
+struct Waiting {
+    io: Io,
+    span: Range<u64>,
+    since: Duration,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Waiting>,
+    bytes: u64,
+    served_at: Duration,
+}
+
+impl Queue {
+    fn remove(&mut self, nth: usize) -> Option<Waiting> {
+        let waiting = self.waiting.remove(nth)?;
+        self.bytes -= waiting.span.end - waiting.span.start;
+        Some(waiting)
+    }
+}
+
+#[derive(Default)]
+pub struct Elevator {
+    pub now: Duration,
+    gauge: Gauge,
+    /// By [`Class`].
+    queues: [Queue; 5],
+    /// Chosen, and about to be submitted.
+    leaving: VecDeque<Io>,
+    /// Reads that went as one, under the id of the first, with the offset of the whole.
+    merged: FxHashMap<IoId, (u64, Vec<Waiting>)>,
+    /// When the present turn began, if there is one.
+    turn: Option<Duration>,
+    next_turn_at: Duration,
+    /// Somebody was refused a turn since the last completion.
+    pub turn_awaited: bool,
+}
+
+impl Elevator {
+    pub fn seeks(&self) -> bool {
+        self.gauge.seeks()
+    }
+
+    pub fn push(&mut self, io: Io) {
+        let Some(span) = io.command.span().filter(|_| self.seeks()) else {
+            return self.leaving.push_back(io);
+        };
+        let queue = &mut self.queues[Class::of(&io) as usize];
+        queue.bytes += span.end - span.start;
+        queue.waiting.push_back(Waiting { io, span, since: self.now });
+    }
+
+    pub fn pop(&mut self) -> Option<Io> {
+        if self.seeks() && self.is_free() {
+            self.dispatch();
+        }
+        let io = self.leaving.pop_front()?;
+        if !matches!(io.command, Command::Yield) {
+            self.gauge.submitted(self.now);
+        }
+        Some(io)
+    }
+
+    /// Takes the completion of anything but a yield. For a merged read, gives those of its parts.
+    pub fn complete(&mut self, completion: &Completion) -> Option<Vec<Completion>> {
+        let sought = self.seeks();
+        self.gauge.completed(completion.result.as_ref().map_or(0, Bytes::len) as u64, self.now);
+        self.turn_awaited = false;
+        if sought && !self.seeks() {
+            let queues = std::mem::take(&mut self.queues).into_iter();
+            self.leaving.extend(queues.flat_map(|queue| queue.waiting).map(|waiting| waiting.io));
+            self.turn = None;
+        }
+        let (offset, reads) = self.merged.remove(&completion.id)?;
+        let Ok(bytes) = &completion.result else {
+            // The bad sector may be no concern of most of them.
+            self.leaving.extend(reads.into_iter().map(|read| read.io));
+            return Some(Vec::new());
+        };
+        // A copy, or whoever keeps a small part would keep the whole alive.
+        let part = |Waiting { io, span, .. }| {
+            let part = &bytes[(span.start - offset) as usize..(span.end - offset) as usize];
+            Completion { id: io.id, result: Ok(Bytes::copy_from_slice(part)) }
+        };
+        Some(reads.into_iter().map(part).collect())
+    }
+
+    /// Whether a commit may begin or go on now. If not, a completion is coming: ask again then.
+    pub fn take_turn(&mut self) -> bool {
+        if !self.seeks() || self.turn.is_some() {
+            return true;
+        }
+        let due = self.now + transfer_time(self.queue(Class::Commit).bytes) >= self.next_turn_at;
+        let others = [Class::First, Class::Bulk, Class::Background, Class::Lazy];
+        let granted = self.is_free() && (due || !others.into_iter().any(|class| self.has(class)));
+        if granted {
+            (self.turn, self.next_turn_at) = (Some(self.now), self.now + TURN_INTERVAL);
+        }
+        self.turn_awaited = !granted;
+        granted
+    }
+
+    pub fn is_turn_full(&self) -> bool {
+        self.queue(Class::Commit).bytes >= TURN_BYTES
+    }
+
+    /// Makes the next turn due now.
+    pub fn hurry(&mut self) {
+        self.next_turn_at = self.now;
+    }
+
+    /// Whether a flush may be pushed now. If so it ends the turn.
+    pub fn admit_flush(&mut self) -> bool {
+        if !self.seeks() {
+            return self.leaving.is_empty();
+        }
+        let admitted =
+            self.take_turn() && self.is_free() && self.choose(true) == Some(Class::Commit);
+        self.turn.take_if(|_| admitted);
+        admitted
+    }
+
+    /// Ends a turn that has nothing left to write, given that no flush is coming.
+    pub fn end_idle_turn(&mut self) {
+        if self.turn.is_some() && !self.has(Class::Commit) && self.is_free() {
+            self.turn = None;
+        }
+    }
+
+    fn is_free(&self) -> bool {
+        self.gauge.is_idle() && self.leaving.iter().all(|io| matches!(io.command, Command::Yield))
+    }
+
+    fn queue(&self, class: Class) -> &Queue {
+        &self.queues[class as usize]
+    }
+
+    fn has(&self, class: Class) -> bool {
+        !self.queue(class).waiting.is_empty()
+    }
+
+    /// Who goes next.
+    fn choose(&self, flush_waits: bool) -> Option<Class> {
+        let passed_over_since = |class: Class| {
+            let ready_at = match class {
+                Class::Commit => self.turn.filter(|_| flush_waits || self.has(class))?,
+                _ => self.queue(class).waiting.front()?.since,
+            };
+            Some(ready_at.max(self.queue(class).served_at))
+        };
+        let starved = PATIENCE.into_iter().find_map(|(class, patience)| {
+            (passed_over_since(class)? + patience <= self.now).then_some(class)
+        });
+        let gathering = self.queue(Class::Lazy).bytes < GATHER_BYTES;
+        let background = gathering.then_some(Class::Background);
+        let ranks = [Class::First, Class::Commit, Class::Bulk].into_iter().chain(background);
+        starved.or_else(|| ranks.chain([Class::Lazy]).find(|&c| passed_over_since(c).is_some()))
+    }
+
+    fn dispatch(&mut self) {
+        if self.has(Class::Commit) {
+            self.take_turn();
+        }
+        let Some(class) = self.choose(false) else { return };
+        let queue = &mut self.queues[class as usize];
+        queue.served_at = self.now;
+        let runs = if class == Class::First { queue.waiting.len() / SORTED_SHARE } else { 1 };
+        for _ in 0..runs.clamp(1, MOST_SORTED) {
+            if let Some(lead) = self.queues[class as usize].remove(0) {
+                self.send_run(lead);
+            }
+        }
+    }
+
+    /// Sends `lead`, and whatever can be had with it for no further seek.
+    fn send_run(&mut self, lead: Waiting) {
+        let (reading, mut span) = (is_read(&lead.io), lead.span.clone());
+        let mut run = vec![lead];
+        loop {
+            let with = |other: &Range<u64>| span.start.min(other.start)..span.end.max(other.end);
+            let joins = |Waiting { io, span: other, .. }: &Waiting| {
+                let gap = span.start.max(other.start).saturating_sub(span.end.min(other.end));
+                let beside = if reading { gap <= GAP_BYTES } else { other.start == span.end };
+                is_read(io) == reading && beside && with(other).end - with(other).start <= RUN_BYTES
+            };
+            let next = self.queues.iter_mut().find_map(|queue| {
+                queue.remove(queue.waiting.iter().take(LOOKAHEAD).position(joins)?)
+            });
+            let Some(next) = next else { break };
+            span = with(&next.span);
+            run.push(next);
+        }
+        if reading && run.len() > 1 {
+            let (offset, len) = (span.start, (span.end - span.start) as usize);
+            let Io { id, priority, .. } = run[0].io;
+            self.leaving.push_back(Io { id, command: Command::Read { offset, len }, priority });
+            self.merged.insert(id, (offset, run));
+        } else {
+            self.leaving.extend(run.into_iter().map(|waiting| waiting.io));
+        }
+    }
+}
+
