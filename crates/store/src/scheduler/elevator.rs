@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use super::gauge::{Gauge, transfer_time};
 
 /// Half of what a put may take. The rest is for the run in the way, and for the commit itself.
-const TURN_INTERVAL: Duration = Duration::ZERO;
+const TURN_INTERVAL: Duration = Duration::from_millis(50);
 /// Long bodies and copies wait while this much is queued for the next turn.
 const TURN_BYTES: u64 = 1536 << 10;
 /// A longer run would hold up a first byte for more than three seeks' time.
@@ -276,3 +276,5 @@ impl Elevator {
     }
 }
 
+#[cfg(test)]
+mod tests;

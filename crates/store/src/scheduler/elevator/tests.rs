@@ -1,0 +1,139 @@
+use cairn_disk::{Head, IoError};
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+const SECTOR: u64 = 4096;
+
+/// An elevator over a hard disk whose every byte is the number of its sector.
+#[derive(Default)]
+struct Bench {
+    elevator: Elevator,
+    head: Head,
+    last_id: u64,
+}
+
+impl Bench {
+    fn seeking() -> Self {
+        let mut bench = Self::default();
+        for _ in 0..16 {
+            bench.read(MIB, Priority::Foreground);
+            bench.serve();
+        }
+        assert!(bench.elevator.seeks());
+        bench
+    }
+
+    fn push(&mut self, command: Command, priority: Priority) -> IoId {
+        self.last_id += 1;
+        self.elevator.push(Io { id: IoId(self.last_id), command, priority });
+        IoId(self.last_id)
+    }
+
+    fn read(&mut self, offset: u64, priority: Priority) -> IoId {
+        self.push(Command::Read { offset, len: SECTOR as usize }, priority)
+    }
+
+    fn write(&mut self, offset: u64, priority: Priority) -> IoId {
+        self.push(Command::Write { offset, data: vec![0; SECTOR as usize].into() }, priority)
+    }
+
+    /// Carries out the next request, and gives the completions that come of it.
+    fn serve(&mut self) -> Vec<Completion> {
+        let Io { id, command, .. } = self.elevator.pop().expect("something waits");
+        self.elevator.now += self.head.serve(&command).total();
+        let span = command.span().filter(|_| matches!(command, Command::Read { .. }));
+        let bytes = span.unwrap_or_default().map(|at| (at / SECTOR) as u8).collect();
+        let completion = Completion { id, result: Ok(bytes) };
+        let parts = self.elevator.complete(&completion);
+        self.elevator.end_idle_turn();
+        parts.unwrap_or(vec![completion])
+    }
+}
+
+#[test]
+fn a_device_that_is_slow_but_parallel_is_given_everything_at_once() {
+    let mut bench = Bench::seeking();
+    let mut widest = 0;
+    for _ in 0..10 {
+        (0..32)
+            .for_each(|nth| _ = bench.read((nth + 32 * bench.last_id) * MIB, Priority::Foreground));
+        let ios: Vec<_> = std::iter::from_fn(|| bench.elevator.pop()).collect();
+        widest = widest.max(ios.len());
+        bench.elevator.now += Duration::from_millis(10);
+        for Io { id, .. } in ios {
+            bench.elevator.complete(&Completion { id, result: Ok(vec![0; 512].into()) });
+        }
+    }
+    assert!(!bench.elevator.seeks() && widest >= 32);
+}
+
+#[test]
+fn a_first_byte_overtakes_everything_and_housekeeping_nothing() {
+    let mut bench = Bench::seeking();
+    let lazy = bench.write(10 * MIB, Priority::Background);
+    let background = bench.read(20 * MIB, Priority::Background);
+    let bulk = bench.read(30 * MIB, Priority::Bulk);
+    let commit = bench.write(40 * MIB, Priority::Foreground);
+    let first = bench.read(50 * MIB, Priority::Foreground);
+    for id in [first, commit, bulk, background, lazy] {
+        assert_eq!(bench.serve()[0].id, id);
+    }
+}
+
+#[test]
+fn commits_take_turns_with_other_work_and_do_not_wait_on_an_idle_disk() {
+    let mut bench = Bench::seeking();
+    let (began, mut turns) = (bench.elevator.now, 0);
+    while bench.elevator.now < began + 10 * TURN_INTERVAL {
+        bench.read(MIB, Priority::Background);
+        turns += u32::from(bench.elevator.take_turn());
+        bench.serve();
+    }
+    assert!((8..=10).contains(&turns), "{turns}");
+    for _ in 0..3 {
+        assert!(bench.elevator.admit_flush());
+    }
+}
+
+#[test]
+fn first_bytes_without_end_starve_nobody() {
+    let mut bench = Bench::seeking();
+    let mut others = vec![
+        bench.write(10 * MIB, Priority::Background),
+        bench.read(20 * MIB, Priority::Background),
+        bench.read(30 * MIB, Priority::Bulk),
+        bench.write(40 * MIB, Priority::Foreground),
+    ];
+    for nth in 0..50 {
+        bench.read((100 + 10 * nth) * MIB, Priority::Foreground);
+        let served = bench.serve()[0].id;
+        others.retain(|&id| id != served);
+    }
+    assert_eq!(others, []);
+}
+
+#[test]
+fn reads_that_lie_close_go_as_one_and_each_gets_its_own_bytes() {
+    let mut bench = Bench::seeking();
+    let reads =
+        [90, 7, 90, 200].map(|sector| (bench.read(sector * SECTOR, Priority::Bulk), sector));
+    let parts = bench.serve();
+    for (id, sector) in reads {
+        let part = parts.iter().find(|part| part.id == id).unwrap();
+        assert_eq!(part.result, Ok(vec![sector as u8; SECTOR as usize].into()));
+    }
+}
+
+#[test]
+fn a_bad_sector_between_two_reads_fails_neither() {
+    let mut bench = Bench::seeking();
+    let reads = [0, 2].map(|sector| bench.read(sector * SECTOR, Priority::Foreground));
+    let id = bench.elevator.pop().unwrap().id;
+    let failure = Completion { id, result: Err(IoError("sector 1".into())) };
+    assert!(bench.elevator.complete(&failure).unwrap().is_empty());
+    for id in reads {
+        let [part] = &bench.serve()[..] else { panic!("merged again") };
+        assert_eq!((part.id, part.result.as_ref().unwrap().len()), (id, SECTOR as usize));
+    }
+}
