@@ -145,6 +145,8 @@ pub(crate) struct Contents {
     pub lease: Option<LeaseId>,
     /// It is asked for so often that the coordinator should cache it too.
     pub hot: bool,
+    /// It came from memory, and so says nothing about how fast the disk is.
+    pub cached: bool,
 }
 
 /// Consecutive whole blocks of an object.

@@ -151,6 +151,11 @@ impl Calls {
         let presence = self.gauge(seat, Cost::Memory);
         match (&response, purpose.cost()) {
             (Err(Refusal::Unreachable), _) => presence.failed(self.node.now()),
+            // Counting hits would make every miss on a hard disk look late, and cost a second seek.
+            (Ok(Reply::Opened(_, Some(Contents { cached: true, .. }))), Some(cost)) => {
+                presence.recovered();
+                self.gauge(seat, cost).recovered();
+            }
             (Ok(_), Some(cost)) => {
                 presence.recovered();
                 self.gauge(seat, cost).answered(self.node.now() - sent);

@@ -65,7 +65,7 @@ impl Node {
         if let Some((outdated, _)) =
             cached.as_ref().filter(|(v, _)| Some(*v) != version(&finding.holding))
         {
-            self.cache.remove(&key, *outdated);
+            self.cache.remove(&key, |version| version == *outdated);
         }
         let info = finding.certain(read.possibly_stale)?;
         let (Some(info), Finding { route, holding: Some(stat), source }) = (info, finding) else {

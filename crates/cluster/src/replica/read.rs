@@ -113,6 +113,7 @@ impl Visit<'_> {
             window,
             lease: None,
             hot: false,
+            cached: false,
         })
     }
 }

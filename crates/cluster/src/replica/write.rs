@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use cairn_disk::Priority;
 use cairn_map::Rule;
-use cairn_store::{Block, Handle, Header, Key, Pending, Upload, Version, Written};
+use cairn_store::{
+    Block, Handle, Header, Key, ObjectStat, Pending, Stat, Upload, Version, Written,
+};
 use futures::StreamExt;
 
 use super::{Visit, Way, holds};
 use crate::counters::Event;
 use crate::key;
-use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
+use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, Window, length};
 use crate::route::Route;
 
 /// How many missing parts of one link are fetched at once.
@@ -61,6 +63,7 @@ impl Visit<'_> {
     }
 
     pub(super) async fn commit(&self, key: Key, version: Version, content: Content) -> Response {
+        self.refresh_cache(&key, version, &content);
         let Content::Object { attributes, metadata, body } = content else {
             let delete = |store: &Handle| Some(store.delete(key.clone(), version));
             return self.write(&key, version, delete).await;
@@ -90,6 +93,20 @@ impl Visit<'_> {
         match response {
             Err(Refusal::Missing) if holds(self.stat(&key).await?, version) => Ok(Reply::Done),
             response => response,
+        }
+    }
+
+    /// Frees the room of what a write replaces. A key that was worth caching still is, and its new
+    /// value would otherwise cost a read just when many are waiting for it.
+    fn refresh_cache(&self, key: &Key, version: Version, content: &Content) {
+        if self.node.cache.remove(key, |cached| cached < version)
+            && let Content::Object { attributes, metadata, body: Source::Inline(blocks) } = content
+        {
+            let (size_bytes, attributes) = (length(blocks), *attributes);
+            let object = Some(ObjectStat { size_bytes, attributes, damaged: false, position: 0 });
+            let (stat, window) =
+                (Stat { version, object }, Window { offset: 0, blocks: blocks.clone() });
+            self.node.cache.insert(key, &(0..size_bytes), stat, Some(metadata), &window);
         }
     }
 

@@ -1,0 +1,141 @@
+//! A node's cache of object bytes.
+//!
+//! No answer depends on a write invalidating anything. An entry names its version, and is used only by a get that has
+//! just learned from the replicas that this is the version to answer with.
+
+mod shard;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use bytes::Bytes;
+use cairn_store::{BLOCK_BYTES, Block, Stat, Version};
+use parking_lot::RwLock;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::shard::Shard;
+use crate::message::{Contents, Window, length};
+
+/// After this many hits an entry is offered to coordinators too. Each copy costs cache that could
+/// hold something else, so only keys busy enough to burden their replica are worth it.
+const HOT_HITS: u32 = 256;
+
+/// What an entry costs beside its key and bytes.
+const ENTRY_BYTES: u64 = 320;
+
+/// One window of one version of an object.
+#[derive(Debug)]
+pub(crate) struct Entry {
+    key: Box<[u8]>,
+    pub stat: Stat,
+    /// Only the window that an object was opened with has it.
+    metadata: Option<Bytes>,
+    window: Window,
+    hits: AtomicU32,
+    /// What it takes of the cache.
+    bytes: u64,
+}
+
+impl Entry {
+    /// What opening `range` would give, if it is all here.
+    pub fn contents(&self, range: &Range<u64>, with_metadata: bool) -> Option<Contents> {
+        let metadata = if with_metadata { self.metadata.clone()? } else { Bytes::new() };
+        Some(Contents {
+            metadata,
+            window: self.window.narrowed(range)?,
+            lease: None,
+            hot: false,
+            cached: true,
+        })
+    }
+
+    /// Counts a use, and says whether there have been many.
+    pub fn hit(&self) -> bool {
+        self.hits.load(Relaxed) >= HOT_HITS || self.hits.fetch_add(1, Relaxed) >= HOT_HITS
+    }
+}
+
+pub(crate) struct Cache {
+    shards: Box<[RwLock<Shard>]>,
+    window_bytes: u64,
+}
+
+impl Cache {
+    pub fn new(capacity_bytes: u64, window_bytes: u64) -> Self {
+        // An entry must fit well within its shard.
+        let count = (capacity_bytes / (8 * window_bytes)).clamp(1, 64);
+        let shards = (0..count).map(|_| RwLock::new(Shard::new(capacity_bytes / count))).collect();
+        Self { shards, window_bytes }
+    }
+
+    /// The entry, of whatever version, for the window in which `offset` lies.
+    pub fn get(&self, key: &[u8], offset: u64) -> Option<Arc<Entry>> {
+        let (slot, shard) = self.slot(key, offset);
+        let shard = shard.read();
+        let entry = shard.get(slot).filter(|entry| *entry.key == *key)?;
+        shard.count_use(slot);
+        Some(entry.clone())
+    }
+
+    /// Keeps `window`, which was read for `range`, if it is worth the room.
+    pub fn insert(
+        &self,
+        key: &[u8],
+        range: &Range<u64>,
+        stat: Stat,
+        metadata: Option<&Bytes>,
+        window: &Window,
+    ) {
+        let labels = key.len() + metadata.map_or(0, Bytes::len);
+        let bytes = ENTRY_BYTES + labels as u64 + length(&window.blocks);
+        let (slot, shard) = self.slot(key, range.start);
+        let mut shard = shard.write();
+        if shard.admit(slot, bytes) {
+            let entry = Entry {
+                key: key.into(),
+                stat,
+                metadata: metadata.map(|metadata| Bytes::copy_from_slice(metadata)),
+                window: Window { offset: window.offset, blocks: compact(&window.blocks) },
+                hits: AtomicU32::new(0),
+                bytes,
+            };
+            shard.insert(slot, Arc::new(entry));
+        }
+    }
+
+    /// Drops the windows of `key` if they are of a version that `outdated` picks, and says whether
+    /// there were any.
+    pub fn remove(&self, key: &[u8], outdated: impl Fn(Version) -> bool) -> bool {
+        let Some(first) = self.get(key, 0).filter(|entry| outdated(entry.stat.version)) else {
+            return false;
+        };
+        let size_bytes = first.stat.object.map_or(0, |object| object.size_bytes);
+        for offset in (0..size_bytes.max(1)).step_by(self.window_bytes as usize) {
+            let (slot, shard) = self.slot(key, offset);
+            shard.write().remove(slot);
+        }
+        true
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.read().used_bytes).sum()
+    }
+
+    fn slot(&self, key: &[u8], offset: u64) -> (u64, &RwLock<Shard>) {
+        let slot = xxh3_64_with_seed(key, offset / self.window_bytes + 1);
+        (slot, &self.shards[(slot >> 56) as usize % self.shards.len()])
+    }
+}
+
+/// A lone short block is a slice of a padded disk buffer that may be several times its size, and
+/// would keep all of that alive.
+fn compact(blocks: &[Block]) -> Vec<Block> {
+    match blocks {
+        [block] if block.bytes().len() < BLOCK_BYTES => {
+            let copy = Block::verified(Bytes::copy_from_slice(block.bytes()), block.checksum());
+            vec![copy.expect("a block in memory no longer matches its checksum")]
+        }
+        _ => blocks.to_vec(),
+    }
+}

@@ -1,0 +1,167 @@
+//! Which entries a cache keeps: those that save the most disk time for each byte that they take.
+//!
+//! A miss costs a seek whatever the size, so one window must be read far more often than a thumbnail
+//! to be worth its room. Uses are counted in a sketch that outlasts eviction, and a newcomer gets in
+//! only by being worth more than what it would push out. So a scan displaces nothing of value.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
+use super::Entry;
+
+/// A hard disk transfers about this much in the time of a seek.
+const SEEK_BYTES: u64 = 1 << 20;
+/// Counts are halved after this many misses for each entry.
+const MISSES_PER_HALVING: usize = 4;
+/// Each victim is the least valuable of this many.
+const SAMPLE: usize = 16;
+const BYTES_PER_COUNTER: u64 = 512;
+
+/// Entries go by a hash of their slot. They carry their key, so a collision is only a miss.
+pub(super) struct Shard {
+    entries: IndexMap<u64, Arc<Entry>, FxBuildHasher>,
+    capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// Where the last sample ended.
+    hand: usize,
+    /// A count-min sketch of uses.
+    counters: Box<[AtomicU8]>,
+    misses: usize,
+}
+
+impl Shard {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let counters = (capacity_bytes / BYTES_PER_COUNTER).max(64).next_power_of_two();
+        let counters = (0..counters).map(|_| AtomicU8::new(0)).collect();
+        let entries = IndexMap::default();
+        Self { entries, capacity_bytes, used_bytes: 0, hand: 0, counters, misses: 0 }
+    }
+
+    pub fn get(&self, slot: u64) -> Option<&Arc<Entry>> {
+        self.entries.get(&slot)
+    }
+
+    /// Racing counts may be lost. A busy entry's counters are full, and so are never written.
+    pub fn count_use(&self, slot: u64) {
+        if let Some(uses) = self.uses(slot).checked_add(1) {
+            for counter in self.counters(slot) {
+                counter.fetch_max(uses, Relaxed);
+            }
+        }
+    }
+
+    /// Counts a miss, and makes room for an entry of `bytes` if it is worth it.
+    pub fn admit(&mut self, slot: u64, bytes: u64) -> bool {
+        self.remove(slot);
+        self.age();
+        self.count_use(slot);
+        let worth = self.worth(slot, bytes);
+        while self.used_bytes + bytes > self.capacity_bytes {
+            match self.victim() {
+                Some((lesser, victim)) if lesser < worth && bytes <= self.capacity_bytes => {
+                    self.remove(victim);
+                }
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    /// Follows [`Self::admit`].
+    pub fn insert(&mut self, slot: u64, entry: Arc<Entry>) {
+        self.used_bytes += entry.bytes;
+        self.entries.insert(slot, entry);
+    }
+
+    pub fn remove(&mut self, slot: u64) {
+        self.used_bytes -= self.entries.swap_remove(&slot).map_or(0, |entry| entry.bytes);
+    }
+
+    fn counters(&self, slot: u64) -> [&AtomicU8; 2] {
+        [slot, slot >> 28].map(|bits| &self.counters[bits as usize & (self.counters.len() - 1)])
+    }
+
+    fn uses(&self, slot: u64) -> u8 {
+        let [first, second] = self.counters(slot);
+        first.load(Relaxed).min(second.load(Relaxed))
+    }
+
+    /// The first use counts for half: most of what is read once is not read again.
+    fn worth(&self, slot: u64, bytes: u64) -> u64 {
+        let half_uses = (2 * u64::from(self.uses(slot))).saturating_sub(1);
+        half_uses * 16 * (SEEK_BYTES + bytes) / bytes
+    }
+
+    fn victim(&mut self) -> Option<(u64, u64)> {
+        let count = self.entries.len();
+        self.hand = (self.hand + SAMPLE).checked_rem(count)?;
+        let sample =
+            (self.hand..self.hand + SAMPLE).filter_map(|at| self.entries.get_index(at % count));
+        sample.map(|(&slot, entry)| (self.worth(slot, entry.bytes), slot)).min()
+    }
+
+    /// Halves every count now and then, so that what was once popular does not stay for ever.
+    fn age(&mut self) {
+        self.misses += 1;
+        if self.misses >= (MISSES_PER_HALVING * self.entries.len()).max(self.counters.len() / 64) {
+            self.misses = 0;
+            self.counters.iter_mut().for_each(|counter| *counter.get_mut() /= 2);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_store::{Block, Stat, Version};
+
+    use crate::cache::Cache;
+    use crate::message::Window;
+
+    const KIB: u64 = 1024;
+
+    /// Reads an object through `cache`, and says whether that was a hit.
+    fn read(cache: &Cache, name: &str, bytes: u64) -> bool {
+        let hit = cache.get(name.as_bytes(), 0).is_some();
+        if !hit {
+            let blocks = vec![Block::new(vec![0; KIB as usize].into()); (bytes / KIB) as usize];
+            let stat = Stat { version: Version::default(), object: None };
+            cache.insert(name.as_bytes(), &(0..bytes), stat, None, &Window { offset: 0, blocks });
+        }
+        assert!(cache.used_bytes() <= 1024 * KIB);
+        hit
+    }
+
+    /// How many of 200 thumbnails, which nearly fill the cache, are hits.
+    fn read_thumbnails(cache: &Cache, album: &str) -> usize {
+        (0..200).filter(|nth| read(cache, &format!("{album}{nth}"), 4 * KIB)).count()
+    }
+
+    fn cache_of_thumbnails() -> Cache {
+        let cache = Cache::new(1024 * KIB, 1024 * KIB);
+        (0..4).for_each(|_| _ = read_thumbnails(&cache, "old"));
+        cache
+    }
+
+    #[test]
+    fn a_scan_of_large_objects_displaces_no_small_ones() {
+        let cache = cache_of_thumbnails();
+        (0..500).for_each(|nth| _ = read(&cache, &format!("video{nth}"), 512 * KIB));
+        assert_eq!(read_thumbnails(&cache, "old"), 200);
+    }
+
+    #[test]
+    fn a_large_object_gets_in_once_it_is_busy_enough() {
+        let cache = cache_of_thumbnails();
+        assert!((0..3000).any(|_| read(&cache, "video", 512 * KIB)));
+    }
+
+    #[test]
+    fn what_was_popular_gives_way_to_what_is() {
+        let cache = cache_of_thumbnails();
+        (0..300).for_each(|_| _ = read_thumbnails(&cache, "old"));
+        assert!((0..50).any(|_| read_thumbnails(&cache, "new") >= 195));
+    }
+}
