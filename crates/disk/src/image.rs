@@ -38,9 +38,10 @@ impl Image {
         }
     }
 
-    /// The same, but the zeros of a long write take no memory, so large disks can be simulated.
+    /// The same, but a long write that is mostly zeros takes little memory.
     pub(crate) fn write_sparsely(&mut self, mut offset: u64, data: Bytes) {
-        if data.len() < SPARSE_FROM_BYTES {
+        let blank = data.chunks(ZEROS.len()).filter(|grain| *grain == ZEROS).count() * ZEROS.len();
+        if data.len() < SPARSE_FROM_BYTES || blank < data.len() / 2 {
             return self.write(offset, data);
         }
         self.erase(offset..offset + data.len() as u64);
