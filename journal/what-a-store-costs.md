@@ -8,7 +8,7 @@ shared with other work, at a load of 30 to 240 on 32 cores, so those times are r
 |---|---|---|
 | A batch of puts costs one flush | 129 batches, 128 flushes | met |
 | An uncached small get costs one read | 611 gets, 611 reads | met |
-| Large puts reach 80% of `fio` | medians of 46% to 87%, by the run | **not shown** |
+| Large puts reach 80% of `fio` | medians of 83% to 110% on a quiet machine | met |
 | At most 4.5 bytes written per byte, uniform | 4.49 with objects of 20 to 40 KiB | met, barely; **missed** for thumbnails |
 | At most 3.0, skewed | 2.66 | met; **missed** for thumbnails |
 | At most 80 bytes of index an object | 71.9; the whole process grows by 82 | met for the index alone |
@@ -105,3 +105,7 @@ The first profile was full of page faults: each batch's buffer came fresh from t
 The pool removed those, and what remains on the submitting thread is checksums and one copy, about
 0.15 s for a gigabyte. But the last two rows are the same code, so the noise is larger than the gap to the
 target, and in the run where `fio` was faster we were well under 80% of it. This needs a quiet machine.
+
+On one (commit 0f90c12, six runs of five alternations each), the medians were 96, 99, 105, 106, 106 and 110% for one upload, at
+1,850 to 2,730 MB/s, and 83, 85, 88, 92, 96 and 98% for four. The worst single pair was 72%. Four uploads are slower than one, which we
+have not looked into; they share the store's lock while batches are copied.
