@@ -31,3 +31,25 @@ Two of these taught us something.
   roots, and seed 47 found that. With formatting taken out of it, 40,000 random scenarios found nothing. It takes a kill between the two root
   writes, and then a power cut that tears both areas. Our first aimed scenario missed as well, because it cut the power after 3 to 15 I/Os,
   when recovery is still reading. It is caught at 10 to 40.
+
+## Mutants
+
+`cargo-mutants` made 436 mutants of `scheduler.rs`, `recovery.rs`, `log/replay.rs` and `store/{reclaim,sweep,survey}.rs`. To keep it to half
+an hour it ran against a cut-down suite: the named tests, 120 to 250 seeds, and no F1 or F2. A mutant that loops for ever counts as caught.
+
+The first pass showed a real hole. **Nothing tested recovery on a disk that misreads**: removing every retry, choosing the older of two roots,
+or searching only a short way past damage all survived, as random scenarios with flaky reads excuse a lost tail. That gave `tests/store/opening.rs`.
+Further survivors gave `tests/store/reclamation.rs`, and unit tests of forged frames and records, where the quick fuzzer had missed at least one.
+
+33 are left:
+
+| Where | How many | Why no test sees them |
+|---|---|---|
+| `>` for `>=` and the like, where both sides do the same: an empty window, no holds, equal generations, a device with no extents | 6 | Equivalent |
+| One more retry, sector of search, free extent, or chunk in a stretch | 8 | Harmless margins |
+| How far recovery reads ahead; the cap on a survey's entries; the cap on idle slack | 7 | Cost only, and the caps bind only on disks far larger than the simulated ones |
+| Two counters | 2 | Statistics |
+| The shape of the scores: `1/live` for `1 - live`, an age that starts at 0 | 3 | The same order, or one as good on the test's workload |
+| Not forgetting an empty extent in a survey; scrub also reading held chunks; vouching for a reset with room to spare | 4 | Wasted work. The survey stays exact. |
+| Turning greedy when desperate for room | 2 | **Not covered.** It guards against a crash loop on a full disk, in which each life half empties another extent. No run has got there. |
+| Checking for room between the records of one move | 1 | **Not covered.** The reserve has always been larger than one move's records. |

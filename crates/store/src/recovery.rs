@@ -312,3 +312,25 @@ fn apply(
     }
     Some(touched)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forged_record_with_too_long_a_key_or_a_senseless_value_is_not_applied() {
+        let geometry = Geometry::tiny(32);
+        let Recovered { log, tally, survivors, .. } = format(Label([0; 32]), geometry);
+        let (usages, runs) = Default::default();
+        let mut manifest =
+            Manifest { openings: 1, closed: false, log, survivors, tally, usages, runs };
+        let mut applies = |key_bytes: usize, value: &[u8]| {
+            let (key, released) = (&vec![0; key_bytes], Default::default());
+            let record =
+                codec::encode(&Record::Update { key, value, old_value_bytes: 0, released });
+            apply(&record, &mut manifest, &mut Memtable::default(), &geometry).is_some()
+        };
+        assert!(applies(MAX_KEY_BYTES, &[]));
+        assert!(!applies(MAX_KEY_BYTES + 1, &[]) && !applies(1, &[0xff]));
+    }
+}

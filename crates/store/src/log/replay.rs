@@ -208,3 +208,65 @@ impl Search<'_, '_> {
         Ok(&bytes[(place.offset - start.offset) as usize..][..len as usize])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cairn_disk::{Command, Completion, Device, Io, Sink};
+
+    use super::*;
+
+    const START: Position = Position {
+        salt: 1,
+        place: Place { extent: ExtentId(0), offset: 512 },
+        upcoming: [ExtentId(1), ExtentId(2)],
+        sequence: 1,
+        chain: 0,
+    };
+
+    struct Memory(Vec<u8>);
+
+    impl Device for Memory {
+        fn size_bytes(&self) -> u64 {
+            self.0.len() as u64
+        }
+
+        fn submit(&self, Io { id, command, .. }: Io, sink: &Sink) {
+            let Command::Read { offset, len } = command else { panic!("replay only reads") };
+            sink(Completion { id, result: Ok(self.0[offset as usize..][..len].to_vec().into()) });
+        }
+    }
+
+    /// How many batches replay finds in a log of one frame, whose checksum is right.
+    fn batches_in_forged(
+        extent: u32,
+        upcoming: [u32; 2],
+        chunk_bytes: usize,
+    ) -> Result<usize, OpenError> {
+        let geometry = Geometry::tiny(32);
+        let place = Place { extent: ExtentId(extent), offset: if extent == 0 { 512 } else { 0 } };
+        let sections = [chunk_bytes, 0, 0].map(|bytes| Section::of(&vec![0; bytes]));
+        let upcoming = upcoming.map(ExtentId);
+        let frame = Frame { sequence: 1, vouches_through: 0, previous: 0, upcoming, sections };
+        let mut disk = Memory(vec![0; geometry.disk_bytes as usize]);
+        frame.encode(&mut disk.0[geometry.device_offset(place) as usize..], START.salt, place);
+        let replayed = futures::executor::block_on(replay(&mut Probe::new(&disk), geometry, START));
+        replayed.map(|replayed| replayed.batches.len())
+    }
+
+    #[test]
+    fn a_forged_frame_cannot_lead_out_of_the_disk_or_in_a_circle() {
+        assert_eq!(batches_in_forged(1, [2, 3], 0), Ok(1));
+        for upcoming in [[3, 4], [2, 32], [2, 0]] {
+            assert_eq!(batches_in_forged(1, upcoming, 0), Err(OpenError::Damaged("log")));
+        }
+    }
+
+    #[test]
+    fn a_batch_may_fill_its_extent_and_no_more() {
+        let room = (Geometry::tiny(32).extent_bytes - 512 - FRAME_BYTES) as usize;
+        assert_eq!(
+            [room, room + 1].map(|bytes| batches_in_forged(0, [1, 2], bytes)),
+            [Ok(1), Ok(0)]
+        );
+    }
+}
