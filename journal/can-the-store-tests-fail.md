@@ -46,10 +46,10 @@ Further survivors gave `tests/store/reclamation.rs`, and unit tests of forged fr
 | Where | How many | Why no test sees them |
 |---|---|---|
 | `>` for `>=` and the like, where both sides do the same: an empty window, no holds, equal generations, a device with no extents | 6 | Equivalent |
-| One more retry, sector of search, free extent, or chunk in a stretch | 8 | Harmless margins |
+| One more retry, sector of search, free extent, or chunk in a stretch | 7 | Harmless margins |
 | How far recovery reads ahead; the cap on a survey's entries; the cap on idle slack | 7 | Cost only, and the caps bind only on disks far larger than the simulated ones |
 | Two counters | 2 | Statistics |
 | The shape of the scores: `1/live` for `1 - live`, an age that starts at 0 | 3 | The same order, or one as good on the test's workload |
-| Not forgetting an empty extent in a survey; scrub also reading held chunks; vouching for a reset with room to spare | 4 | Wasted work. The survey stays exact. |
+| Not forgetting an empty extent in a survey; scrub also reading held chunks; vouching for a reset with room to spare | 5 | Wasted work. The survey stays exact. |
 | Turning greedy when desperate for room | 2 | **Not covered.** It guards against a crash loop on a full disk, in which each life half empties another extent. No run has got there. |
 | Checking for room between the records of one move | 1 | **Not covered.** The reserve has always been larger than one move's records. |
