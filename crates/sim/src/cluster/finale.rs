@@ -31,6 +31,9 @@ impl World {
         self.heal().await?;
         self.read_everything().await?;
         self.history.check(&self.allowances)?;
+        for life in self.machines().iter().filter_map(|machine| machine.life()) {
+            life.runtime.set_wall_error_ms(MUCH_LATER_MS);
+        }
         self.demand_three_good_copies().await?;
         self.delete_everything().await?;
         until_nothing(async || self.leak().await).await
@@ -120,9 +123,6 @@ impl World {
 
     async fn delete_everything(self: &Rc<Self>) -> Result<(), Violation> {
         tracing::info!("FINALE: with everything deleted, nothing may be left");
-        for life in self.machines().iter().filter_map(|machine| machine.life()) {
-            life.runtime.set_wall_error_ms(MUCH_LATER_MS);
-        }
         self.insist_for_each_name(async |name| {
             let error = self.client(self.any_machine().id).delete(name).await.err()?;
             Some(format!("{name} cannot be deleted: {error}"))
