@@ -1,0 +1,92 @@
+# An independent check of the promises
+
+Tests written by a system's authors share its authors' blind spots. So somebody who wrote none of Cairn listed its promises from the
+documents, before reading any code or test, and wrote `audit/` to hold them against what clients send and get back while nodes fail.
+The machine was very busy (a load of 130 to 200 on 32 cores), so answers were judged and times were not.
+
+## What the documents promise
+
+| Promise | Where | Judged as | Verdict |
+|---|---|---|---|
+| Acknowledged means flushed by two; readable while one of them survives | README | P1 | held |
+| A lone survivor with no mark restores everything, with no operator | healing | P1 | held |
+| A marked survivor gives errors, never old values or false 404s; the header and the operator get at what it has | healing, s3 | P1, P2 | held |
+| New writes work in a doubted partition | healing | S | **not always**: finding 1 |
+| Linearizable through any node; no mixed values, also for ranges, heads, slow readers, copies and multipart | README, replication | P2, P4 | held |
+| A value that was read is never unread | replication | P2 | held |
+| A delete never reverts, also once its tombstone is dropped | healing | P3 | held |
+| A refusal did nothing (short body, wrong digest, a completion that lost to an abort); a 503 did all or nothing | s3 | P3 | held |
+| An abort does not harm a completed object | replication | P1 | held |
+| Damage is repaired or reported; never returned, nor taken for absence or an older value | README, store | P4 | held |
+| A failed put that rots does not cost the value before it | replication | P1 | held |
+| One replica acknowledges nothing and answers nothing | README, healing | P5 | held |
+| Kills, pauses, partitions, old and empty disks cost only time | README | P6 | held within limit 2: finding 2 |
+| The cluster becomes whole by itself, also through drains and rebuilds | operation | P6 | held |
+| A restored registry is noticed, and is rebuilt from the nodes | registry | P6 | held, with informed nodes up |
+| Listings show every acknowledged write and no acknowledged delete, or fail | README, s3 | L | held |
+| A bucket goes only when empty; a node with an old map does not deny a new one | replication | L, P2 | held |
+| Service with one node away, with the registry down, after a power cut that one never returns from | operation | S | held |
+| Full disks say so, and still serve gets and deletes | store, s3 | S | held |
+
+Listed and **not checked here**: every time (3 s without service, hedging, hours to rebuild), bounds on memory and space, etcd itself (the
+audit uses the embedded registry), signatures, keys and TLS, conditional reads, zones and balance, and the expiry of uploads.
+
+## What was run
+
+Each run is random faults on three nodes and on five (26 kinds of episode; disks of 256 MiB; five clients a node, on hot keys, keys
+that are written once, and objects of 1 to 12 MiB), and the staged scenarios, each on a fresh cluster.
+
+| Commit | Seed | Random faults | Clusters | Requests | Kills, pauses, partitions, wipes, roll-backs | Wrong answers within the limits |
+|---|---|---|---|---|---|---|
+| 03213f1 | 2 | 420 s, 74 episodes | 17 | 431,745 | 102, 112, 54, 22, 13 | 0 |
+| 5b97e2c | 2 | 300 s, 61 episodes | 21 | 264,034 | 98, 75, 83, 29, 12 | 0 |
+| cb350c3 | 4 | 200 s, 44 episodes | 22 | 234,693 | 74, 52, 67, 27, 12 | 0 |
+
+In the last, the nodes that were left running had moved 85 MiB to reclaim space, repaired 167 objects, written back 2,493 values and resumed
+6 streams. That is a few hundred requests a second for each cluster, so races of microseconds are for the simulator to find.
+
+## Can it say no?
+
+Its search agrees with brute force on 6,000 made-up histories in each run, more than half of them wrong. Each clean record is tampered with in up
+to eleven ways, and each lie must be caught. And Cairn was built with one rule switched off:
+
+| Left out | Caught by | Keys with no order |
+|---|---|---|
+| Behind records | `two_are_wiped_after_writes_that_the_registry_never_heard_of` | 10 |
+| Noticing old disks | `all_three_are_rolled_back_or_wiped` | 72 |
+| No vote while unsynced | `a_roll_back_goes_unnoticed_and_the_other_holder_returns` | 72 |
+| Joint quorums | `random_on_five`, in 100 s | 9 |
+| Write-back | `puts_reach_only_one_disk` | 3 |
+| The flush before an acknowledgement | `the_power_fails_and_takes_the_only_fast_disk` | 73 |
+
+The last two **passed** 100 s of random faults, and their scenarios were written for that reason: a put seldom stops at one disk unless
+large packets are dropped, and a disk in memory flushes before a kill can land unless it is slowed. Fencing, the seal and durable-only
+versions were not tried.
+
+## Findings
+
+1. **Two old disks on three nodes stop new writes.** With the survivor behind, an old disk is kept untouched, so there are not two disks to
+   take the seats, and puts fail until the survivor is accepted. No answer is wrong. The document now says so.
+2. **Limit 2 is real, and was understated.** C is cut off and behind. The registry is paused, A's folder is copied, and A and B take
+   writes. A is put back to the copy, and B is cut off. Until B is given up, A and C rightly give errors. After that they served old values,
+   false 404s and deleted objects for all 72 keys. B was only cut off, not dead, and the document did not name this case. It cannot be told
+   from a power cut after which B never returns, in which the others are meant to serve. The audit keeps it as the run that must be caught.
+3. **Limits 5 and 6 are exceptions to P6 as it is worded**, though each takes an operator's mistake. They were read, not tried.
+
+Three failures were the audit's own. It demanded new writes in finding 1 (it still does on five nodes). It expected a node to format a
+copy of another node's disk, which it rightly will not touch; that ended the first run on three nodes early. And rot that was aimed at one
+object hit others that shared its bytes.
+
+## Were any tests loosened?
+
+The history of the fault tests and of the simulator's checks was read up to d8573ba, and doubtful changes were undone and run.
+
+| Change | Verdict |
+|---|---|
+| The rebuild at 85% fills by used bytes, not live ones | The original fails today: the rebuild never starts. The planner now counts the index's share, as the store does, and by that count there is no room to rebuild into. A fair correction, with less data. |
+| The large cluster went from 150 nodes to 30 | Hid nothing: 150 passes, in 51 s of CPU. |
+| Longer quorum timeouts, less patient clients, and an excuse for roll-backs while the registry is lost | Hid nothing seen: 3,000 seeds pass with all of them undone. |
+| A run ends when a restored registry passes for current | Weaker. It is limit 6: the promise was narrowed, not kept. |
+| No fault before the first placement is saved | Weaker, for a window of one write in a cluster's life. |
+| Uploads expire before three good copies are demanded | Weaker than it need be: only runs that destroy every copy of a part needed it. |
+| The simulated operator; the moment from which a limit excuses reads; the model's stories | As strict, or stricter. |
