@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_map::Epoch;
+
 use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::message::Refusal;
@@ -21,12 +23,15 @@ pub(super) struct Attempts<'a> {
     node: &'a Arc<Node>,
     pub deadline: Instant,
     backoff: Backoff,
+    /// The epoch that the last stale attempt was told to reach.
+    sought: Option<Epoch>,
 }
 
 impl<'a> Attempts<'a> {
     pub fn new(node: &'a Arc<Node>, limit: Duration) -> Self {
         let longest = node.config.behind_after;
-        Self { node, deadline: node.now() + limit, backoff: Backoff::new(longest / 32, longest) }
+        let backoff = Backoff::new(longest / 32, longest);
+        Self { node, deadline: node.now() + limit, backoff, sought: None }
     }
 
     /// Where the next attempt goes.
@@ -56,6 +61,10 @@ impl<'a> Attempts<'a> {
             _ if left.is_zero() => Err(refusal.into()),
             Refusal::Stale(epoch) => {
                 self.node.counters.note(Event::Restart);
+                // Being told the same again means that catching up did not help: do not spin.
+                if self.sought.replace(epoch) == Some(epoch) {
+                    self.node.env.runtime.sleep(self.backoff.next_delay().min(left)).await;
+                }
                 Box::pin(self.node.catch_up(epoch)).await;
                 Ok(())
             }
