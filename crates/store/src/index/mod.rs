@@ -4,6 +4,7 @@
 //! [`Miss`]; the store loads the leaf into the caller's [`Pocket`] and the caller starts again.
 
 mod filter;
+mod guide;
 mod leaf;
 mod load;
 mod mirror;
@@ -104,7 +105,7 @@ impl Index {
             memtable,
             frozen: None,
             last_run: runs.iter().map(|run| run.id.0).max().unwrap_or(0),
-            runs: runs.into_iter().map(Arc::new).collect(),
+            runs: runs.into_iter().map(Run::complete).collect(),
             cache: LeafCache::with(estimate, cache_bytes, ByMemory, FxBuildHasher, hooks),
             tally,
         }
@@ -144,7 +145,7 @@ impl Index {
     pub fn install(&mut self, run: Run, replaced: &[Arc<Run>]) {
         let is_first = |run: &Arc<Run>| replaced.first().is_some_and(|first| first.id == run.id);
         let at = self.runs.iter().position(is_first).unwrap_or(0);
-        let run = (!run.leaves.is_empty()).then(|| Arc::new(run));
+        let run = (!run.leaves.is_empty()).then(|| run.complete());
         self.runs.splice(at..at + replaced.len(), run);
         replaced.iter().for_each(|run| self.evict(run));
     }

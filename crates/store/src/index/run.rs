@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::filter::{Filter, KeyHash};
+use super::guide::Guide;
 use super::leaf::{Leaf, LeafBuilder};
 use super::{IndexStream, LeafCache, LeafId, Mirrored};
 use crate::extent::ExtentId;
@@ -27,6 +28,8 @@ pub struct LeafSummary {
 pub struct Run {
     pub id: RunId,
     pub leaves: Vec<LeafSummary>,
+    /// Over the leaves' last keys, once the run is complete.
+    guide: Guide,
     /// Where `leaves` is stored, as pieces that each hold whole summaries.
     pub directory: Vec<Mirrored>,
     /// What it takes on disk, counting one copy.
@@ -38,8 +41,8 @@ pub struct Run {
 
 impl Run {
     pub fn new(id: RunId) -> Self {
-        let (leaves, directory, extents) = Default::default();
-        Self { id, leaves, directory, bytes: 0, memory_bytes: 0, extents }
+        let (leaves, guide, directory, extents) = Default::default();
+        Self { id, leaves, guide, directory, bytes: 0, memory_bytes: 0, extents }
     }
 
     /// Adds a piece of the directory that was read from disk, if it makes sense.
@@ -59,10 +62,16 @@ impl Run {
         Some(())
     }
 
+    /// Makes it searchable. No leaf can be added afterwards.
+    pub fn complete(mut self) -> Arc<Self> {
+        self.guide = Guide::new(self.leaves.len(), |leaf| &self.leaves[leaf].last_key);
+        self.memory_bytes += self.guide.memory_bytes();
+        Arc::new(self)
+    }
+
     /// The first leaf that may hold `key` or anything after it.
     pub fn leaf_from(&self, key: &[u8]) -> Option<usize> {
-        let leaf = self.leaves.partition_point(|leaf| &*leaf.last_key < key);
-        (leaf < self.leaves.len()).then_some(leaf)
+        self.guide.first_from(key, |leaf| &self.leaves[leaf].last_key)
     }
 
     pub fn leaf_id(&self, leaf: usize) -> LeafId {
