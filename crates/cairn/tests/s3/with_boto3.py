@@ -40,6 +40,26 @@ class Buckets(BucketTest):
         found = self.names(Prefix=f"{self.bucket}-", PaginationConfig={"PageSize": 2})
         self.assertEqual(found, names)
 
+    def test_a_bucket_can_be_created_with_a_grouping_depth(self):
+        def create(depth):
+            def add_header(request, **_):
+                request.headers["x-cairn-grouping-depth"] = depth
+
+            s3 = client()
+            s3.meta.events.register("before-sign.s3.CreateBucket", add_header)
+            s3.create_bucket(Bucket=self.bucket)
+
+        self.bucket += "-grouped"
+        self.assert_fails("InvalidArgument", create, "deep")
+        create("1")
+        keys = ["ann/2024/a", "ann/b", "anna/c", "bob/d", "loose"]
+        for key in keys:
+            self.put(key)
+        self.assertEqual(self.keys(), keys)
+        for prefix in ["ann", "ann/", "ann/2024/", "bob/"]:
+            found = self.second.list_objects_v2(Bucket=self.bucket, Prefix=prefix)["Contents"]
+            self.assertEqual([it["Key"] for it in found], [k for k in keys if k.startswith(prefix)])
+
     def test_only_an_empty_bucket_can_be_deleted(self):
         self.put("key")
         self.assert_fails("BucketNotEmpty", self.second.delete_bucket, Bucket=self.bucket)

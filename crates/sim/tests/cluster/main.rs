@@ -2,6 +2,7 @@
 
 mod availability;
 mod counterexamples;
+mod growth;
 mod healing;
 mod late_news;
 mod rebuild;
