@@ -9,8 +9,11 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgGroup, Parser};
 
 /// Every simulation, by its name on the command line.
-const SIMULATIONS: &[(&str, Simulation)] =
-    &[("store", cairn_sim::store::simulate), ("cluster", cairn_sim::cluster::simulate)];
+const SIMULATIONS: &[(&str, Simulation)] = &[
+    ("store", cairn_sim::store::simulate),
+    ("cluster", cairn_sim::cluster::simulate),
+    ("large", cairn_sim::cluster::simulate_large),
+];
 
 /// Deterministic simulation of one store or of a whole cluster, under faults.
 #[derive(Parser)]

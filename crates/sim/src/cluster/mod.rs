@@ -6,6 +6,7 @@
 
 mod client;
 mod finale;
+mod large;
 mod layout;
 mod machine;
 pub mod machinery;
@@ -25,6 +26,7 @@ use futures::TryFutureExt;
 use futures::future::{Either, join, select};
 
 pub use client::{Client, Upload};
+pub use large::simulate_large;
 pub use layout::{Layout, NEVER, WINDOW_BYTES, ms};
 pub use machine::{Crash, Life, Machine};
 pub use oracle::{Allowances, History};
