@@ -77,7 +77,8 @@ async fn survive(world: &Rc<World>, loss: Loss) -> Result<(), Violation> {
         Loss::Disk => {
             world.allowances.note_harm(world, disk.node, Machine::slot(&disk.path));
             world.drive(disk).disk().set_faults(Faults { failed: true, ..Faults::default() });
-            until("the failure is noticed", || world.trouble().is_some()).await?;
+            let replaced = || world.map().disk(disk.id).is_none_or(|it| it.partitions.is_empty());
+            until("others have the failed disk's seats", replaced).await?;
         }
         Loss::Power => {
             sleep(ms(1000)).await;
