@@ -74,7 +74,10 @@ async fn run(args: Args) -> Result<(), Violation> {
     world.until_whole().await?;
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
         if args.kill_in == Some(nth) {
+            let replicas = world.machine(NodeId(args.nodes)).replicas();
+            let lost_bytes = replicas.iter().map(|it| it.store.stats().live_bytes).sum();
             world.machine(NodeId(args.nodes)).crash(Crash::Process);
+            executor::spawn(time_the_rebuild(world.clone(), lost_bytes));
         }
         let before = Reading::of(&world);
         let total_rate = f64::from(rate * args.nodes) * args.disks as f64;
@@ -83,6 +86,20 @@ async fn run(args: Args) -> Result<(), Violation> {
         report::print(load.take_latencies(), &before, &Reading::of(&world));
     }
     Ok(())
+}
+
+/// From the first move until the cluster is whole. It says nothing if the run ends before that.
+async fn time_the_rebuild(world: Rc<World>, lost_bytes: u64) {
+    let wait_for = async |condition: &dyn Fn() -> bool| {
+        while !condition() {
+            executor::sleep(Duration::from_millis(10)).await;
+        }
+        executor::now()
+    };
+    let began = wait_for(&|| world.map().moving().next().is_some()).await;
+    let took = wait_for(&|| world.trouble().is_none()).await - began;
+    let megabytes = lost_bytes as f64 / 1e6;
+    println!("rebuilt {megabytes:.0} MB in {took:.2?}: {:.0} MB/s", megabytes / took.as_secs_f64());
 }
 
 fn layout(args: &Args, live_bytes: u64) -> Layout {
