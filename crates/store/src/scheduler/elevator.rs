@@ -20,6 +20,8 @@ use super::gauge::{Gauge, transfer_time};
 
 /// Half of what a put may take. The rest is for the run in the way, and for the commit itself.
 const TURN_INTERVAL: Duration = Duration::from_millis(50);
+/// A turn comes this much sooner if no large get, which has a client too, would pay for it.
+const HOUSEKEEPING_MARGIN: Duration = Duration::from_millis(10);
 /// Long bodies and copies wait while this much is queued for the next turn.
 const TURN_BYTES: u64 = 1536 << 10;
 /// A longer run would hold up a first byte for more than three seeks' time.
@@ -165,7 +167,9 @@ impl Elevator {
         if !self.seeks() || self.turn.is_some() {
             return true;
         }
-        let due = self.now + transfer_time(self.queue(Class::Commit).bytes) >= self.next_turn_at;
+        let margin = if self.has(Class::Bulk) { Duration::ZERO } else { HOUSEKEEPING_MARGIN };
+        let ahead = margin + transfer_time(self.queue(Class::Commit).bytes);
+        let due = self.now + ahead >= self.next_turn_at;
         let others = [Class::First, Class::Bulk, Class::Background, Class::Lazy];
         let granted = self.is_free() && (due || !others.into_iter().any(|class| self.has(class)));
         if granted {

@@ -1,5 +1,6 @@
 //! `cargo xtask bench`: each target for speed as a scenario, with a verdict.
 
+mod hard_disks;
 mod overload;
 mod report;
 mod rig;
@@ -16,6 +17,10 @@ use rig::Rig;
 type Scenario = fn(&Rig) -> Result<Vec<Verdict>>;
 
 const SCENARIOS: &[(&str, Scenario)] = &[
+    ("hdd-peak", hard_disks::peak),
+    ("hdd-killed-node", hard_disks::killed_node),
+    ("hdd-rebuild", hard_disks::rebuild),
+    ("hdd-full", hard_disks::full),
     ("killed-node", tails::killed_node),
     ("paused-node", tails::paused_node),
     ("slow-disk", tails::slow_disk),

@@ -1,7 +1,8 @@
 //! What scenarios are made of: a fresh cluster on half of the cores, and load from the other half.
 
 use std::cell::Cell;
-use std::io::{BufRead, BufReader, Lines};
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::time::Instant;
@@ -96,6 +97,14 @@ impl Cluster<'_> {
         let output = admin.args(arguments.split_whitespace()).stderr(Stdio::inherit()).output()?;
         ensure!(output.status.success(), "`cairn admin {arguments}` failed");
         Ok(serde_json::from_slice(&output.stdout)?)
+    }
+
+    /// A node's metrics, as it gives them.
+    pub fn metrics(&self, node: usize) -> Result<String> {
+        let admin = self.manifest["nodes"][node]["admin"].as_str().context("no such node")?;
+        let mut stream = TcpStream::connect(admin.trim_start_matches("http://"))?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        Ok(std::io::read_to_string(stream)?)
     }
 
     pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {

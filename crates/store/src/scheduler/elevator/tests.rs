@@ -86,7 +86,7 @@ fn commits_take_turns_with_other_work_and_do_not_wait_on_an_idle_disk() {
     let mut bench = Bench::seeking();
     let (began, mut turns) = (bench.elevator.now, 0);
     while bench.elevator.now < began + 10 * TURN_INTERVAL {
-        bench.read(MIB, Priority::Background);
+        bench.read(MIB, Priority::Bulk);
         turns += u32::from(bench.elevator.take_turn());
         bench.serve();
     }

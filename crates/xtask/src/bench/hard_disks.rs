@@ -1,0 +1,132 @@
+//! The main job: `archive` on hard disks, with caches that hold 2% of the live bytes.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rustix::process::Signal;
+
+use super::Verdict;
+use super::report::Report;
+use super::rig::{Cluster, Load, Rig};
+
+/// Operations a second a disk.
+const PEAK: usize = 142;
+const USUAL: usize = 70;
+
+const DISK_BYTES: usize = 4 << 30;
+const MEAN_OBJECT_BYTES: usize = 228_000;
+const MB_PER_BUSY_SECOND: f64 = 200.0;
+
+const CALM: Duration = Duration::from_secs(10);
+
+pub fn peak(rig: &Rig) -> Result<Vec<Verdict>> {
+    let hall = Hall::start(rig, (3, 4), 10, "")?;
+    let load = hall.offer(PEAK, 3, "--warmup 20s --duration 40s")?;
+    let (report, _) = hall.watch(load, 3, 4 * CALM)?;
+    Ok(vec![report.no_failures(), report.within_limits()])
+}
+
+pub fn killed_node(rig: &Rig) -> Result<Vec<Verdict>> {
+    let hall = Hall::start(rig, (24, 1), 10, "")?;
+    let load = hall.offer(PEAK, 23, "--warmup 20s --duration 40s")?;
+    sleep(CALM);
+    hall.cluster.signal(23, Signal::KILL)?;
+    let (report, _) = hall.watch(load, 23, 3 * CALM)?;
+    Ok(vec![report.no_failures(), report.within_limits()])
+}
+
+/// Clients work at half of peak while one disk in twelve is rebuilt on the others.
+pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
+    let hall = Hall::start(rig, (12, 1), 30, "--set cluster.rebuild_after=5s")?;
+    let load = hall.offer(PEAK / 2, 11, "--warmup 10s --duration 20s")?;
+    hall.cluster.signal(11, Signal::KILL)?;
+    sleep(CALM * 3 / 4);
+    let (report, time) = hall.watch(load, 11, CALM / 2)?;
+    let rate = time.background_transfer * MB_PER_BUSY_SECOND;
+    let rate = Verdict::at_least("rebuild, MB/s from each disk", rate, 10.0);
+    Ok(vec![report.no_failures(), report.within_limits(), rate])
+}
+
+/// The warm-up writes each disk over nearly twice, so that its extents are as mixed as they get.
+pub fn full(rig: &Rig) -> Result<Vec<Verdict>> {
+    let hall = Hall::start(rig, (3, 4), 85, "")?;
+    let load = hall.offer(USUAL, 3, "--warmup 900s --duration 120s")?;
+    let (report, _) = hall.watch(load, 3, 12 * CALM)?;
+    Ok(vec![report.no_failures(), report.within_limits()])
+}
+
+/// A cluster of hard disks, and what it is to hold.
+struct Hall<'a> {
+    cluster: Cluster<'a>,
+    nodes: usize,
+    disks_per_node: usize,
+    objects: usize,
+}
+
+/// Seconds of the average disk.
+struct DiskTime {
+    seek: f64,
+    transfer: f64,
+    flush: f64,
+    background_seek: f64,
+    background_transfer: f64,
+}
+
+impl<'a> Hall<'a> {
+    fn start(rig: &'a Rig, shape: (usize, usize), percent: usize, options: &str) -> Result<Self> {
+        let (nodes, disks_per_node) = shape;
+        let live_bytes = nodes * disks_per_node * DISK_BYTES / 100 * percent / 3;
+        let cluster = rig.cluster(&format!(
+            "--disk-profile hdd --nodes {nodes} --disks {disks_per_node} --disk-size {DISK_BYTES} \
+             --cache-size {} {options}",
+            live_bytes / 50 / nodes
+        ))?;
+        Ok(Self { cluster, nodes, disks_per_node, objects: live_bytes / MEAN_OBJECT_BYTES })
+    }
+
+    /// Sends the load of all the disks to the first `doors` nodes.
+    fn offer(&self, per_disk: usize, doors: usize, times: &str) -> Result<Load> {
+        let doors: Vec<_> = (1..=doors).map(|node| format!("n{node}")).collect();
+        self.cluster.load(&format!(
+            "--workload archive --objects {} --rate {} --nodes {} {times}",
+            self.objects,
+            per_disk * self.nodes * self.disks_per_node,
+            doors.join(",")
+        ))
+    }
+
+    /// Says where the time of the first `nodes` goes for a `period`, and lets the load end.
+    fn watch(&self, load: Load, nodes: usize, period: Duration) -> Result<(Report, DiskTime)> {
+        let scrape =
+            || (0..nodes).map(|node| self.cluster.metrics(node)).collect::<Result<String>>();
+        let (before, began) = (scrape()?, Instant::now());
+        sleep(period);
+        let after = scrape()?;
+        let disk_seconds = began.elapsed().as_secs_f64() * (nodes * self.disks_per_node) as f64;
+        let share = |labels| (busy(&after, labels) - busy(&before, labels)) / disk_seconds;
+        let time = DiskTime {
+            seek: share(r#""foreground",doing="seek""#),
+            transfer: share(r#""foreground",doing="transfer""#),
+            flush: share(r#"doing="flush""#),
+            background_seek: share(r#""background",doing="seek""#),
+            background_transfer: share(r#""background",doing="transfer""#),
+        };
+        let report = load.finish()?;
+        eprintln!(
+            "a disk's second: {:.2} seeks, {:.2} transfer, {:.2} flushes; in the background {:.2} \
+             seeks, {:.2} transfer",
+            time.seek, time.transfer, time.flush, time.background_seek, time.background_transfer
+        );
+        Ok((report, time))
+    }
+}
+
+fn busy(metrics: &str, labels: &str) -> f64 {
+    let wanted = |line: &&str| line.starts_with("cairn_disk_busy") && line.contains(labels);
+    metrics
+        .lines()
+        .filter(wanted)
+        .filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok())
+        .sum()
+}
