@@ -144,7 +144,9 @@ impl Body {
         let mut answer = self.await_source(self.node.config.min_hedge).await;
         if answer.is_none() {
             self.hold_elsewhere();
-            answer = self.await_source(timeout / 20).await;
+            // A copy waits behind clients wherever it asks, so asking elsewhere doubles the work.
+            let share = if self.priority == Priority::Background { 4 } else { 20 };
+            answer = self.await_source(timeout / share).await;
         }
         if !matches!(answer, Some(Ok(Reply::Window(_)))) {
             answer = self.try_standbys(timeout / 5).await.or(answer);

@@ -50,6 +50,7 @@ impl Reading {
             ("reads", mean(|stats| stats.io.reads)),
             ("MB read", mean(|stats| stats.io.read_bytes) / 1e6),
             ("MB put", mean(|stats| stats.put_bytes) / 1e6),
+            ("MB gained", mean(|stats| stats.live_bytes) / 1e6),
             ("MB reclaimed", mean(|stats| stats.moved_bytes) / 1e6),
         ];
         let state = format!(

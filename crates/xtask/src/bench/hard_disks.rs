@@ -15,8 +15,7 @@ const PEAK: usize = 142;
 const USUAL: usize = 70;
 
 const DISK_BYTES: usize = 4 << 30;
-const MEAN_OBJECT_BYTES: usize = 228_000;
-const MB_PER_BUSY_SECOND: f64 = 200.0;
+const MEAN_OBJECT_BYTES: usize = 222_000;
 
 const CALM: Duration = Duration::from_secs(10);
 
@@ -42,8 +41,7 @@ pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
     let load = hall.offer(PEAK / 2, 11, "--warmup 10s --duration 20s")?;
     hall.cluster.signal(11, Signal::KILL)?;
     sleep(CALM * 3 / 4);
-    let (report, time) = hall.watch(load, 11, CALM / 2)?;
-    let rate = time.background_transfer * MB_PER_BUSY_SECOND;
+    let (report, rate) = hall.watch(load, 11, CALM / 2)?;
     let rate = Verdict::at_least("rebuild, MB/s from each disk", rate, 10.0);
     Ok(vec![report.no_failures(), report.within_limits(), rate])
 }
@@ -62,15 +60,6 @@ struct Hall<'a> {
     nodes: usize,
     disks_per_node: usize,
     objects: usize,
-}
-
-/// Seconds of the average disk.
-struct DiskTime {
-    seek: f64,
-    transfer: f64,
-    flush: f64,
-    background_seek: f64,
-    background_transfer: f64,
 }
 
 impl<'a> Hall<'a> {
@@ -97,36 +86,32 @@ impl<'a> Hall<'a> {
     }
 
     /// Says where the time of the first `nodes` goes for a `period`, and lets the load end.
-    fn watch(&self, load: Load, nodes: usize, period: Duration) -> Result<(Report, DiskTime)> {
+    /// Gives the MB a second by which the average disk's live bytes grew.
+    fn watch(&self, load: Load, nodes: usize, period: Duration) -> Result<(Report, f64)> {
         let scrape =
             || (0..nodes).map(|node| self.cluster.metrics(node)).collect::<Result<String>>();
         let (before, began) = (scrape()?, Instant::now());
         sleep(period);
         let after = scrape()?;
         let disk_seconds = began.elapsed().as_secs_f64() * (nodes * self.disks_per_node) as f64;
-        let share = |labels| (busy(&after, labels) - busy(&before, labels)) / disk_seconds;
-        let time = DiskTime {
-            seek: share(r#""foreground",doing="seek""#),
-            transfer: share(r#""foreground",doing="transfer""#),
-            flush: share(r#"doing="flush""#),
-            background_seek: share(r#""background",doing="seek""#),
-            background_transfer: share(r#""background",doing="transfer""#),
+        let rate = |name, labels: String| {
+            (sum(&after, name, &labels) - sum(&before, name, &labels)) / disk_seconds
         };
         let report = load.finish()?;
-        eprintln!(
-            "a disk's second: {:.2} seeks, {:.2} transfer, {:.2} flushes; in the background {:.2} \
-             seeks, {:.2} transfer",
-            time.seek, time.transfer, time.flush, time.background_seek, time.background_transfer
-        );
-        Ok((report, time))
+        for priority in ["foreground", "background"] {
+            let [seek, transfer, flush] = ["seek", "transfer", "flush"].map(|doing| {
+                1e3 * rate("busy_seconds", format!(r#""{priority}",doing="{doing}""#))
+            });
+            eprintln!(
+                "{priority}, ms a second: {seek:.0} seeks, {transfer:.0} transfer, {flush:.0} flushes"
+            );
+        }
+        Ok((report, rate("live_bytes", String::new()) / 1e6))
     }
 }
 
-fn busy(metrics: &str, labels: &str) -> f64 {
-    let wanted = |line: &&str| line.starts_with("cairn_disk_busy") && line.contains(labels);
-    metrics
-        .lines()
-        .filter(wanted)
-        .filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok())
-        .sum()
+fn sum(metrics: &str, name: &str, labels: &str) -> f64 {
+    let name = format!("cairn_disk_{name}");
+    let lines = metrics.lines().filter(|line| line.starts_with(&name) && line.contains(labels));
+    lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
 }

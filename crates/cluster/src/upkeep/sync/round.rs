@@ -133,8 +133,11 @@ impl Rounds<'_> {
                     (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
                 }
             };
+            // Each disk starts with those after itself, or all would crowd the same few sources.
+            let later = by_source.split_off(&self.disk.id());
+            let sources = later.into_iter().chain(by_source);
             let mut pulls =
-                futures::stream::iter(by_source).map(pull).buffer_unordered(SOURCES_AT_ONCE);
+                futures::stream::iter(sources).map(pull).buffer_unordered(SOURCES_AT_ONCE);
             while let Some((source, shortfalls)) = pulls.next().await {
                 failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
             }
