@@ -53,9 +53,11 @@ impl Reading {
             ("MB gained", mean(|stats| stats.live_bytes) / 1e6),
             ("MB reclaimed", mean(|stats| stats.moved_bytes) / 1e6),
         ];
+        let percent = |bytes: f64| 100.0 * bytes / world.layout.geometry.disk_bytes as f64;
         let state = format!(
-            "{:.1}% full, {:.0} free extents (least {}), {} partitions moving",
-            100.0 * mean(|stats| stats.live_bytes) / world.layout.geometry.disk_bytes as f64,
+            "{:.1}% full (most {:.1}%), {:.0} free extents (least {}), {} partitions moving",
+            percent(mean(|stats| stats.live_bytes)),
+            percent(stats.iter().map(|stats| stats.live_bytes).max().unwrap_or(0) as f64),
             mean(|stats| stats.free_extents.into()),
             stats.iter().map(|stats| stats.free_extents).min().unwrap_or(0),
             world.map().moving().count(),

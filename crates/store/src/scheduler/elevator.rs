@@ -31,7 +31,7 @@ const GATHER_BYTES: u64 = 2 << 20;
 /// Reading through a gap this short is quicker than seeking over it.
 const GAP_BYTES: u64 = 768 << 10;
 /// How far down each queue to look for neighbours.
-const LOOKAHEAD: usize = 64;
+const LOOKAHEAD: usize = 1024;
 /// Of a long queue of first reads, the disk gets one in so many at once, to sort by what only it
 /// knows. That also lets a device that is slow but parallel show that it is no hard disk.
 const SORTED_SHARE: usize = 4;

@@ -18,7 +18,7 @@ use crate::upkeep::{Host, Question};
 /// How many partitions one round of the bulk lane takes on. Each round costs its sources a pass
 /// over their indexes, but nothing counts until the round is recorded.
 const BULK_PARTITIONS: usize = 64;
-const SOURCES_AT_ONCE: usize = 4;
+const SOURCES_AT_ONCE: usize = 12;
 
 /// Each disk runs two rounds at a time, so that getting its vote back never waits for hours of
 /// rebuilding.
