@@ -41,4 +41,4 @@ of no fsync, which flatters it (with fsync, a trial on a busy machine gave 482 o
 - The runs are short, and the disks nearly empty, so no store was reclaiming space in earnest. Most of `thumbnails` fits in a cache.
 - Latencies from a closed loop mostly show the length of the queue. All three rounds used one seed.
 - The commit that was measured is not quite the one that is marked. At `7aa2128` the test of a 2 GB put failed, as that disk's extents
-  were too small for it; the marked commit has the fix, and a few other small changes that were not timed.
+  were too small for it; the marked commit has the fix, and other changes, mostly to rare paths, that were not timed.

@@ -31,10 +31,24 @@ scenario, and it fails with the rule left out. Fencing, joint quorums and the se
 
 ## What the soak found
 
-No wrong answer, and one failure. Six minutes into the first run on four nodes, the cluster was not whole 120 s after a storm: one disk
+No wrong answer, and one failure. Four minutes into the first run on four nodes, the cluster was not whole 120 s after a storm: one disk
 stayed behind in all of its 192 partitions. We first suspected the sync rounds, and found nothing in them. The storm's last fault had
 slowed a disk of that node a thousandfold. The fault layer did that by sleeping for a multiple of what each request really took, and
 did not wake when the fault was lifted; on that very busy machine, one flush of 130 ms would have stalled the disk for 130 s. We fixed
 the fault layer, gave it a test, and started the same seed again with the soak unchanged. The cause is inferred and not proved: the
 full logs were deleted by mistake, and their last lines say nothing either way.
 
+| Commit | Nodes | Seed | Ran for | Episodes | Answers checked | Wrong | Longest silence with one node faulty |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `68b78f7` | 4 | 101 | 4 minutes, then the failure above | | | 0 | |
+| `68b78f7` | 3 | 101 | 1 hour | 494 | 1,190,374 | 0 | 1.38 s |
+| `9b21b2e` | 4 | 101 | 1 hour | 538 | 1,304,216 | 0 | 2.47 s |
+| `5b97e2c` | 3 | 202 | 25 minutes | 212 | 510,429 | 0 | 1.52 s |
+| `5b97e2c` | 4 | 202 | 25 minutes | 211 | 533,275 | 0 | 1.99 s |
+
+The machine was shared, with a load average mostly between 100 and 300 on 32 cores, so the load fell short of the 500 requests a
+second that it asks for. Three variations of 8 minutes each also passed: one with twice the live data, where puts were now and then
+refused for lack of room, and two with small objects and no pause between requests.
+
+**Not shown.** No hour has been run on code later than these commits. The soak has not been run on the `hdd` profile or with etcd as
+the registry. And 2.47 s is close to the limit of 3 s; we do not know how much of it was the busy machine.
