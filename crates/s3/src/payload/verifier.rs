@@ -1,8 +1,9 @@
 //! Holds a body to all that its request declared. It does no I/O, so any thread can run it.
 
 use bytes::Bytes;
+use fast_md5::Md5;
 use hyper::{HeaderMap, StatusCode};
-use s3s::crypto::{Checksum as _, Md5, Sha256};
+use s3s::crypto::{Checksum as _, Sha256};
 use s3s::header::{CONTENT_MD5, X_AMZ_CONTENT_SHA256, X_AMZ_DECODED_CONTENT_LENGTH};
 use s3s::{S3Error, S3Result, s3_error};
 
@@ -185,5 +186,26 @@ impl Verifier {
 
     fn wrong_length(&self) -> S3Error {
         s3_error!(IncompleteBody, "the body does not have the {} bytes declared", self.size_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Ours is written in assembly, for speed, so it is held to one that is not.
+        #[test]
+        fn the_md5_of_any_pieces_is_that_of_another_library(
+            pieces in vec(vec(any::<u8>(), 0..300), 0..6),
+        ) {
+            let whole = pieces.concat();
+            let mut verifier = Verifier::new(whole.len() as u64);
+            verifier.feed(pieces.into_iter().map(Bytes::from).collect()).unwrap();
+            prop_assert_eq!(verifier.finish().unwrap().md5, s3s::crypto::Md5::checksum(&whole));
+        }
     }
 }
