@@ -7,11 +7,11 @@ mod filter;
 mod guide;
 mod leaf;
 mod load;
+mod memtable;
 mod mirror;
 mod run;
 mod walk;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -19,6 +19,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use self::filter::KeyHash;
 pub use self::leaf::Leaf;
 pub use self::load::{Load, Loaded};
+pub use self::memtable::Memtable;
+use self::memtable::Update;
 pub use self::mirror::{IndexStream, Mirrored, Side, half_bytes};
 #[cfg(test)]
 pub use self::run::LeafSummary;
@@ -50,31 +52,6 @@ pub struct Miss {
     leaf: usize,
     /// The caller is going through the index in order, so the next leaves are needed too.
     in_order: bool,
-}
-
-/// An encoded entry, and the batch that a reader must see durable before it is shown.
-struct Update {
-    value: Box<[u8]>,
-    dependency: Dependency,
-}
-
-/// The updates since a checkpoint.
-#[derive(Default)]
-pub struct Memtable {
-    updates: BTreeMap<Box<[u8]>, Update>,
-    /// Counts overwritten updates too, as replay would have to go through them.
-    bytes: u64,
-}
-
-impl Memtable {
-    pub fn insert(&mut self, key: &[u8], value: Box<[u8]>, dependency: Dependency) {
-        self.bytes += (key.len() + value.len()) as u64;
-        self.updates.insert(key.into(), Update { value, dependency });
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.bytes
-    }
 }
 
 /// The latest that the index has for a key.
@@ -167,8 +144,8 @@ impl Index {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        const UPDATE_OVERHEAD_BYTES: usize = 96;
-        let updates: usize = self.memtables().map(|memtable| memtable.updates.len()).sum();
+        const UPDATE_OVERHEAD_BYTES: usize = 160;
+        let updates: usize = self.memtables().map(Memtable::len).sum();
         let directories: u64 = self.runs.iter().map(|run| run.memory_bytes).sum();
         let memtables = self.unwritten_bytes() + (updates * UPDATE_OVERHEAD_BYTES) as u64;
         self.cache.weight() + directories + memtables
@@ -179,7 +156,7 @@ impl Index {
     }
 
     fn recent(&self, key: &[u8]) -> Option<&Update> {
-        self.memtables().find_map(|memtable| memtable.updates.get(key))
+        self.memtables().find_map(|memtable| memtable.get(key))
     }
 
     fn leaf<'a>(

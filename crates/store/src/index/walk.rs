@@ -3,11 +3,11 @@
 //! Between calls a walk is nothing but the key to go on from, so it keeps no run from being
 //! merged away and no extent from being reset, however slow it is.
 
-use std::collections::btree_map;
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::leaf::LeafCursor;
+use super::memtable::Ascending;
 use super::{Index, Memtable, Miss, Pocket, Run, Update};
 use crate::scheduler::Dependency;
 
@@ -29,7 +29,7 @@ pub enum Stop {
 
 /// Stands on one entry of one layer.
 enum Cursor<'a> {
-    Memtable { key: &'a [u8], update: &'a Update, rest: btree_map::Range<'a, Box<[u8]>, Update> },
+    Memtable { key: &'a [u8], update: &'a Update, rest: Ascending<'a> },
     Run { run: &'a Arc<Run>, leaf: usize, at: LeafCursor },
 }
 
@@ -123,7 +123,7 @@ impl Index {
         match cursor {
             Cursor::Memtable { key, update, rest } => {
                 let Some(next) = rest.next() else { return Ok(false) };
-                (*key, *update) = (next.0, next.1);
+                (*key, *update) = next;
             }
             Cursor::Run { run, leaf, at } => {
                 if !at.advance() {
@@ -142,7 +142,7 @@ impl Index {
 }
 
 fn seek_memtable<'a>(memtable: &'a Memtable, from: &[u8]) -> Option<Cursor<'a>> {
-    let mut rest = memtable.updates.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+    let mut rest = memtable.ascending_from(from);
     let (key, update) = rest.next()?;
     Some(Cursor::Memtable { key, update, rest })
 }
