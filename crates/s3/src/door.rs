@@ -20,9 +20,10 @@ use crate::{Config, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
-/// Takes requests through the guard to `s3s`, and names and counts them.
+/// Takes requests through the guard to their operation, and names and counts them.
 pub struct Door {
     guard: Guard,
+    operations: Operations,
     service: S3Service,
     metrics: Arc<Metrics>,
     /// Starts anywhere, so that ids from different nodes and runs differ.
@@ -36,8 +37,14 @@ impl Door {
         let guard = Guard::new(node.clone(), config.clone(), budget.clone());
         let operations =
             Operations { node, config: config.clone(), budget, metrics: metrics.clone() };
-        let service = S3ServiceBuilder::new(operations).build();
-        Self { guard, service, metrics, next_request_id: AtomicU64::new(rand::random()) }
+        let service = S3ServiceBuilder::new(operations.clone()).build();
+        Self {
+            guard,
+            operations,
+            service,
+            metrics,
+            next_request_id: AtomicU64::new(rand::random()),
+        }
     }
 
     /// Answers a request.
@@ -84,14 +91,22 @@ impl Door {
 
     /// The answer, and whether the request's body was read to its end.
     async fn pass(&self, head: Head, body: Incoming) -> (HttpResponse, bool) {
-        let request = match self.guard.admit(head, body).await {
-            Ok(request) => request,
+        let (operation, request) = match self.guard.admit(head, body).await {
+            Ok(admitted) => admitted,
             Err(error) => return (refusal(error), false),
         };
         let submission = request.extensions().get::<Submission>().cloned();
-        let response = self.service.call(request).await.unwrap_or_else(|error| {
-            refusal(s3s::s3_error!(InternalError, "cannot write the answer: {error:?}"))
-        });
+        let (parts, body) = request.into_parts();
+        let response = match self.operations.answer_directly(operation, &parts).await {
+            Ok(Some(response)) => response,
+            Ok(None) => {
+                let call = Box::pin(self.service.call(Request::from_parts(parts, body)));
+                call.await.unwrap_or_else(|error| {
+                    refusal(s3s::s3_error!(InternalError, "cannot write the answer: {error:?}"))
+                })
+            }
+            Err(error) => refusal(error),
+        };
         (response, submission.is_none_or(|submission| submission.is_read()))
     }
 }

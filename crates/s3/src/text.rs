@@ -58,6 +58,11 @@ pub fn etag(attributes: &Attributes) -> ETag {
     ETag::Strong(text)
 }
 
+/// The same as a header's value.
+pub fn etag_header(attributes: &Attributes) -> HeaderValue {
+    header_value(["\"", etag(attributes).value(), "\""].concat())
+}
+
 /// A stored time, cut to the whole seconds that HTTP dates have, so that listings, heads and
 /// conditions all agree.
 pub fn whole_seconds(time_ms: u64) -> SystemTime {

@@ -131,7 +131,11 @@ impl Guard {
     }
 
     /// Turns a request into one that is safe to give to `s3s`.
-    pub async fn admit(&self, mut head: Head, body: Incoming) -> S3Result<HttpRequest> {
+    pub async fn admit(
+        &self,
+        mut head: Head,
+        body: Incoming,
+    ) -> S3Result<(&'static Operation, HttpRequest)> {
         let chain = self.authenticate(&mut head).await?;
         if head.query.changed || head.host_bucket.is_some() {
             let uri = format!("{}?{}", head.full_path(), head.query.canonical());
@@ -154,7 +158,7 @@ impl Guard {
             let contents = Contents { headers: stored.unwrap_or_default(), payload };
             parts.extensions.insert(Submission(Arc::new(Mutex::new(contents))));
         }
-        Ok(Request::from_parts(parts, body))
+        Ok((operation, Request::from_parts(parts, body)))
     }
 
     /// Checks the signature, and removes it.
@@ -257,7 +261,7 @@ impl Guard {
 
 fn check_range(headers: &HeaderMap) -> S3Result<()> {
     match headers.get(RANGE).map(|value| value.to_str().unwrap_or_default()) {
-        Some(range) if range.contains(',') => {
+        Some(range) if range.contains(',') || headers.get_all(RANGE).iter().count() > 1 => {
             Err(s3_error!(NotImplemented, "ask for one range at a time"))
         }
         Some(range) if Range::parse(range).is_err() => Err(s3_error!(

@@ -2,12 +2,10 @@
 
 use cairn_map::Bucket;
 use futures::{StreamExt, stream};
-use s3s::dto::{
-    DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject,
-    Error, ObjectIdentifier,
-};
+use s3s::dto::{DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Error, ObjectIdentifier};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
+use super::direct::ObjectRequest;
 use super::{Answer, Operations};
 use crate::error::OrS3Error;
 
@@ -17,13 +15,9 @@ const MAX_KEYS_A_BATCH: usize = 1000;
 const DELETES_IN_FLIGHT: usize = 128;
 
 impl Operations {
-    pub(super) async fn delete_object(
-        &self,
-        request: S3Request<DeleteObjectInput>,
-    ) -> Answer<DeleteObjectOutput> {
-        let bucket = self.bucket(&request.input.bucket).await?;
-        self.node.delete(&bucket, &request.input.key).await.or_s3_error()?;
-        Ok(S3Response::new(DeleteObjectOutput::default()))
+    pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<()> {
+        let bucket = self.bucket(request.bucket).await?;
+        self.node.delete(&bucket, &request.key).await.or_s3_error()
     }
 
     pub(super) async fn delete_objects(

@@ -4,6 +4,7 @@ mod buckets;
 mod complete;
 mod conditions;
 mod delete;
+mod direct;
 mod list;
 mod read;
 mod uploads;
@@ -26,7 +27,8 @@ use crate::metrics::Metrics;
 
 type Answer<T> = S3Result<S3Response<T>>;
 
-/// What `s3s` calls. The guard has already refused any input that these do not look at.
+/// What the door and `s3s` call. The guard has already refused any input that these do not look at.
+#[derive(Clone)]
 pub struct Operations {
     pub node: Arc<Node>,
     pub config: Config,
@@ -79,12 +81,8 @@ forward! {
     list_buckets(ListBucketsInput) -> ListBucketsOutput;
     delete_bucket(DeleteBucketInput) -> DeleteBucketOutput;
 
-    get_object(GetObjectInput) -> GetObjectOutput;
-    head_object(HeadObjectInput) -> HeadObjectOutput;
     get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
-    put_object(PutObjectInput) -> PutObjectOutput;
     copy_object(CopyObjectInput) -> CopyObjectOutput;
-    delete_object(DeleteObjectInput) -> DeleteObjectOutput;
     delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
     list_objects(ListObjectsInput) -> ListObjectsOutput;
     list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output;

@@ -7,15 +7,14 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
+use hyper::http::request::Parts;
 use hyper::{HeaderMap, Uri};
-use s3s::dto::{
-    GetObjectInput, GetObjectOutput, GetObjectTaggingInput, GetObjectTaggingOutput,
-    HeadObjectInput, HeadObjectOutput, Range,
-};
+use s3s::dto::{GetObjectTaggingInput, GetObjectTaggingOutput, Range};
 use s3s::header::X_AMZ_CHECKSUM_MODE;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{self, Verdict};
+use super::direct::ObjectRequest;
 use super::{Answer, Operations, allows_stale};
 use crate::error::OrS3Error;
 use crate::metadata::{ObjectRecord, Record, STANDARD_HEADERS};
@@ -27,32 +26,26 @@ const DEFAULT_CONTENT_TYPE: HeaderValue = HeaderValue::from_static("binary/octet
 impl Operations {
     pub(super) async fn get_object(
         &self,
-        request: S3Request<GetObjectInput>,
-    ) -> Answer<GetObjectOutput> {
-        let S3Request { input, headers, uri, .. } = &request;
-        let bucket = self.bucket(&input.bucket).await?;
-        let mut range = input.range;
-        let mut object = self.open(&bucket, &input.key, to_read(range), headers).await?;
+        request: ObjectRequest<'_>,
+    ) -> S3Result<(HeaderMap, s3s::Body)> {
+        let ObjectRequest { bucket, key, parts: Parts { headers, uri, .. } } = request;
+        let bucket = self.bucket(bucket).await?;
+        let mut range = range_in(headers);
+        let mut object = self.open(&bucket, &key, to_read(range), headers).await?;
         if range.is_some() && !conditions::range_stands(headers, &object.info.attributes) {
             range = None;
-            object = self.open(&bucket, &input.key, ByteRange::ALL, headers).await?;
+            object = self.open(&bucket, &key, ByteRange::ALL, headers).await?;
         }
-        let description = describe(&object, range, headers, uri)?;
-        let body = Some(self.send(object).await?.into());
-        Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, description))
+        Ok((describe(&object, range, headers, uri)?, self.send(object).await?))
     }
 
-    pub(super) async fn head_object(
-        &self,
-        request: S3Request<HeadObjectInput>,
-    ) -> Answer<HeadObjectOutput> {
-        let S3Request { input, headers, uri, .. } = &request;
-        let bucket = self.bucket(&input.bucket).await?;
-        let object = self.open(&bucket, &input.key, ByteRange::Nothing, headers).await?;
-        let range =
-            input.range.filter(|_| conditions::range_stands(headers, &object.info.attributes));
-        let description = describe(&object, range, headers, uri)?;
-        Ok(S3Response::with_headers(HeadObjectOutput::default(), description))
+    pub(super) async fn head_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
+        let ObjectRequest { bucket, key, parts: Parts { headers, uri, .. } } = request;
+        let bucket = self.bucket(bucket).await?;
+        let object = self.open(&bucket, &key, ByteRange::Nothing, headers).await?;
+        let range = range_in(headers)
+            .filter(|_| conditions::range_stands(headers, &object.info.attributes));
+        describe(&object, range, headers, uri)
     }
 
     /// Tags cannot be set, so there are none. The AWS CLI 2 asks before it copies a large object.
@@ -103,6 +96,11 @@ pub fn pieces(body: Body) -> impl Stream<Item = S3Result<Bytes>> {
     })
 }
 
+/// The guard has refused one that is malformed.
+fn range_in(headers: &HeaderMap) -> Option<Range> {
+    Range::parse(text::header(headers, header::RANGE)?).ok()
+}
+
 fn to_read(range: Option<Range>) -> ByteRange {
     match range {
         None => ByteRange::ALL,
@@ -122,9 +120,8 @@ fn describe(
     let (size_bytes, attributes) = (object.info.size_bytes, &object.info.attributes);
     let record = ObjectRecord::decode(&object.metadata)?;
     let mut headers = HeaderMap::with_capacity(12);
-    let etag = text::etag(attributes).to_http_header().map_err(S3Error::internal_error)?;
     let modified = httpdate::fmt_http_date(text::whole_seconds(attributes.modified_ms));
-    headers.insert(header::ETAG, etag);
+    headers.insert(header::ETAG, text::etag_header(attributes));
     headers.insert(header::LAST_MODIFIED, text::header_value(modified));
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.insert(header::CONTENT_TYPE, DEFAULT_CONTENT_TYPE);

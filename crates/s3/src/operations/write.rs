@@ -6,10 +6,12 @@ use bytes::Bytes;
 use cairn_cluster::{ByteRange, ObjectInfo, Put};
 use futures::StreamExt;
 use hyper::HeaderMap;
+use hyper::header::ETAG;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{self, Verdict};
+use super::direct::ObjectRequest;
 use super::uploads::{Upload, part_number};
 use super::{Answer, Operations, read, submission};
 use crate::checksum::{self, Algorithm, Checksum, checksum_fields};
@@ -46,15 +48,14 @@ impl Stored {
 }
 
 impl Operations {
-    pub(super) async fn put_object(
-        &self,
-        request: S3Request<PutObjectInput>,
-    ) -> Answer<PutObjectOutput> {
-        let PutObjectInput { bucket, key, .. } = &request.input;
-        let mut contents = submission(&request.extensions).open();
+    pub(super) async fn put_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
+        let ObjectRequest { bucket, key, parts } = request;
+        let mut contents = submission(&parts.extensions).open();
         let headers = mem::take(&mut contents.headers);
-        let stored = self.store_object(bucket, key, contents.payload(), headers).await?;
-        Ok(stored.answer(PutObjectOutput { e_tag: stored.etag(), ..Default::default() }))
+        let stored = self.store_object(bucket, &key, contents.payload(), headers).await?;
+        let mut headers = stored.answer(()).headers;
+        headers.insert(ETAG, text::etag_header(&stored.info.attributes));
+        Ok(headers)
     }
 
     pub(super) async fn upload_part(

@@ -1,0 +1,63 @@
+//! The operations that nearly all requests are for, which go round `s3s`.
+//!
+//! They have no XML. All that `s3s` would do is fill in a struct with dozens of fields that the
+//! guard has already refused.
+
+use std::borrow::Cow;
+
+use hyper::StatusCode;
+use hyper::http::request::Parts;
+use percent_encoding::percent_decode_str;
+use s3s::path::{check_bucket_name, check_key};
+use s3s::{Body, HttpResponse, S3Result, s3_error};
+
+use super::Operations;
+use crate::guard::Operation;
+
+/// An admitted request for one object.
+pub struct ObjectRequest<'a> {
+    pub bucket: &'a str,
+    pub key: Cow<'a, str>,
+    pub parts: &'a Parts,
+}
+
+impl<'a> ObjectRequest<'a> {
+    fn new(parts: &'a Parts) -> S3Result<Self> {
+        let names = parts.uri.path().strip_prefix('/').and_then(|path| path.split_once('/'));
+        let (bucket, key) = names.ok_or_else(|| s3_error!(InvalidURI))?;
+        let key = percent_decode_str(key).decode_utf8().map_err(|_| s3_error!(InvalidURI))?;
+        if !check_bucket_name(bucket) {
+            Err(s3_error!(InvalidBucketName))
+        } else if !check_key(&key) {
+            Err(s3_error!(KeyTooLongError))
+        } else {
+            Ok(Self { bucket, key, parts })
+        }
+    }
+}
+
+impl Operations {
+    /// `None` if the operation is one that is left to `s3s`.
+    pub async fn answer_directly(
+        &self,
+        operation: &Operation,
+        parts: &Parts,
+    ) -> S3Result<Option<HttpResponse>> {
+        let request = || ObjectRequest::new(parts);
+        let mut response = HttpResponse::new(Body::empty());
+        match operation.name {
+            "GetObject" => {
+                (*response.headers_mut(), *response.body_mut()) =
+                    self.get_object(request()?).await?;
+            }
+            "HeadObject" => *response.headers_mut() = self.head_object(request()?).await?,
+            "PutObject" => *response.headers_mut() = self.put_object(request()?).await?,
+            "DeleteObject" => {
+                self.delete_object(request()?).await?;
+                *response.status_mut() = StatusCode::NO_CONTENT;
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some(response))
+    }
+}
