@@ -25,6 +25,9 @@ use crate::{ByteRange, Error, Instant, Node};
 /// How many windows are asked for before they are needed.
 const READ_AHEAD: usize = 2;
 
+/// How many more for a client that takes them faster than they come.
+const FURTHER_AHEAD: usize = 6;
+
 /// A stream of an object's bytes. It holds a few windows at most, however slowly it is read.
 pub struct Body {
     node: Arc<Node>,
@@ -51,6 +54,8 @@ struct Source {
     flights: VecDeque<MaybeDone<BoxFuture<'static, Response>>>,
     /// What follows `flights`.
     unasked: Range<u64>,
+    /// The memory for each flight beyond [`READ_AHEAD`].
+    further: Vec<Share>,
 }
 
 impl Body {
@@ -138,6 +143,10 @@ impl Body {
 
     async fn fetch(&mut self) -> Result<(), Refusal> {
         let timeout = self.node.config.call_timeout(self.priority == Priority::Background);
+        if let Some(source) = self.source.as_mut().filter(|_| self.priority == Priority::Foreground)
+        {
+            source.keep_up();
+        }
         if self.unread.end > self.node.config.window_bytes {
             self.hold_elsewhere();
         }
@@ -297,11 +306,31 @@ impl Source {
         lease: LeaseId,
         unasked: Range<u64>,
     ) -> Self {
-        Self { node: node.clone(), route, seat, lease, flights: VecDeque::new(), unasked }
+        Self {
+            node: node.clone(),
+            route,
+            seat,
+            lease,
+            flights: VecDeque::new(),
+            unasked,
+            further: Vec::new(),
+        }
+    }
+
+    /// Reads one window further ahead if the next has not come, and the node has memory to spare.
+    fn keep_up(&mut self) {
+        let Node { transfers, config, .. } = &*self.node;
+        if matches!(self.flights.front(), Some(MaybeDone::Future(_)))
+            && !self.unasked.is_empty()
+            && self.further.len() < FURTHER_AHEAD
+            && transfers.used() < config.transfer_bytes / 16
+        {
+            self.further.extend(transfers.take(config.window_bytes));
+        }
     }
 
     fn read_ahead(&mut self, context: &mut Context<'_>) {
-        while self.flights.len() < READ_AHEAD && !self.unasked.is_empty() {
+        while self.flights.len() < READ_AHEAD + self.further.len() && !self.unasked.is_empty() {
             let range = self.node.config.first_window(&self.unasked);
             self.unasked.start = range.end;
             let read = self.node.ask(&self.route, self.seat, Op::Read { lease: self.lease, range });

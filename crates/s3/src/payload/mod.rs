@@ -26,7 +26,7 @@ use crate::checksum::Algorithm;
 const INLINE_BYTES: u64 = 128 * 1024;
 
 /// How much is gathered for one trip to a hashing thread, and for how long at most.
-const BATCH_BYTES: usize = 256 * 1024;
+const BATCH_BYTES: usize = 512 * 1024;
 const BATCH_TIME: Duration = Duration::from_secs(1);
 
 /// Less than this is no progress, or a byte now and then would hold an upload open for ever.
