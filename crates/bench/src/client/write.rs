@@ -1,5 +1,10 @@
 //! Puts, whole and in parts, and deletes.
 
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+
 use super::sign::escape;
 use super::{Cause, Client, Failure, Payload, Request, element, refusal};
 use crate::object::Value;
@@ -8,7 +13,7 @@ use crate::object::Value;
 #[derive(Clone, Copy, Debug)]
 pub enum Upload {
     Whole,
-    InParts { part_bytes: u64 },
+    InParts { part_bytes: u64, at_once: usize },
 }
 
 impl Client {
@@ -20,8 +25,8 @@ impl Client {
                 self.call(Request { payload, ..Request::new("PUT", Some(key)) }).await.map(drop)
             }
             // Boxed, or its large state would be carried by every request.
-            Upload::InParts { part_bytes } => {
-                Box::pin(self.put_in_parts(key, value, part_bytes)).await
+            Upload::InParts { part_bytes, at_once } => {
+                Box::pin(self.put_in_parts(key, value, part_bytes, at_once)).await
             }
         }
     }
@@ -35,6 +40,7 @@ impl Client {
         key: u64,
         value: Value,
         part_bytes: u64,
+        at_once: usize,
     ) -> Result<(), Failure> {
         let create = Request { query: "uploads=", ..Request::new("POST", Some(key)) };
         let (_, created) =
@@ -42,8 +48,15 @@ impl Client {
         let id = element(&created, "UploadId").ok_or(Cause::Malformed("no upload id"));
         let query = &format!("uploadId={}", escape(id.map_err(Failure::unsent)?));
 
-        let result = match self.upload_parts(key, value, part_bytes, query).await {
-            Ok(parts) => self.complete(key, query, &parts).await,
+        let mut helpers: Vec<_> = (1..at_once).map(|_| Self::new(&self.setup, self.node)).collect();
+        let unsent = &Mutex::new((1..).zip((0..value.size_bytes).step_by(part_bytes as usize)));
+        let senders = helpers.iter_mut().chain([&mut *self]);
+        let sent = senders.map(|sender| sender.upload_parts(key, value, part_bytes, query, unsent));
+        let result = match join_all(sent).await.into_iter().collect::<Result<Vec<_>, _>>() {
+            Ok(lists) => {
+                let parts: BTreeMap<_, _> = lists.into_iter().flatten().collect();
+                self.complete(key, query, &parts.into_values().collect::<String>()).await
+            }
             Err(failure) => Err(Failure::unsent(failure.cause)),
         };
         if result.is_err() {
@@ -53,22 +66,27 @@ impl Client {
         result
     }
 
-    /// Returns the parts' list, as completing needs it.
+    /// Sends parts, each a number and an offset, until none is left. Returns them as completing
+    /// lists them.
     async fn upload_parts(
         &mut self,
         key: u64,
         value: Value,
         part_bytes: u64,
         upload: &str,
-    ) -> Result<String, Failure> {
+        unsent: &Mutex<impl Iterator<Item = (u32, u64)>>,
+    ) -> Result<Vec<(u32, String)>, Failure> {
         let body = self.setup.namespace.body(key, value);
-        let mut parts = String::new();
-        for (number, start) in (1..).zip((0..value.size_bytes).step_by(part_bytes as usize)) {
+        let mut parts = Vec::new();
+        let next = || unsent.lock().next();
+        while let Some((number, start)) = next() {
             let query = &format!("partNumber={number}&{upload}");
             let payload = Payload::Object(body, start..value.size_bytes.min(start + part_bytes));
             let request = Request { query, payload, ..Request::new("PUT", Some(key)) };
             let etag = self.call(request).await?.0.etag.ok_or(Cause::Malformed("no ETag"))?;
-            parts += &format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>");
+            let listed =
+                format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>");
+            parts.push((number, listed));
         }
         Ok(parts)
     }

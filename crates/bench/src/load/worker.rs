@@ -10,7 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::measure::{Kind, Measurements, Sample, Success, Window};
 use super::population::Population;
-use super::workload::{Choice, Sampler, upload_for};
+use super::workload::{Choice, Sampler};
 use crate::client::{Client, Failure, Seen, Setup, outcome};
 use crate::history::{Action, Clock, Operation, Recorder};
 use crate::object::Value;
@@ -135,7 +135,7 @@ impl Worker {
     ) -> Result<Success, Failure> {
         let size_bytes = self.run.sampler.size_bytes(&mut *self.random.borrow_mut());
         let (value, start) = (Value { generation, size_bytes }, Instant::now());
-        let result = client.put(key, value, upload_for(size_bytes)).await;
+        let result = client.put(key, value, self.run.sampler.upload_for(size_bytes)).await;
         self.record(client, key, start, Action::Put(value.id(), outcome(&result)));
         result.map(|()| Success { size_bytes, first_byte: None })
     }

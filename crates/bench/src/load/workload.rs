@@ -33,6 +33,9 @@ pub struct Workload {
     /// Send this percentage of all gets to one key
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     hot_key: u32,
+    /// How many parts of one upload are sent at a time, each on a connection of its own
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    parts_at_once: u8,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -120,6 +123,9 @@ impl Workload {
         if self.hot_key > 0 {
             parts.push(format!("{}% of gets on one key", self.hot_key));
         }
+        if self.parts_at_once > 1 {
+            parts.push(format!("{} parts at once", self.parts_at_once));
+        }
         parts.join(", ")
     }
 }
@@ -157,13 +163,14 @@ impl Sampler {
         };
         self.workload.size.unwrap_or(class).draw(random)
     }
-}
 
-pub fn upload_for(size_bytes: u64) -> Upload {
-    if size_bytes < 2 * PART_BYTES {
-        Upload::Whole
-    } else {
-        Upload::InParts { part_bytes: PART_BYTES }
+    /// How an object of this size is sent.
+    pub fn upload_for(&self, size_bytes: u64) -> Upload {
+        if size_bytes < 2 * PART_BYTES {
+            Upload::Whole
+        } else {
+            Upload::InParts { part_bytes: PART_BYTES, at_once: self.workload.parts_at_once.into() }
+        }
     }
 }
 

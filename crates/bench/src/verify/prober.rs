@@ -158,7 +158,9 @@ impl Prober {
         let result = match probe {
             Probe::Delete => client.delete(key.id).await,
             Probe::Multipart => {
-                client.put(key.id, value, Upload::InParts { part_bytes: PART_BYTES }).await
+                client
+                    .put(key.id, value, Upload::InParts { part_bytes: PART_BYTES, at_once: 1 })
+                    .await
             }
             _ => client.put(key.id, value, Upload::Whole).await,
         };
