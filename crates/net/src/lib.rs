@@ -15,6 +15,7 @@ mod frame;
 mod link;
 mod message;
 mod server;
+pub mod shards;
 mod timing;
 
 pub use client::{CallError, Client, Lane, Peer};

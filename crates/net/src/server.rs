@@ -118,14 +118,17 @@ impl<H: Handler> Service<H> {
         let mut connections = JoinSet::new();
         loop {
             let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
-            match listener.accept().await {
-                Ok((socket, from)) => {
+            match listener.accept().await.and_then(crate::shards::deal) {
+                Ok((socket, from, shard)) => {
                     let service = self.clone();
-                    connections.spawn(async move {
-                        if let Err(error) = service.serve(socket, turn).await {
-                            tracing::debug!("closed the connection from {from}: {error}");
-                        }
-                    });
+                    connections.spawn_on(
+                        async move {
+                            if let Err(error) = service.serve(socket, turn).await {
+                                tracing::debug!("closed the connection from {from}: {error}");
+                            }
+                        },
+                        &shard,
+                    );
                 }
                 Err(error) => {
                     tracing::warn!("cannot accept a connection from a peer: {error}");
