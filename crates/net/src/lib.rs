@@ -15,7 +15,6 @@ mod frame;
 mod link;
 mod message;
 mod server;
-pub mod shards;
 mod timing;
 
 pub use client::{CallError, Client, Lane, Peer};

@@ -118,17 +118,14 @@ impl<H: Handler> Service<H> {
         let mut connections = JoinSet::new();
         loop {
             let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
-            match listener.accept().await.and_then(crate::shards::deal) {
-                Ok((socket, from, shard)) => {
+            match listener.accept().await {
+                Ok((socket, from)) => {
                     let service = self.clone();
-                    connections.spawn_on(
-                        async move {
-                            if let Err(error) = service.serve(socket, turn).await {
-                                tracing::debug!("closed the connection from {from}: {error}");
-                            }
-                        },
-                        &shard,
-                    );
+                    connections.spawn(async move {
+                        if let Err(error) = service.serve(socket, turn).await {
+                            tracing::debug!("closed the connection from {from}: {error}");
+                        }
+                    });
                 }
                 Err(error) => {
                     tracing::warn!("cannot accept a connection from a peer: {error}");

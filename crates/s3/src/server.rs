@@ -60,10 +60,10 @@ impl Server {
                     stoppers.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
                 }
                 accepted = self.accept(&listener), if has_room => match accepted {
-                    Ok((socket, _, shard)) => {
+                    Ok(socket) => {
                         let (stopper, stopped) = oneshot::channel();
                         let task = converse(socket, self.door.clone(), self.http(), stopped);
-                        stoppers.insert(connections.spawn_on(task, &shard).id(), stopper);
+                        stoppers.insert(connections.spawn(task).id(), stopper);
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection; check `ulimit -n`");
@@ -78,12 +78,12 @@ impl Server {
         connections.shutdown().await;
     }
 
-    async fn accept(&self, listener: &TcpListener) -> io::Result<cairn_net::shards::Dealt> {
-        let (socket, from) = listener.accept().await?;
+    async fn accept(&self, listener: &TcpListener) -> io::Result<TcpStream> {
+        let (socket, _) = listener.accept().await?;
         socket.set_nodelay(true)?;
         // The kernel then drops a client that stops reading, at no cost to those that do not.
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(self.config.stall_timeout()))?;
-        cairn_net::shards::deal((socket, from))
+        Ok(socket)
     }
 
     fn http(&self) -> http1::Builder {

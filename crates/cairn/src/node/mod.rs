@@ -120,14 +120,6 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     let stop = system::stop_signal()?.shared();
     let (credentials, token) = (config.credentials()?, config.admin_token()?);
     let client = Client::new(credentials.clone(), config.listen.source(), Timing::default());
-    if std::env::var_os("CAIRN_SHARDS").is_some() {
-        let (credentials, source) = (credentials.clone(), config.listen.source());
-        let count = tokio::runtime::Handle::current().metrics().num_workers();
-        cairn_net::shards::start(count, move || {
-            let client = Client::new(credentials.clone(), source, Timing::default());
-            transport::OWN_CLIENT.with(|own| drop(own.set(client)));
-        })?;
-    }
     let registry = config.registry.connect(&client, config.listen.source())?;
     let daemon = Arc::new(Daemon {
         config,

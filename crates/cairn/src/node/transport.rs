@@ -8,11 +8,6 @@ use cairn_map::NodeId;
 use cairn_net::{Client, Message, Peer, Responder};
 use futures::future::BoxFuture;
 
-thread_local! {
-    /// A shard's own connections to its peers.
-    pub static OWN_CLIENT: std::cell::OnceCell<Client> = const { std::cell::OnceCell::new() };
-}
-
 pub struct Network {
     client: Client,
     /// Its map has the addresses. Weak, since the node holds its transport.
@@ -31,8 +26,7 @@ impl Network {
 
     pub fn peer(&self, id: NodeId) -> Option<Peer> {
         let map = self.node.get()?.upgrade()?.map();
-        let address = map.node(id)?.address.parse().ok()?;
-        Some(OWN_CLIENT.with(|own| own.get().unwrap_or(&self.client).peer(address)))
+        Some(self.client.peer(map.node(id)?.address.parse().ok()?))
     }
 }
 
