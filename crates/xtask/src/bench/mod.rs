@@ -4,6 +4,7 @@ mod hard_disks;
 mod overload;
 mod report;
 mod rig;
+mod ssd;
 mod tails;
 
 use std::path::PathBuf;
@@ -21,6 +22,10 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("hdd-killed-node", hard_disks::killed_node),
     ("hdd-rebuild", hard_disks::rebuild),
     ("hdd-full", hard_disks::full),
+    ("thumbnails", ssd::thumbnails),
+    ("archive", ssd::archive),
+    ("large-object", ssd::large_object),
+    ("idle", ssd::idle),
     ("killed-node", tails::killed_node),
     ("paused-node", tails::paused_node),
     ("slow-disk", tails::slow_disk),
