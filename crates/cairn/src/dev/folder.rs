@@ -110,7 +110,7 @@ impl DevFolder {
             .set("disks", (1..=memory.disks).map(|disk| format!("disk{disk}")).collect::<Vec<_>>());
         // The nodes share the machine, and would only get in each other's way with a thread a core.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        draft.set("threads", cores.div_ceil(memory.nodes.into()).max(2) as i64);
+        draft.set("threads", (cores / usize::from(memory.nodes)).max(2) as i64);
         draft.listen(address(number).into(), args.port);
         if memory.etcd.is_empty() {
             draft.set(
