@@ -95,6 +95,10 @@ impl Caller {
         matches!(*self.state.lock(), State::Down { .. })
     }
 
+    pub(crate) fn is_crowded(&self) -> bool {
+        WINDOW_BYTES - self.window.available_permits() > Message::default().window_bytes()
+    }
+
     pub(crate) async fn call(self: &Arc<Self>, request: Message) -> Result<Message, CallError> {
         if request.is_too_large() {
             return Err(CallError::TooLarge);

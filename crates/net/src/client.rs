@@ -51,6 +51,11 @@ impl Client {
         Self { dialer, peers: Arc::default() }
     }
 
+    /// A client that dials in the same way, but has connections of its own.
+    pub fn sibling(&self) -> Self {
+        Self { dialer: self.dialer.clone(), peers: Arc::default() }
+    }
+
     /// The peer that listens at `address`. Nothing is dialed before the first call.
     pub fn peer(&self, address: SocketAddr) -> Peer {
         if let Some(peer) = self.peers.read().get(&address) {
@@ -80,6 +85,11 @@ impl Peer {
             Lane::Small => self.small.call(request).await,
             Lane::Bulk => self.bulk.call(request).await,
         }
+    }
+
+    /// Whether a bulk call would wait behind more than one short request.
+    pub fn is_crowded(&self) -> bool {
+        self.bulk.is_crowded()
     }
 
     /// Whether the peer refused the last dial or fell silent, so that calls fail at once.

@@ -1,5 +1,6 @@
 //! The node port: the cluster's calls, over `cairn_net`.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
 
@@ -10,13 +11,16 @@ use futures::future::BoxFuture;
 
 pub struct Network {
     client: Client,
+    /// One thread at each end encrypts all that a connection carries, which limits it to about a
+    /// gigabyte a second. These take the bulk calls that `client` is too busy for.
+    spares: [Client; 2],
     /// Its map has the addresses. Weak, since the node holds its transport.
     node: OnceLock<Weak<Node>>,
 }
 
 impl Network {
     pub fn new(client: Client) -> Self {
-        Self { client, node: OnceLock::new() }
+        Self { spares: std::array::from_fn(|_| client.sibling()), client, node: OnceLock::new() }
     }
 
     /// Until this is called, nobody can be reached.
@@ -25,8 +29,18 @@ impl Network {
     }
 
     pub fn peer(&self, id: NodeId) -> Option<Peer> {
-        let map = self.node.get()?.upgrade()?.map();
-        Some(self.client.peer(map.node(id)?.address.parse().ok()?))
+        Some(self.client.peer(self.address(id)?))
+    }
+
+    fn peer_for_bulk(&self, id: NodeId) -> Option<Peer> {
+        let address = self.address(id)?;
+        let mut peers = [&self.client].into_iter().chain(&self.spares).map(|it| it.peer(address));
+        let any = rand::random_range(0..=self.spares.len());
+        peers.clone().find(|peer| !peer.is_crowded()).or_else(|| peers.nth(any))
+    }
+
+    fn address(&self, id: NodeId) -> Option<SocketAddr> {
+        self.node.get()?.upgrade()?.map().node(id)?.address.parse().ok()
     }
 }
 
@@ -37,10 +51,9 @@ impl Transport for Network {
         lane: Lane,
         request: Frame,
     ) -> BoxFuture<'static, Result<Frame, Unreachable>> {
-        let peer = self.peer(to);
-        let lane = match lane {
-            Lane::Small => cairn_net::Lane::Small,
-            Lane::Bulk => cairn_net::Lane::Bulk,
+        let (peer, lane) = match lane {
+            Lane::Small => (self.peer(to), cairn_net::Lane::Small),
+            Lane::Bulk => (self.peer_for_bulk(to), cairn_net::Lane::Bulk),
         };
         Box::pin(async move {
             let reply = peer.ok_or(Unreachable)?.call(lane, message(request)).await;
