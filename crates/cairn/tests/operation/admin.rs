@@ -22,7 +22,7 @@ fn only_health_and_metrics_are_open_to_all() {
         body(request.content_type("application/json").send(r#"{"command": "scrub"}"#))
     };
     let nearly = format!("Bearer {}", &token[1..]);
-    for path in ["/v1/commands", "/v1/status", "/", "/health/../v1/status"] {
+    for path in ["/v1/commands", "/v1/status", "/elsewhere", "/health/../v1/status"] {
         for authorization in ["", "Bearer ", &nearly, token] {
             assert!(ask(path, authorization).unwrap_err().starts_with("401"));
         }
