@@ -52,20 +52,35 @@ objects, 10,000 runs repaired 1,249, passed on 102 losses and voided 7 failed pu
 | 4 | Seeds 2099, 6928 | With every node restarted within its first second and the registry lost, the map was rebuilt from before the first placement. | That placement is saved at once. Runs now also wait for it: the moment before remains open. |
 | 5 | The scene with no room to rebuild | The planner held the bytes of objects against whole devices, so it saw room that the stores did not have. Rebuilds filled the survivors, and overwrites were refused. | It goes by the share of its own capacity that each store reports. |
 | 6 | The scene of three parts, one seed in 24 | Told by one replica that the epoch had passed, a request went on waiting for the other two. With one of them silent it failed at its deadline. | It starts over at once. |
+| 7 | Seed 47398: a tombstone that never went | A joining disk took a write before any node had saved the map that seated it. A registry rebuilt from the nodes knew nothing of the move, so the key was never forgotten. | A joining disk saves the map before it takes a write. (That fix had been made meanwhile, for another reason.) |
+| 8 | Seed 53975: a rebuild that never ended | On a hard disk kept busy by retries, a round's reads all timed out, were served all the same, and were asked for again. | Background reads get ten times as long. With that alone, the same run heals. It has no scene. |
 
 Bug 6 gives no wrong answer, and random runs allow any request to fail, so they could never have found it. That is why there is now a
 test in which one node is faulty and no request through another may fail. With the fix taken out it fails on one seed of 300.
 
 What those who wrote the data path found with the same seeds is in [reading-without-a-leader.md](reading-without-a-leader.md).
 
-About half of the failing seeds were the simulator's own mistakes. It began the finale with puts still in flight. It restored backups that
+Many failing seeds were the simulator's own mistakes. It began the finale with puts still in flight. It restored backups that
 were ahead of the log. It granted an excuse up to 400 ms late. Its operator went home before latent rot came to light, and did not add back a
 disk that had been declared lost.
 
+## A hundred thousand seeds
+
+Seeds 1 to 100,000, on 16 threads, with debug assertions on.
+
+| Campaign | Result |
+|---|---|
+| First | 3 violations: bugs 7 and 8, and an acceptance of survivors that the simulator had failed to note. |
+| Second, stopped at 62,160 | 3 violations, all the simulator's. In reckless runs every copy of a part was destroyed, and its upload, begun under a clock that was ahead, did not expire in time. |
+| Third | **100,000 runs, 395,527 crashes, 0 violations**, in 9.5 minutes (49 ms of processor time a run). The checker gave up on the history of 49 keys. |
+
+Each campaign ran on later code than the one before, so the same seeds were different runs. The first two found something in about one run of
+25,000, so more seeds may well find more.
+
 ## Seeds do not keep
 
-Of ten seeds that failed before one rebase, none failed after it, with the bugs still there: any change to timing gives a seed another run. They
-are kept as a test, but what guards against each bug is its scene.
+Of ten seeds that failed before one rebase, none failed after it, though the next hunt met the same failures on other seeds: any change to timing gives a seed another run. They
+are kept as a test, but what guards against a bug is its scene, and bugs 4 and 8 have none.
 
 ## Not covered
 
