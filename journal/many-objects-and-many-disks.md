@@ -1,0 +1,65 @@
+# Many objects, and many disks
+
+Processor times here are from the `dev` profile on a machine with a load of 90 to 220 on 32 cores. Old and new ran at the same time.
+
+## Finding a key's leaf
+
+[Loading 45 million objects](what-a-store-costs.md#the-index) spent half its processor time on the lookup before each put. That searched
+every run's directory by halves, and each step followed a pointer to a key that was an allocation of its own.
+
+I weighed three ways out, by reasoning alone, and built the last.
+
+- **One filter for each run** needs no search. But it changes the disk format, and a merge must size it before knowing how many keys survive.
+- **The first eight bytes of each key, packed.** Ours begin with ten bytes that name the bucket, and users' names share long beginnings too.
+- **A static B-tree of eight-byte heads**, each taken from after what all keys under its node share (`index/guide.rs`). It is built in
+  memory when a run is complete, and costs 9 bytes a leaf, or under 0.1 an object.
+
+`store-bench huge-index --objects N`, whole run. "Searching" is the profile's samples in key comparisons, filters and the guide, so it
+includes the comparisons of the memtable and of merges.
+
+| Objects | User seconds: old | new | Searching: old | new | Loaded a second: old | new |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 million | 21.9 | 19.4 | 4.7 | 3.8 | 66,600 | 67,000 |
+| 10 million | 306 | 221 | 104 | 66 | 26,600 | 38,000 |
+| 10 million, again | 323 | 227 | 88 | 53 | 28,900 | 40,300 |
+
+So ten million objects take 28 to 30% less. Merges fall differently in each run: in the first pair the new code ended with 9 runs against 4 and
+had written a tenth less, and in the second with 3 against 4, having written the same.
+
+**The aim was a cost that does not depend on size, and that is missed.** Searching takes 2.9 µs an operation at one million and 5.2 to 6.4
+at ten (it was 3.6, and 8.5 to 10.1). Time in the filters rose by two thirds, I suppose because they now take the cache miss on the leaf's
+summary that the search used to. What is left is a few misses for each run, one after another. Next I would pack a run's filters into
+one array, a cache line to a key, and fetch them for all runs at once.
+
+The same runs bear on the target that 50 million objects be within 25% as fast as one million. One disk, with a tenth of its index cached, at
+ten million against one: gets 56 to 58%, new puts 55 to 76%, overwrites 55 to 87%. Those are wall-clock rates on a busy machine, but they
+do not suggest that it is met. **No cluster has been run with 50 million objects.**
+
+## 150 nodes in the simulator
+
+`cairn-sim large`, seeds 0 to 3: a disk, a node, a zone of 15 nodes, and a power cut everywhere. All four ended whole with linearizable
+histories (13,047 puts, 12,228 deletes and 14,580 gets, the finale's included), in 134 s of processor time.
+
+At first seed 0 was stuck, in the script: it failed a disk and polled for any trouble, and saw none. It now waits until the disk has
+lost its seats, which is stricter, and that passed with no change to the system. So the trouble must have come and gone between two polls.
+
+## How fast a disk is rebuilt
+
+13.6 TB in four hours is 944 MB/s. **That was not shown.** I scaled down to 150 nodes of *one* hard disk of 4 GiB, a fifth full, with default
+settings and so about 160 partitions on each, and killed one:
+
+    cargo run --release --example hard_disks -- --nodes 150 --disks 1 --workload archive --objects 200000 \
+        --rebuild-after-seconds 1 --kill-in 2 --phase 35x5 --phase 35x5
+
+| Objects | Load | Rebuilt | Rate | p99 of first byte and put, ms |
+|---|---|---|---|---|
+| `archive` | a quarter of the peak | 834 MB in 1.97 s | 423 MB/s | 20, 54 |
+| all 300 KiB | a quarter of the peak | 777 MB in 1.74 s | 446 MB/s | 23, 59 |
+| all 300 KiB | the peak, begun with cold caches | not finished after 14 s | | over 1,000 for 8 s; 3,587 requests failed |
+
+I guessed that one partition with a huge object held up the first run. The second, with equal objects, shows that it was not that. A
+target has only 5 MB to fetch here, so the time of the slowest round, with its changes of the map, may be most of what is measured; and
+every disk is both a source and a target, where among 1,800 few would be. Over the whole rebuild the average disk spent only about 0.2 s
+on it, nearly all seeking. Filling just the failing disk's partitions, many times deeper, would tell a fixed delay from a low rate.
+
+The third run mixes two troubles, and says more about the other one: at the peak, hard disks cannot do without their caches.
