@@ -116,10 +116,10 @@ async fn the_controller_keeps_etcd_from_filling_up() {
     for _ in 0..3 {
         registry.campaign(NodeId(1), DEADLINE).await.unwrap();
     }
-    // Three bounds, the snapshot's blob, three deltas, one loser's blob and the lease.
+    // Three bounds, the snapshot's blob, three deltas, the two pieces of one loser's blob and the lease.
     eventually("etcd's history to go", || {
         let keys = gauge(&etcd, "etcd_debugging_mvcc_keys_total");
-        if keys <= 9.0 { Ok(()) } else { Err(format!("{keys} keys are left")) }
+        if keys <= 10.0 { Ok(()) } else { Err(format!("{keys} keys are left")) }
     });
     assert_eq!(registry.read(None).await.unwrap().snapshot, Some(snapshot(head)));
 }

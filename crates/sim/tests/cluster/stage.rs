@@ -138,10 +138,14 @@ impl Stage {
         })
     }
 
-    /// Holds back the changes to the map of one kind that `from` proposes.
+    /// Holds back the changes to the map of one kind that `from` proposes, itself or through the
+    /// controller.
     pub fn hold_change(&self, from: NodeId, kind: &'static str) -> Hold {
         self.network.hold(move |message: &Message| {
-            message.from == from && message.to == REGISTRY && (message.text)().contains(kind)
+            let proposes = |text: String| {
+                (message.to == REGISTRY || text.starts_with("Propose")) && text.contains(kind)
+            };
+            message.from == from && proposes((message.text)())
         })
     }
 
