@@ -55,6 +55,7 @@ settings and so about 160 partitions on each, and killed one:
 |---|---|---|---|---|
 | `archive` | a quarter of the peak | 834 MB in 1.97 s | 423 MB/s | 20, 54 |
 | all 300 KiB | a quarter of the peak | 777 MB in 1.74 s | 446 MB/s | 23, 59 |
+| the same, once rebuilds drew on more sources at once | a quarter of the peak | 777 MB in 1.63 s | 476 MB/s | 23, 53 |
 | all 300 KiB | the peak, begun with cold caches | not finished after 14 s | | over 1,000 for 8 s; 3,587 requests failed |
 
 I guessed that one partition with a huge object held up the first run. The second, with equal objects, shows that it was not that. A
@@ -62,4 +63,4 @@ target has only 5 MB to fetch here, so the time of the slowest round, with its c
 every disk is both a source and a target, where among 1,800 few would be. Over the whole rebuild the average disk spent only about 0.2 s
 on it, nearly all seeking. Filling just the failing disk's partitions, many times deeper, would tell a fixed delay from a low rate.
 
-The third run mixes two troubles, and says more about the other one: at the peak, hard disks cannot do without their caches.
+The last run mixes two troubles, and says more about the other one: at the peak, hard disks cannot do without their caches.

@@ -88,6 +88,7 @@ new key 0.01, thanks to the filters. A scan and an audit agreed with what was pu
 minutes, at 22,600 puts a second against 54,000 for 5 million. Half of that CPU is the lookup before
 each put, which searches every run's directory, through keys that are each their own allocation,
 before it can consult a filter. One filter for each run, or packed directories, should remove most of it.
+[A packed directory removed about 40%](many-objects-and-many-disks.md#finding-a-keys-leaf) at ten million.
 
 ## Large puts
 
