@@ -4,6 +4,7 @@
 //! `coordinator/get` → `coordinator/inquiry` → `replica/read`. `docs/replication.md` says why each
 //! step is there.
 
+mod admission;
 mod api;
 mod backoff;
 mod budget;

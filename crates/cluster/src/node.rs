@@ -11,6 +11,7 @@ use cairn_store::Handle;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
+use crate::admission::Admission;
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::coordinator::Absentees;
@@ -30,6 +31,7 @@ pub struct Node {
     pub(crate) health: Health,
     pub(crate) counters: Counters,
     pub(crate) transfers: Budget,
+    pub(crate) admission: Admission,
     pub(crate) absentees: Absentees,
     pub(crate) follower: Arc<Follower>,
     /// Who answers questions about upkeep.
@@ -49,6 +51,7 @@ impl Node {
             health: Health::new(),
             counters: Counters::default(),
             transfers: Budget::new(config.transfer_bytes),
+            admission: Admission::new(),
             absentees: Absentees::default(),
             follower,
             host: OnceLock::new(),

@@ -16,12 +16,13 @@ use crate::budget::Budget;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
-use crate::{Config, text};
+use crate::{Config, overload, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
 /// Takes requests through the guard to their operation, and names and counts them.
 pub struct Door {
+    node: Arc<Node>,
     guard: Guard,
     operations: Operations,
     service: S3Service,
@@ -35,10 +36,15 @@ impl Door {
     pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
         let budget = Budget::new(config.upload_memory_mib);
         let guard = Guard::new(node.clone(), config.clone(), budget.clone());
-        let operations =
-            Operations { node, config: config.clone(), budget, metrics: metrics.clone() };
+        let operations = Operations {
+            node: node.clone(),
+            config: config.clone(),
+            budget,
+            metrics: metrics.clone(),
+        };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
+            node,
             guard,
             operations,
             service,
@@ -51,6 +57,12 @@ impl Door {
     pub async fn answer(&self, request: Request<Incoming>) -> HttpResponse {
         let began = Instant::now();
         let id = format!("{:016X}", self.next_request_id.fetch_add(1, Ordering::Relaxed));
+        if !overload::admits(&self.node, request.method()) {
+            self.metrics.turned_away.inc();
+            let mut response = overload::turn_away(request, &id).await;
+            response.headers_mut().insert(REQUEST_ID, text::header_value(id));
+            return response;
+        }
         let (parts, body) = request.into_parts();
         let has_body = !body.is_end_stream();
         let expects_continue = parts.headers.contains_key(EXPECT);

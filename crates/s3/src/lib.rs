@@ -22,6 +22,7 @@ mod guard;
 mod metadata;
 mod metrics;
 mod operations;
+mod overload;
 mod payload;
 mod server;
 mod text;

@@ -20,6 +20,7 @@ pub struct Metrics {
     /// In the order of [`OPERATIONS`], and then one for requests that named none.
     by_operation: Vec<Series>,
     pub connections: Gauge,
+    pub turned_away: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
 }
@@ -46,6 +47,7 @@ impl Metrics {
         let metrics = Self {
             by_operation: by_operation.collect(),
             connections: Gauge::default(),
+            turned_away: Counter::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
         };
@@ -54,6 +56,8 @@ impl Metrics {
         let help = "Time from the head of a request to the head of its answer";
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
         registry.register("connections", "Open connections", metrics.connections.clone());
+        let help = "Requests answered SlowDown unread, which are not among the others";
+        registry.register("turned_away", help, metrics.turned_away.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());
         registry.register_with_unit(
             "received",

@@ -38,6 +38,7 @@ impl Node {
             step: 0,
         };
         let mut attempts = Attempts::new(self, self.config.copy_timeout(size_bytes));
+        let place = self.admission.commits.join(self.now());
         loop {
             let calls = Calls::new(self, attempts.route(key, Access::Write).await?);
             let mut commit = Commit {
@@ -49,7 +50,10 @@ impl Node {
                 verdict: Verdict::default(),
             };
             match commit.run(&content).await {
-                Ok(()) => return Ok(version),
+                Ok(()) => {
+                    place.served(self.now());
+                    return Ok(version);
+                }
                 Err(refusal) => attempts.recover(refusal).await?,
             }
         }
