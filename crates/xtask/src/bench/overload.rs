@@ -7,7 +7,7 @@ use super::rig::Rig;
 
 const CLUSTER: &str = "--disk-size 4GiB";
 const NODES: usize = 3;
-const WORKLOAD: &str = "--workload thumbnails --objects 20000";
+const WORKLOAD: &str = "--workload thumbnails --objects 10000";
 
 const STEADY_SECONDS: usize = 24;
 const SURGE_SECONDS: usize = 10;

@@ -1,6 +1,6 @@
 //! The slowest requests while something fails, at half of peak, for clients of the other nodes.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
@@ -17,6 +17,9 @@ const VICTIM: usize = 3;
 
 /// The run is this long before the fault, twice this with it, and as long again after it.
 const CALM: Duration = Duration::from_secs(5);
+
+/// Each of six disks takes in some 250 MB, which at 10 MB/s is 25 s.
+const REBUILD_SECONDS: f64 = 30.0;
 
 pub fn killed_node(rig: &Rig) -> Result<Vec<Verdict>> {
     through_fault(&rig.cluster(CLUSTER)?, |cluster| cluster.signal(VICTIM, Signal::KILL))
@@ -43,12 +46,24 @@ pub fn slow_disk(rig: &Rig) -> Result<Vec<Verdict>> {
 pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
     let cluster = rig.cluster(&format!("{CLUSTER} --set cluster.rebuild_after=2s"))?;
     cluster.measure("--workload archive --objects 6000 --warmup 0s --duration 1s")?;
-    let mut verdicts = through_fault(&cluster, |cluster| cluster.signal(VICTIM, Signal::KILL))?;
+    let mut seconds = 0.0;
+    let mut verdicts = through_fault(&cluster, |cluster| {
+        cluster.signal(VICTIM, Signal::KILL)?;
+        let killed = Instant::now();
+        while seconds <= REBUILD_SECONDS && partitions_on_victim(cluster)? > 0 {
+            std::thread::sleep(Duration::from_secs(1));
+            seconds = killed.elapsed().as_secs_f64();
+        }
+        Ok(())
+    })?;
+    verdicts.push(Verdict::at_most("seconds until rebuilt", seconds, REBUILD_SECONDS));
+    Ok(verdicts)
+}
+
+fn partitions_on_victim(cluster: &Cluster) -> Result<u64> {
     let status = cluster.admin("status")?;
     let disks = status["nodes"][VICTIM]["disks"].as_array().context("no disks in the status")?;
-    let left = disks.iter().filter_map(|disk| disk["partitions"].as_f64()).sum();
-    verdicts.push(Verdict::at_most("partitions not yet rebuilt at the end", left, 0.0));
-    Ok(verdicts)
+    Ok(disks.iter().filter_map(|disk| disk["partitions"].as_u64()).sum())
 }
 
 fn through_fault(
