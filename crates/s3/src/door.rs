@@ -16,13 +16,15 @@ use crate::budget::Budget;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
-use crate::{Config, overload, text};
+use crate::overload::{self, Turnstile};
+use crate::{Config, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
 /// Takes requests through the guard to their operation, and names and counts them.
 pub struct Door {
     node: Arc<Node>,
+    turnstile: Turnstile,
     guard: Guard,
     operations: Operations,
     service: S3Service,
@@ -45,6 +47,7 @@ impl Door {
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
             node,
+            turnstile: Turnstile::new(),
             guard,
             operations,
             service,
@@ -59,6 +62,7 @@ impl Door {
         let id = format!("{:016X}", self.next_request_id.fetch_add(1, Ordering::Relaxed));
         if !overload::admits(&self.node, request.method()) {
             self.metrics.turned_away.inc();
+            self.turnstile.pass().await;
             let mut response = overload::turn_away(request, &id).await;
             response.headers_mut().insert(REQUEST_ID, text::header_value(id));
             return response;

@@ -9,6 +9,10 @@ use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, CONTENT_TYPE, EXPECT, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use s3s::HttpResponse;
+use tokio::sync::Semaphore;
+
+const REFUSALS_AT_ONCE: usize = 8;
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 /// Up to this size, reading a body to discard it costs less than the client's next connection.
 const DISCARDED_BYTES: u64 = 1 << 20;
@@ -16,6 +20,24 @@ const DISCARD_TIME: Duration = Duration::from_secs(1);
 
 pub fn admits(node: &Node, method: &Method) -> bool {
     if method.is_safe() { node.admits_read() } else { node.admits_write() }
+}
+
+/// Lets refusals use the processor time that admitted requests leave over.
+///
+/// A refusal costs a sixth as much as a small request, so answering every one at once would starve
+/// the rest. Instead a few at a time go once round the scheduler's queue. That takes microseconds
+/// when disks are what is short, and holds clients back when processors are.
+pub struct Turnstile(Semaphore);
+
+impl Turnstile {
+    pub fn new() -> Self {
+        Self(Semaphore::new(std::env::var("KK").map_or(REFUSALS_AT_ONCE, |k| k.parse().unwrap())))
+    }
+
+    pub async fn pass(&self) {
+        let _turn = tokio::time::timeout(LONGEST_HOLD, self.0.acquire()).await;
+        tokio::task::yield_now().await;
+    }
 }
 
 /// `503 SlowDown`. The request has had no effect.

@@ -89,7 +89,13 @@ impl Driver {
     }
 
     /// Requests arrive at random, `rate` a second, whether or not the store keeps up.
-    pub fn open_loop(&self, window: Window, rate: f64, connections: usize) -> Result<()> {
+    pub fn open_loop(
+        &self,
+        window: Window,
+        rate: f64,
+        connections: usize,
+        patience: Duration,
+    ) -> Result<()> {
         let nodes = self.run.setup.target.nodes.len();
         let mean_gap_seconds = self.threads as f64 / rate;
         self.on_every_thread(2, Some(window), async |thread, worker| {
@@ -103,7 +109,7 @@ impl Driver {
                     break;
                 }
                 alarm.sleep_until(intended).await?;
-                spawn_local(Rc::clone(pool).operate(Rc::clone(&worker), intended));
+                spawn_local(Rc::clone(pool).operate(Rc::clone(&worker), intended, patience));
                 tokio::task::coop::consume_budget().await;
             }
             Ok(())
@@ -179,9 +185,9 @@ impl Pool {
         Self { node, idle: RefCell::default(), permits: Semaphore::new(connections) }
     }
 
-    async fn operate(self: Rc<Self>, worker: Rc<Worker>, intended: Instant) {
+    async fn operate(self: Rc<Self>, worker: Rc<Worker>, intended: Instant, patience: Duration) {
         let setup = &worker.run.setup;
-        let deadline = (intended + setup.timeout).into();
+        let deadline = (intended + patience).into();
         let Ok(_permit) = tokio::time::timeout_at(deadline, self.permits.acquire()).await else {
             let result = Err(Failure::unsent(Cause::Backlog));
             return worker.note(Sample {

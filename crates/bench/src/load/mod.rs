@@ -49,6 +49,9 @@ pub struct BenchArgs {
     /// The most connections that the open loop uses; further requests wait for one
     #[arg(long, default_value = "2048")]
     connections: NonZeroUsize,
+    /// A request fails, unsent, when it has waited this long for a connection [default: --timeout]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    patience: Option<Duration>,
     /// Threads for the load [default: one a core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -123,7 +126,12 @@ fn run(args: &BenchArgs) -> Result<Report> {
     let (loaded, (server_core_seconds, load_core_seconds)) = std::thread::scope(|scope| {
         let watcher = scope.spawn(|| watch(run, window));
         let loaded = match args.rate {
-            Some(rate) => driver.open_loop(window, rate.into(), args.connections.get()),
+            Some(rate) => driver.open_loop(
+                window,
+                rate.into(),
+                args.connections.get(),
+                args.patience.unwrap_or(args.timeout),
+            ),
             None => driver.closed_loop(window),
         };
         (loaded, watcher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))

@@ -30,7 +30,8 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("paused-node", tails::paused_node),
     ("slow-disk", tails::slow_disk),
     ("rebuild", tails::rebuild),
-    ("overload", overload::overload),
+    ("overload", overload::on_flash),
+    ("overload-hdd", overload::on_hard_disks),
     ("hot-key", overload::hot_key),
 ];
 

@@ -3,25 +3,36 @@
 use anyhow::{Result, ensure};
 
 use super::Verdict;
-use super::rig::Rig;
+use super::rig::{Cluster, Rig};
 
 const CLUSTER: &str = "--disk-size 4GiB";
 const NODES: usize = 3;
 const WORKLOAD: &str = "--workload thumbnails --objects 10000";
 
-const STEADY_SECONDS: usize = 24;
+const STEADY_SECONDS: usize = 28;
 const SURGE_SECONDS: usize = 10;
 
 /// The defaults for the cache, for bodies in transfer and for bodies being checked.
 const BUDGET_MIB: f64 = 256.0 + 1024.0 + 1024.0;
 
+/// Processors are what is short.
+pub fn on_flash(rig: &Rig) -> Result<Vec<Verdict>> {
+    surge(&rig.cluster(CLUSTER)?, WORKLOAD)
+}
+
+/// Seeks are what is short.
+pub fn on_hard_disks(rig: &Rig) -> Result<Vec<Verdict>> {
+    let options = format!("{CLUSTER} --disks 4 --disk-profile hdd --cache-size 4MiB");
+    surge(&rig.cluster(&options)?, "--workload archive --objects 2000")
+}
+
 /// Steady clients ask for half of peak throughout. For a while, others add five times as much.
-pub fn overload(rig: &Rig) -> Result<Vec<Verdict>> {
-    let cluster = rig.cluster(CLUSTER)?;
-    let peak = cluster.peak(WORKLOAD)?;
+/// Clients give up on a request that they cannot even send, or the surge would outlast itself.
+fn surge(cluster: &Cluster, workload: &str) -> Result<Vec<Verdict>> {
+    let peak = cluster.peak(workload)?;
     let offer = |share: f64, seconds| {
-        let pace = format!("--rate {:.0} --connections 6144", share * peak);
-        cluster.load(&format!("{WORKLOAD} {pace} --warmup 0s --duration {seconds}s"))
+        let pace = format!("--rate {:.0} --connections 6144 --patience 100ms", share * peak);
+        cluster.load(&format!("{workload} {pace} --warmup 0s --duration {seconds}s"))
     };
     let steady = offer(0.5, STEADY_SECONDS)?;
     let surge = offer(2.5, SURGE_SECONDS)?;
@@ -41,8 +52,11 @@ pub fn overload(rig: &Rig) -> Result<Vec<Verdict>> {
     Ok(vec![
         Verdict::at_least(&format!("served, % of {peak:.0} ops/s"), 100.0 * served / peak, 80.0),
         Verdict::at_most("failures other than SlowDown", not_told, 0.0),
-        // Without refusals, requests wait for seconds.
-        Verdict::at_most("median get, ms", surge.figure("/latency_ms/get_first_byte/p50"), 100.0),
+        Verdict::at_most(
+            "p99 of served gets, ms",
+            surge.figure("/latency_ms/get_first_byte/p99"),
+            1000.0,
+        ),
         Verdict::at_most("a node's memory, MiB", memory_mib, BUDGET_MIB),
         Verdict::at_most("failures from a second after", afterwards, 0.0),
     ])
