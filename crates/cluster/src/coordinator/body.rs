@@ -27,6 +27,9 @@ const READ_AHEAD: usize = 2;
 
 /// How many more for a client that takes them faster than they come.
 const FURTHER_AHEAD: usize = 6;
+/// How long a source is waited for when no other will do. On an overloaded hard disk later windows
+/// wait for seconds, and a stream that is cut has to be asked for again from its start.
+const LAST_RESORT_TIMEOUTS: u32 = 4;
 
 /// A stream of an object's bytes. It holds a few windows at most, however slowly it is read.
 pub struct Body {
@@ -117,7 +120,9 @@ impl Body {
 
     /// The next bytes, or `None` at the end. After an error the rest cannot be had.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        self.fill().await?;
+        self.fill().await.inspect_err(|refusal| {
+            tracing::warn!("a get of {:?} is cut short: {refusal:?}", self.key);
+        })?;
         Ok(self.ready.pop_front().map(|block| block.bytes().clone()))
     }
 
@@ -165,7 +170,7 @@ impl Body {
             if self.resume().await.is_ok() {
                 return Ok(());
             }
-            answer = self.await_source(timeout).await;
+            answer = self.await_source(timeout * LAST_RESORT_TIMEOUTS).await;
         }
         if let Some(Ok(Reply::Window(window))) = answer {
             self.append(window);
