@@ -31,7 +31,7 @@ pub struct Turnstile(Semaphore);
 
 impl Turnstile {
     pub fn new() -> Self {
-        Self(Semaphore::new(std::env::var("KK").map_or(REFUSALS_AT_ONCE, |k| k.parse().unwrap())))
+        Self(Semaphore::new(REFUSALS_AT_ONCE))
     }
 
     pub async fn pass(&self) {
@@ -69,4 +69,28 @@ async fn discard(mut body: Incoming) -> bool {
         hyper::Result::Ok(())
     };
     is_small && matches!(tokio::time::timeout(DISCARD_TIME, read).await, Ok(Ok(())))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn admitted_work_does_not_wait_for_a_crowd_to_be_refused() {
+        let (turnstile, refused) = (Arc::new(Turnstile::new()), Arc::new(AtomicUsize::new(0)));
+        let mut crowd = tokio::task::JoinSet::new();
+        for _ in 0..2000 {
+            let (turnstile, refused) = (turnstile.clone(), refused.clone());
+            crowd.spawn(async move {
+                turnstile.pass().await;
+                refused.fetch_add(1, Relaxed);
+            });
+        }
+        let admitted = tokio::spawn(async move { refused.load(Relaxed) });
+        assert!(admitted.await.unwrap() < 1000);
+        assert_eq!(crowd.join_all().await.len(), 2000);
+    }
 }
