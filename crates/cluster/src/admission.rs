@@ -19,11 +19,6 @@ const COMMIT_TARGET: Duration = Duration::from_millis(100);
 /// few clients that wait for their answers slow down by themselves.
 const ALWAYS_ADMITTED: u64 = 256;
 
-/// Background work yields long before clients are refused: to a line this long, whose wait is one
-/// part in so many of the target.
-const QUEUEING_LENGTH: u64 = 32;
-const QUEUEING_SHARE: u64 = 5;
-
 const TICK: Duration = Duration::from_millis(100);
 
 /// Longer than writes wait for a node that has just fallen silent.
@@ -60,7 +55,6 @@ pub(crate) struct Line {
     target: Duration,
     length: AtomicU64,
     limit: AtomicU64,
-    mean_wait_us: AtomicU64,
     /// These three are of the present tick.
     served: AtomicU64,
     waited_us: AtomicU64,
@@ -82,7 +76,6 @@ impl Line {
             target,
             length: AtomicU64::new(0),
             limit: AtomicU64::new(UNLIMITED),
-            mean_wait_us: AtomicU64::new(0),
             served: AtomicU64::new(0),
             waited_us: AtomicU64::new(0),
             refused: AtomicBool::new(false),
@@ -94,12 +87,6 @@ impl Line {
     pub fn join(&self, now: Instant) -> Place<'_> {
         self.length.fetch_add(1, Relaxed);
         Place { line: self, joined: now }
-    }
-
-    /// Whether requests are beginning to wait for one another.
-    pub fn is_queueing(&self) -> bool {
-        self.length.load(Relaxed) > QUEUEING_LENGTH
-            && self.mean_wait_us.load(Relaxed) > self.target.as_micros() as u64 / QUEUEING_SHARE
     }
 
     fn has_room(&self) -> bool {
@@ -119,13 +106,11 @@ impl Line {
             return;
         }
         let (served, waited_us) = (self.served.swap(0, Relaxed), self.waited_us.swap(0, Relaxed));
-        let mean_wait_us = waited_us / served.max(1);
-        self.mean_wait_us.store(mean_wait_us, Relaxed);
         let target_us = self.target.as_micros() as u64;
         let fitting = (served * target_us / (now_us - began_us)).max(ALWAYS_ADMITTED);
         let long = self.refused.swap(false, Relaxed) || self.length.load(Relaxed) > fitting;
         // Requests for keys that have no quorum make a line long too, but hold nobody up.
-        let slow = mean_wait_us > target_us / 2;
+        let slow = waited_us > served * target_us / 2;
 
         let mut pressure = self.pressure.lock();
         *pressure = match long && slow {
@@ -197,7 +182,6 @@ mod tests {
             let (mut counter, offered) = (Counter::new(&line), 3 * capacity as u32);
             counter.run(2500, offered, capacity);
             assert_eq!(counter.run(2000, offered, capacity).0, 2000 * capacity);
-            assert!(line.is_queueing());
             assert!(counter.queue.len() <= 256.max(26 * capacity), "{}", counter.queue.len());
             assert_eq!(counter.run(1000, capacity as u32 / 2 + 1, capacity).1, 0);
         }
@@ -225,6 +209,5 @@ mod tests {
         let line = Line::new(READ_TARGET);
         let _stuck: Vec<_> = (0..10_000).map(|_| line.join(Instant::default())).collect();
         assert_eq!(Counter::new(&line).run(5000, 10, 20).1, 0);
-        assert!(!line.is_queueing());
     }
 }

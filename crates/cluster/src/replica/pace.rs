@@ -38,7 +38,6 @@ pub(crate) struct Pace {
 struct Allowance {
     bytes_per_second: u64,
     adjusted_at: Instant,
-    spent_bytes: u64,
     /// By [`Way`].
     spent_until: [Instant; 2],
 }
@@ -56,10 +55,6 @@ impl Pace {
 
     /// Waits for the turn of a copy of `bytes`.
     pub async fn admit(&self, node: &Node, way: Way, bytes: u64) {
-        // On flash it is processors that copies take from clients, and no disk sees that.
-        if node.admission.inquiries.is_queueing() {
-            self.note(true);
-        }
         let wait = self.spend(way, bytes, node.now(), &node.config);
         if wait >= SHORTEST_WAIT {
             node.env.runtime.sleep(wait).await;
@@ -78,21 +73,16 @@ impl Pace {
         let fresh = Allowance {
             bytes_per_second: MAX_BYTES_PER_SECOND,
             adjusted_at: now,
-            spent_bytes: 0,
             spent_until: [now; 2],
         };
-        let Allowance { bytes_per_second: rate, adjusted_at, spent_bytes, spent_until } =
+        let Allowance { bytes_per_second: rate, adjusted_at, spent_until } =
             allowance.get_or_insert(fresh);
         if now - *adjusted_at >= ADJUST_EVERY {
-            // Halving an allowance that was not used up would change nothing.
-            let used = (*spent_bytes as f64 / (now - *adjusted_at).as_secs_f64()) as u64;
-            (*adjusted_at, *spent_bytes) = (now, 0);
+            *adjusted_at = now;
             let (all, slow) = (self.requests.swap(0, Relaxed), self.slow_requests.swap(0, Relaxed));
-            let wanted =
-                if slow > all / TOLERATED { used.min(*rate) / 2 } else { *rate + *rate / 4 };
+            let wanted = if slow > all / TOLERATED { *rate / 2 } else { *rate + *rate / 4 };
             *rate = wanted.min(MAX_BYTES_PER_SECOND).max(config.min_copy_bytes_per_second);
         }
-        *spent_bytes += bytes + OVERHEAD_BYTES;
         let spent_until = &mut spent_until[way as usize];
         let start = now.max(*spent_until);
         *spent_until =
