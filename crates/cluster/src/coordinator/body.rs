@@ -170,7 +170,9 @@ impl Body {
             if self.resume().await.is_ok() {
                 return Ok(());
             }
-            answer = self.await_source(timeout * LAST_RESORT_TIMEOUTS).await;
+            answer = self
+                .await_source(timeout.max(self.node.config.quorum_timeout * LAST_RESORT_TIMEOUTS))
+                .await;
         }
         if let Some(Ok(Reply::Window(window))) = answer {
             self.append(window);
