@@ -1,0 +1,66 @@
+# Refusing without starving
+
+**The problem.** Every queue had a bound, but the bounds were on memory: 128 MiB for a disk is thousands of calls. So an
+overloaded cluster would keep its clients waiting for seconds and refuse nobody. It should say `SlowDown` early, keep 80% of
+its peak at three times the load, and never refuse when it is merely running on a slow machine.
+
+## What to measure
+
+By reasoning alone:
+
+| Signal | Why not, or why |
+|---|---|
+| A fixed number of requests at a time | Right for one machine only: hard disks and flash differ a hundredfold. |
+| Latency of whole requests | A slow client with a large body looks like overload. |
+| The scheduler's lag | Sees processors, and not disks. |
+| Requests waiting, against the pace of answers | Long whenever anything is short. But requests for a partition without a quorum make it long too, so the ones that succeed must be slow as well. **Chosen.** |
+
+Commits have a line of their own, because writes wait when the registry is down and reads must not be refused for that.
+
+## The first design collapsed
+
+It refused at once, before the signature, from a ready-made answer (commit FIRST). I took a refusal to be nearly free.
+Three nodes on three cores of a very busy machine, `thumbnails`, 6,144 connections, one run each:
+
+| Refusals | Peak, ops/s | Served at three times that | |
+|---|--:|--:|--:|
+| at once | 11,567 | 2,889 | 25% |
+| 64 at a time | 13,360 | 7,706 | 58% |
+| 8 at a time | 11,731 | 10,296 | 88% |
+
+A served request cost 190 µs of processor time, and a refusal about 33. The profile was flat: 45% kernel, and the rest
+mostly `hyper` and the allocator, so there was nothing to trim. Worse, a refusal needs one trip through the scheduler's queue and
+an admitted request several, so every refusal got through and real work had the leftovers. With two refusals for each success,
+80% needs a refusal to cost under an eleventh of a request.
+
+So refusals now pass a turnstile, a few at a time, each holding its turn for one trip through the scheduler's queue. That needs
+no measurement of the processors: the trip is short when they are idle and long when they are not. The price is that when
+processors are what is short, a refusal is held for up to a second, and a client with few connections finds none free.
+
+On a quiet machine: three nodes on 16 cores, peaks of 45,000 to 52,000 ops/s, a surge of 6 s, designs taking turns in one build
+(release without LTO, from before the work on the hot path). A request that finds no free connection in 100 ms is *unsent*.
+
+| Refusals | Served, % of peak | `SlowDown`, thousands | Unsent, thousands | p99 of served gets, ms | Largest node, MiB |
+|---|--:|--:|--:|--:|--:|
+| none | 55, 61, 62 | 0 | 656, 698, 699 | 1,483, 1,319, 1,253 | 413 |
+| at once | 47 | 687 | 91 | 684 | 412 |
+| 64 at a time | 67 | 234 | 405 | 713 | 368 |
+| **8 at a time** | 74, 72, 73 | 95, 100, 87 | 508, 579, 625 | 778, 643, 672 | 374 |
+
+With 8, no request failed from a second after the surge. **The target of 80% is missed**, and so is "early": most of the excess is
+held back rather than told. Processors bind. I had expected a cluster that refuses nothing to keep its peak, and it loses 40%, probably
+to 12,000 connections' buffers and to hedges; I did not profile that. Next I would refuse below `hyper`, straight from the socket's
+bytes, and stop hedging while a line is limited. The figures for hard disks below are nearer to how Cairn is meant to be used.
+
+## On hard disks
+
+Twelve disks on the `hdd` profile with `archive`, one run on the busy machine: 102% of a peak of 2,788 ops/s was served, and the
+largest node took 1,227 MiB. Refusals were over two seconds after the surge. Of the surge's 69,000 requests, 6,259 found no free
+connection, nearly all in the seconds in which throughput dipped too, and served gets had a p99 of 1.6 s to the first byte.
+
+That run also cut 58 gets in the middle of their bodies. Later windows of large objects yield to first bytes, gets were taking up to
+22 s, and a stream gave its last source 5 s. It now gives it 20, and logs why when it is cut. That the limit was the cause is inferred, not shown.
+
+## One hot key
+
+With half of all gets going to one key, throughput was 105% of 51,328 ops/s (quiet machine, one run). Nothing needed changing.
