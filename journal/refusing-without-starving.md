@@ -19,7 +19,7 @@ Commits have a line of their own, because writes wait when the registry is down 
 
 ## The first design collapsed
 
-It refused at once, before the signature, from a ready-made answer (commit FIRST). I took a refusal to be nearly free.
+It refused at once, before the signature, from a ready-made answer (commit f9e21a6). I took a refusal to be nearly free.
 Three nodes on three cores of a very busy machine, `thumbnails`, 6,144 connections, one run each:
 
 | Refusals | Peak, ops/s | Served at three times that | |
@@ -50,7 +50,8 @@ On a quiet machine: three nodes on 16 cores, peaks of 45,000 to 52,000 ops/s, a 
 With 8, no request failed from a second after the surge. **The target of 80% is missed**, and so is "early": most of the excess is
 held back rather than told. Processors bind. I had expected a cluster that refuses nothing to keep its peak, and it loses 40%, probably
 to 12,000 connections' buffers and to hedges; I did not profile that. Next I would refuse below `hyper`, straight from the socket's
-bytes, and stop hedging while a line is limited. The figures for hard disks below are nearer to how Cairn is meant to be used.
+bytes, and stop hedging while a line is limited. After the work on the hot path, one run on the busy machine
+served 17,826 ops/s against a peak of 16,742, which noise will have flattered. The figures for hard disks below are nearer to how Cairn is meant to be used.
 
 ## On hard disks
 

@@ -22,7 +22,7 @@ Copies are paced by each disk's own latency, which on flash may not see a queue 
 so halving it takes most of a second to have any effect.
 
 I tried having copies also yield when more than 32 inquiries were waiting 5 ms on average, and halving the rate actually used (commit
-PACE). On a busy machine the worst second's get p99 was 999 ms with it, and 303 and 1,180 ms in two runs without: noise. On the quiet
+91cd059). On a busy machine the worst second's get p99 was 999 ms with it, and 303 and 1,180 ms in two runs without: noise. On the quiet
 one it missed, as above, and there was no run without it to compare. So it was taken out again.
 
 Next I would profile the first seconds of a rebuild, as the index passes and comparisons are not paced at all, and start the allowance
