@@ -12,6 +12,9 @@ use super::{Host, NodeReport, OperationError};
 use crate::follower::Standing;
 use crate::message::{Refusal, Reply, Request};
 
+/// The answer has up to 2 KiB for each.
+const FEW_ROOTS: usize = 8;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     /// Whether a disk serves. Gives [`Answer::Done`].
@@ -49,7 +52,12 @@ pub(crate) enum Answer {
 impl Question {
     /// Whether it, or its answer, may be large.
     pub fn is_bulky(&self) -> bool {
-        matches!(self, Self::Compare { .. } | Self::ListRecent { .. } | Self::List { .. })
+        match self {
+            // In a large cluster two disks share a partition or two. To compare those on the
+            // connection that the probe made saves a second one to nearly every node.
+            Self::Compare { roots, .. } => roots.len() > FEW_ROOTS,
+            _ => matches!(self, Self::ListRecent { .. } | Self::List { .. }),
+        }
     }
 }
 

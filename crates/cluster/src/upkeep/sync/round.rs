@@ -53,7 +53,7 @@ impl Host {
         let mut backoff = self.upkeep.backoff();
         loop {
             let map = self.node.map();
-            let (epoch, openings) = (map.epoch(), rounds.latest_opening(&map));
+            let epoch = map.epoch();
             if rounds.errands(&map, |_| true).is_empty() {
                 drop(map);
                 disk.lacks_room.lock()[lane as usize] = false;
@@ -64,6 +64,7 @@ impl Host {
             } else if rounds.run(&map).await.is_some() {
                 backoff = self.upkeep.backoff();
             } else {
+                let openings = rounds.latest_opening(&map);
                 let peer_opened =
                     self.follower().until(|map| rounds.latest_opening(map) > openings);
                 self.node.env.runtime.within(backoff.next_delay(), peer_opened).await;
