@@ -10,6 +10,7 @@ mod reduce;
 mod search;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::fmt;
 
@@ -89,6 +90,7 @@ pub fn check(history: &[Operation]) -> Result<(), Violation> {
                 Verdict::Illegal => {
                     return Err(Violation::NotLinearizable(search::witness(stretch, &essentials)));
                 }
+                Verdict::Undecided if zones::passes(stretch) => {}
                 Verdict::Undecided => undecided = Err(Violation::Undecided { key: of_key[0].key }),
             }
         }

@@ -135,4 +135,15 @@ proptest! {
         let expected = unreduced_verdict(&history) == Verdict::Linearizable;
         prop_assert_eq!(check(&history).is_ok(), expected);
     }
+
+    #[test]
+    fn zones_pass_no_more_than_the_search_and_as_much_where_they_apply(
+        mut history in nearly_linearizable(),
+    ) {
+        history.sort_by_key(|operation| operation.start);
+        let passes = |history: &[Operation]| zones::passes(&reduce::essentials(history));
+        prop_assert!(!passes(&history) || check(&history).is_ok());
+        history.retain(|it| matches!(it.action, Action::Put(..) | Action::Get(Some(_))));
+        prop_assert_eq!(passes(&history), check(&history).is_ok());
+    }
 }
