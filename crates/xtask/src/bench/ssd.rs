@@ -14,8 +14,9 @@ use super::rig::{Cluster, Rig};
 const CLOSED_LOOP: &str = "--clients 256 --warmup 2s --duration 10s";
 const PER_CORE: &str = "/operations_per_server_core_second";
 
-/// One disk a node, so that none is fuller than the rest.
-const SMALL_DISKS: &str = "--disks 1 --disk-size 2GiB";
+/// One disk a node, so that none is fuller than the rest. On a smaller one, the luck of
+/// `archive`'s sizes is enough to fill it.
+const SMALL_DISKS: &str = "--disks 1 --disk-size 4GiB";
 
 struct Workload {
     name: &'static str,
@@ -33,7 +34,7 @@ pub fn thumbnails(rig: &Rig) -> Result<Vec<Verdict>> {
         name: "thumbnails",
         objects: 20_000,
         tenth_cache: "9MiB",
-        full_objects: 132_000,
+        full_objects: 264_000,
         least_rate: 15.0 * 5766.0,
         least_rate_per_core: Some(15.0 * 385.0),
     };
@@ -45,7 +46,7 @@ pub fn archive(rig: &Rig) -> Result<Vec<Verdict>> {
         name: "archive",
         objects: 6_000,
         tenth_cache: "42MiB",
-        full_objects: 8_200,
+        full_objects: 16_400,
         least_rate: 3.0 * 3420.0,
         least_rate_per_core: None,
     };
