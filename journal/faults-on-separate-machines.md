@@ -28,3 +28,42 @@ second from one, 200 of the archive mix from the other), and `cairn verify --his
 **All four histories were linearizable** (495,871, 40,028, 65,289 and 64,957 operations), no byte was wrong, and `verify` saw no
 violation. `/health/whole` answered 200 within 5 s of the last heal, with no operator. It was run once, and passed. The last
 column is from counts of errors in each 3 s; the clients have no load balancer, and go on sending to dead nodes.
+
+## 150 nodes at the peak rate
+
+Fifty client machines offered 257,500 requests a second of 4 KiB objects, each to three nodes of one zone, for 125 s, and
+recorded every one. Five also ran `cairn verify` across zones. There were ten zones, and `cluster.rebuild_after=75s`.
+
+| At | Fault |
+|---|---|
+| 12 s | One machine loses power, for 10 s. |
+| 27 s | Another is destroyed. Its rebuild starts 75 s later. |
+| 40 s | A third zone's 15 machines are cut off from the other nodes and from etcd, for a minute. |
+
+**The histories are linearizable: 32,243,074 operations**, with no wrong byte, and no violation in `verify`'s 50,000 answers.
+
+| | Clients of untouched nodes (43 of 50) | All clients |
+|---|---|---|
+| Requests that failed | 32,355 of 27.7 million (0.12%) | 1,528,459 of 32.2 million |
+| p99 of the run, get and put | 46 ms and 88 ms | 6 s, from the queues for cut-off nodes |
+| Worst second | p99 of 203 ms for gets, at 102 s; 819 ms for puts, at 40 s | 228,278 successes; p99 of 16 s |
+
+The untouched clients' failures nearly all fell within the partition. Then about 0.4% of keys had one copy on the destroyed machine
+and one in the cut-off zone, and errors are what is promised for those. Catching up and rebuilding at once, after the heal, kept
+most of the last 25 s outside the latency limits.
+
+**One history was at first undecided**, which counts as a failure. A client of cut-off nodes had a hot key with 412 puts, 44 of
+unknown outcome, and 15,052 gets, and the search ran out of budget. The run was not repeated. Instead the checker got Gibbons and
+Korach's test as a second way (`history/zones.rs`), which a property test holds to the search's verdicts. It passes the same
+recording. So does a separate script of that test, which also caught 20 of 20 stale reads planted in it.
+
+**The cluster did not end whole.** 13 of about 1,300 rebuilt partitions were still waiting when we stopped, 140 s after the heal, and
+one disk was behind in one partition. The virtual network had failed to restore the links between the cut-off zone and two other
+machines, by its own report, and the disk that was behind was in that zone. Chance would put about eight rebuilds across those
+links, so that probably explains it; but we did not see them finish. It does show a weakness: **a move whose target cannot reach a source
+waits for ever**, although another target would do, because the controller hears from both. The same schedule on 30 nodes, shorter
+and at 30% of the rate, ended whole.
+
+## 1,000 nodes
+
+See [scaling-out.md](scaling-out.md#a-thousand-nodes).
