@@ -1,0 +1,112 @@
+# Scaling out: 150 machines, and 1,000 nodes
+
+What was measured on separate machines, each bottleneck that showed, and the targets that were missed.
+
+The machines were virtual, of four cores, with a round trip of 1 to 2 ms. Each node had twelve files on one virtual disk, at its
+native speed: **no run here used the `hdd` profile**. Traffic went through tunnels that use the machines' own cores (half a core
+of each server under load), processors differed by up to a factor of two, and neighbours stole up to 23% of some. So objects were
+**4 KiB**. etcd had three members on machines of their own. Builds were optimized, without link-time optimization. Each figure is from one
+short run unless it says otherwise, and every answer was checked.
+
+## Where it stands
+
+| Target | Seen | |
+|---|---|---|
+| 150 nodes serve 180,000 gets and 40,000 puts a second within the limits | They serve the rate; within the limits in one run of two | at the edge |
+| Throughput per node at 150 is 80% of that at 6 | 44% and 48% | **missed** |
+| Faults at that load: a right history, and whole at the end | [Right; 13 partitions short of whole](faults-on-separate-machines.md#150-nodes-at-the-peak-rate) | in part |
+| 1,000 nodes serve, and survive losing 20 | No wrong answer, but overloaded, and not whole at the end | in part |
+| They start in under a minute | 12 to 21 s new; 30 s after a clean stop; **not after a crash of all** | in part |
+| A change reaches all in under 2 s | 0.35 to 0.39 s, three times | met |
+| An idle node costs at most twice what it does at 150 | CPU and messages level; memory about 2.2 times | memory **missed** |
+
+## 150 machines
+
+One client machine for each three nodes. The mix is 180 gets to 40 puts to 36 deletes, by Zipf's law over 750,000 objects.
+
+| Open loop, 257,500 offered | Gets/s | Puts/s | p99 of gets | p99 of puts | Failed |
+|---|--:|--:|--:|--:|--:|
+| 150 nodes, 15 s | 181,100 | 40,200 | 48.9 ms | 88.6 ms | 0 |
+| 149 nodes, 15 s, a later build, about 15 links broken | 181,100 | 40,200 | **56.1 ms** | 97.3 ms | 0 |
+
+In the first, servers were 57 to 80% busy. Cairn took 0.95 of a core, and the rest went to the kernel's side of the virtual disk and
+network. The same rate for each node gave a get p99 of 5.5 ms on 6 nodes and 11 ms on 30, in smaller fleets of machines.
+
+| Closed loop, 128 clients a node: operations/s per node | 6 nodes | 30 | 150 |
+|---|--:|--:|--:|
+| Each size on machines of its own, early builds | 7,170 | 4,920 | 3,160 (44%) |
+| One build, and one fleet kept busy: 24 clusters of 6, 4 of 30, 1 of 149 | 6,110 | 4,200 | 2,920 (48%) |
+
+The first guess was that 200 busy machines slow each other. The second row was run to test that, and it explains little. (Its last figure
+lacks one of the 50 clients, which started late.) What binds is the cost of a packet. A request makes the same calls at any size, but among 6
+nodes many are local, and the rest share writes to five connections. Among 150, nearly each call and reply travels alone. At the peak a
+server sent 15 TCP segments for each request at 6 nodes, 23 at 30 and 34 at 150, the tunnel's own included, and a profile at 30 was
+nearly all kernel. This should level off once nothing is shared, but was not measured further. Where disks bind, as at Lanternfold, it should
+not show; that is reasoning. To try next: no question about a receipt until a round trip has passed, and holding small frames for some
+microseconds under load.
+
+## The bottlenecks
+
+**1. Everybody swaps one head.** Each node appended to the registry for itself, so each change was an epoch, with up to 150 losers
+who read and tried again. Nodes now [hand their changes to the controller](../docs/registry.md#when-many-nodes-change-the-map-at-once)
+when they keep losing, and `cairn setup` enrols them all in the first map.
+
+| 150 node processes | Before | After |
+|---|--:|--:|
+| A new cluster is ready | 12 s | 1.5 s, 85 epochs |
+| All are ready after a crash of all | 31 s | 1.9 s |
+| Whole after that | 40 s, 1,758 epochs in all | within 20 s (first asked then), 271 in all |
+
+"Before" had 6 machines and an etcd of one core a member, and "after" had 50 and eight, so only the epochs compare fairly. An append
+with no comparison would also end the race, but each proposal would still be a message to every node; it was not built. Blobs are also read in
+64 KiB pieces now, by reasoning alone: 1,000 nodes reading the 3 MB first placement at once would all have outlasted etcd's timeout.
+
+**2. Ports.** The first load on 1,000 nodes, 20 to a machine, brought the cluster down, and it stayed down. `cairn verify` lists, a listing
+asks every disk, and so its nodes dialled all others. A socket was bound to the node's address before it connected, which takes a port for
+that connection alone. At about 14,000 a machine, 60% of all CPU time was the kernel's search for a free one; handshakes timed out, and were
+redialled. With `IP_BIND_ADDRESS_NO_PORT`, a machine held 22,000 connections and the search left the profile. A dead peer is also redialled for
+2 s after it was last wanted, and no longer for a minute.
+
+**3. A listing checked its quorums after each page**, from the first disk on: quadratic in 12,000 disks. Lookups in the map then took about 30% of
+a machine. It now goes on from where it was. A listing with no grouping depth still costs every disk, and often fails with 503 while the map
+keeps changing: about 1% of `verify`'s requests failed under faults, and 2% are listings.
+
+**4. Memory.** Every node holds all 524,288 partitions.
+
+| An idle node, resident | 150 nodes | 1,000 |
+|---|--:|--:|
+| At first: 104 bytes a partition | 35 MiB | 120 MiB |
+| 28 bytes for one at rest | 33 MiB | 95 MiB |
+| Without needless copies in placing and saving | not repeated | 73 MiB |
+
+That was with the system's allocator; mimalloc came later, and was not measured. Sharing equal records among partitions would have looked better,
+but only until the first seals made them differ.
+
+## A thousand nodes
+
+Fifty machines of 20 nodes, so a fifth of a core each, with 12,000 sparse files, in ten zones.
+
+| Idle | 150 nodes | 1,000 |
+|---|--:|--:|
+| A node's CPU | 0.18 to 0.21% of a core | 0.16 to 0.17%; 0.34% in a 4 s sample just after a start |
+| Packets a second from a node | 9.5 | 9.1 |
+| A member of etcd | 0.2 cores | 0.85 cores, 240 to 390 MB |
+
+A new cluster was ready in 19, 12 and 21 s. After a clean stop, most machines' nodes were ready in 5 s, and the last in 30.
+
+One machine's 20 nodes lost power, and were given up 15 s later.
+
+- Under `cairn verify` alone (500 requests a second offered; `cairn bench` had missed its start), there was no violation in 23,860 answers, and
+  the cluster was whole 25 s after the command, having moved about 31,000 seats.
+- With 6,000 requests a second of `cairn bench` too (two of five clients missed their start), the 477,746 recorded operations were
+  linearizable, and all but 98 failures were requests to the dead nodes. But the machines were overloaded from the start (get p99 461 ms), and
+  slow replicas were recorded as behind: 1,664 disks still were when the load ended. **Two minutes later it was not whole.** 354 were still behind, and 3,000 had just been
+  marked silent.
+
+**After a crash of all 1,000** (in the middle of 6,600 moves), nearly all were ready within 45 s, but 134 s after the start 10,779 disks were still in
+trouble, and we stopped. Each node must shake hands with nearly every other, and the handshakes timed out.
+
+In both cases the profile showed lookups in the map: each epoch wakes two tasks for each disk, which look through its 131 partitions, 15 to 20 times
+a second. Since then an idle disk does about half of that, and a comparison of a few partitions uses the connection that the probe made. **Neither was measured.**
+A limit of 16 probes at once was in the later runs, showed no gain that we could separate, and was dropped. To try next: wake only the disks that a delta
+touches, record a whole disk's round in a few bytes, and limit the dials in flight. A node with cores of its own would have twenty times the time for all this.
