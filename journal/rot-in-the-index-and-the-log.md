@@ -39,3 +39,9 @@ So a reset waits not for those records to be durable, but for a later batch to v
 - **A bug, found in the first ten seconds of simulation** (seeds 91, 127, 960, 1181, 2122, 2195, 2381). A get reads through short gaps
   between an object's blocks, to save a seek. An unreadable sector *in the gap* failed all three attempts, and an intact object was marked
   damaged. Rereads now go block by block.
+- **A second, at seed 53,065 of the first million crashes.** A batch rotted; the crash dropped the next, which had its echo, and kept the one after,
+  which vouched for it. Recovery knew that keys were missing, and refused the disk: safe, but one sector had cost all of it. We had seen this case
+  when designing, and wrongly thought it too rare to matter. It now counts as the uncertain tail, as it would have had the later batch not landed
+  either. Echoing the vouched batch as well would lose nothing at all, at the price of a fourth section; we have not built that.
+- The same campaign found a bug that has nothing to do with rot (seeds 33064, 52570, 56105, 56240). After a failed write the store finished its step,
+  saw nothing in flight, and told those who waited for room that the disk was full. It now stops at once.

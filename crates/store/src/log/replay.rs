@@ -67,6 +67,11 @@ pub async fn replay(
             break;
         }
         let records = own.and_then(|own| own.records.clone()).or(next.and_then(|n| n.echo.clone()));
+        // The last batch known to be durable has its echo in one that the crash may have torn.
+        // Rot in it is then the uncertain tail, just as if no later batch had landed at all.
+        if records.is_none() && end.sequence == vouched_through {
+            break;
+        }
         (step, end.place, end.chain) = match (own, next) {
             (Some(own), _) => (own.step, own.place.plus(own.padded_bytes), own.checksum),
             (None, Some(next)) => (next.step, next.place, next.frame.previous),

@@ -79,6 +79,8 @@ enum Phase {
     Closing,
     /// Part of the index is lost. It can no longer tell what is live, so it only reads.
     Crippled,
+    /// A write or a flush has failed. Nothing more is done, or concluded from what is not.
+    Failed,
 }
 
 pub struct Store {
@@ -175,7 +177,7 @@ impl Store {
     pub fn refusal(&self) -> Option<Error> {
         match self.phase {
             Phase::Running => None,
-            Phase::Draining | Phase::Closing => Some(Error::Closed),
+            Phase::Draining | Phase::Closing | Phase::Failed => Some(Error::Closed),
             Phase::Crippled => Some(Error::Unknown),
         }
     }
@@ -209,6 +211,9 @@ impl Store {
             self.log.settle(&self.medium);
             while let Some(notice) = self.medium.scheduler.poll_notice() {
                 self.handle_notice(notice);
+            }
+            if self.phase == Phase::Failed {
+                return;
             }
             let progressed = self.keep_house();
             self.log.commit(&mut self.medium);
@@ -248,6 +253,7 @@ impl Store {
                 }
             }
             Notice::Failed(error) => {
+                self.phase = Phase::Failed;
                 self.outputs.push_back(Output::Event(Event::Failed(Error::Failed(error.clone()))));
                 self.outputs.push_back(Output::Stopped(Error::Failed(error)));
             }
