@@ -132,11 +132,22 @@ impl World {
 
     /// Anything that still takes room: an object, a tombstone, a part, or bytes that nothing owns.
     async fn leak(&self) -> Option<String> {
-        for machine in self.machines() {
-            for replica in machine.replicas() {
-                if let Some(leak) = leak_on(&replica).await {
-                    return Some(format!("{} {leak}", replica.disk));
+        for machine in self.machines().iter().filter(|machine| machine.host().is_some()) {
+            // In the node's own process, because a store that loses power never answers.
+            let leak = machine.perform(async |host| {
+                for replica in host.node().replicas() {
+                    if let Some(leak) = leak_on(&replica).await {
+                        return Some(format!("{} {leak}", replica.disk));
+                    }
                 }
+                None
+            });
+            let leak = leak.await.unwrap_or_else(|| {
+                tracing::info!(path = "a node went down while it was searched for leaks");
+                Some(format!("n{} went down", machine.id.0))
+            });
+            if leak.is_some() {
+                return leak;
             }
         }
         self.trouble()

@@ -20,6 +20,7 @@ mod world;
 use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use cairn_map::Rule;
 use futures::TryFutureExt;
@@ -38,6 +39,9 @@ pub use world::{Cut, World, until, until_nothing};
 use self::machinery::dice;
 use self::machinery::executor::{self, Passed};
 use crate::{Counters, Run, Violation};
+
+/// Patience is checked between attempts, so only this ends a run in which one never returns.
+const LONGEST_RUN: Duration = ms(3_600_000);
 
 /// One seed of `cairn-sim cluster`.
 pub fn simulate(run: Run) -> Result<Counters, Violation> {
@@ -68,12 +72,16 @@ pub fn script(
     layout: impl FnOnce() -> Layout + 'static,
     play: impl AsyncFnOnce(Rc<World>) -> Result<(), Violation> + 'static,
 ) -> Result<Passed, Violation> {
-    executor::run(run, async {
+    let main = async {
         let world = World::found(layout()).await?;
         let whole_run = play(world.clone()).and_then(|()| world.finale());
         match select(pin!(world.allowances.until_all_is_void(&world)), pin!(whole_run)).await {
             Either::Left(_) => world.history.check(&world.allowances),
             Either::Right((verdict, _)) => verdict,
         }
+    };
+    executor::run(run, async {
+        let verdict = executor::timeout(LONGEST_RUN, main).await;
+        verdict.unwrap_or_else(|| Err(Violation("stuck: the run never ends".into())))
     })
 }

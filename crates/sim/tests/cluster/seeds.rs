@@ -12,8 +12,24 @@ use crate::stage::{breaks_a_promise, expect_broken_promise};
 /// Every seed that has found a bug. A change to the code soon gives a seed another run, so most of
 /// these bugs also have a scene in `regressions.rs`.
 const ONCE_FAILED: &[u64] = &[
-    195, 215, 311, 540, 563, 1482, 2099, 3134, 4814, 6928, 7392, 47398, 53975, 67209, 18266, 24239,
+    195,
+    215,
+    311,
+    540,
+    563,
+    1482,
+    2099,
+    3134,
+    4814,
+    6928,
+    7392,
+    47398,
+    53975,
+    67209,
+    18266,
+    24239,
     62081,
+    210116971222343,
 ];
 
 #[test]
