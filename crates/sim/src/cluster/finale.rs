@@ -31,12 +31,20 @@ impl World {
         self.heal().await?;
         self.read_everything().await?;
         self.history.check(&self.allowances)?;
+        if self.allowances.is_reckless() {
+            // An open upload may have lost every copy of a part. In other runs it must be repaired.
+            self.expire_uploads();
+        }
+        self.demand_three_good_copies().await?;
+        self.expire_uploads();
+        self.delete_everything().await?;
+        until_nothing(async || self.leak().await).await
+    }
+
+    fn expire_uploads(&self) {
         for life in self.machines().iter().filter_map(|machine| machine.life()) {
             life.runtime.set_wall_error_ms(MUCH_LATER_MS);
         }
-        self.demand_three_good_copies().await?;
-        self.delete_everything().await?;
-        until_nothing(async || self.leak().await).await
     }
 
     async fn heal(&self) -> Result<(), Violation> {
