@@ -71,3 +71,32 @@ fn a_get_that_hears_of_a_new_epoch_does_not_wait_for_a_silent_replica() {
         Ok(())
     });
 }
+
+/// The members are left just as if B had silently lost an acknowledged put (limit 2). Doubting B
+/// and C for having crashed would close that limit, and lose this key to a single bad sector.
+#[test]
+fn a_failed_put_that_rots_while_the_other_members_are_down_does_not_cost_the_value_before() {
+    holds(async |stage| {
+        let commits = stage.hold(WRITER, [B, C], "Commit");
+        let put = stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 200).await;
+        assert!(put.is_err());
+        for node in [WRITER, B, C] {
+            stage.machine(node).crash(Crash::Power);
+        }
+        drop(commits);
+        sleep(ms(100)).await;
+
+        let (replica, key) = (stage.machine(A).replicas().remove(0), stage.store_key(KEY));
+        let stat = stage.machine(A).perform(move |_| replica.store.stat(key)).await;
+        let stray = stat.and_then(|stat| stat.ok()??.object).expect("the put reached A");
+        assert_eq!(stray.size_bytes, 200);
+        stage.machine(A).drives()[0].disk().flip_bit(stray.position + 100);
+
+        [B, C].into_iter().for_each(|node| stage.machine(node).start());
+        stage.until_whole().await?;
+        let _cut = stage.cut(READER, [A]);
+        let read = stage.client(READER).get(KEY).await;
+        assert_eq!(read.map(|value| value.map(|value| value.size_bytes)), Ok(Some(100)));
+        Ok(())
+    });
+}
