@@ -77,6 +77,26 @@ Seeds 1 to 100,000, on 16 threads, with debug assertions on.
 Each campaign ran on later code than the one before, so the same seeds were different runs. The first two found something in about one run of
 25,000, so more seeds may well find more.
 
+## After the changes for speed and scale
+
+Seeds 1 to 100,000 again, on the store and cluster of `ecb8eb6`: **100,000 runs, 395,804 crashes, 1 violation**, in 8 minutes on 14
+threads. The checker gave up on 41 histories. The finale had become stricter: damaged parts of open uploads must be repaired, unless the
+run is reckless.
+
+**Seed 73473 gives a stale read, and still does.** It is a reckless run. With C down, A and B acknowledge a put. Within 230 ms B's drive goes
+back to just before it, too little to be told, and A's copy rots. When all three are up, two members lack the version and the third has no
+good copy, which is how a [failed put that rots](a-failed-put-that-rots.md) is recognized. So the value before is served, where an error
+would be right.
+
+We tried not counting a member as a witness while it is unsynced. That makes the seed pass. But the members are left in the same state by a
+put that reached only A, a power cut of B and C, and one bad sector, and there the change loses an acknowledged value that has two good
+copies: a new scene fails with it on 24 seeds of 24. One harmed disk is likelier than two, so the code stays, and limit 2 now names the
+case. We did not widen the simulator's excuses, so a long campaign may report it again, and the seed is not among those that must pass.
+
+One fresh seed, 210116971222343, never ended. The finale was asking a store about leaks when the simulated operator cut that node's power, and
+patience was only checked between attempts. The campaign just hung, and we read the seed off the thread's stack. The search now runs in the
+node's own process, and a run that lasts a simulated hour is a violation.
+
 ## Seeds do not keep
 
 Of ten seeds that failed before one rebase, none failed after it, though the next hunt met the same failures on other seeds: any change to timing gives a seed another run. They
