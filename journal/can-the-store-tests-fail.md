@@ -1,6 +1,6 @@
 # Can the store's tests fail?
 
-**Problem.** The conformance tests found one bug in the store in their first minutes, and then none. That says either that the store is
+**Problem.** The conformance tests found one bug in the store in their first minutes, and then none in 11,704 runs. That says either that the store is
 right or that the tests are blind.
 
 ## Leaving out each kind of edge
@@ -53,3 +53,22 @@ Further survivors gave `tests/store/reclamation.rs`, and unit tests of forged fr
 | Not forgetting an empty extent in a survey; scrub also reading held chunks; vouching for a reset with room to spare | 5 | Wasted work. The survey stays exact. |
 | Turning greedy when desperate for room | 2 | **Not covered.** It guards against a crash loop on a full disk, in which each life half empties another extent. No run has got there. |
 | Checking for room between the records of one move | 1 | **Not covered.** The reserve has always been larger than one move's records. |
+
+## The long campaign
+
+Seeds 0 to 59,999 found two more bugs ([rot](rot-in-the-index-and-the-log.md) has them), so 11,704 clean runs had meant little. With those fixed
+(commit ecb8eb6), seeds 0 to 199,999 gave **3,592,436 crashes and no violation**.
+
+| Reached | Times |
+|---|--:|
+| A crash in mid-move | 247,000 |
+| A crash in a checkpoint | 750,917 |
+| A crash in recovery | 1,675,733 |
+| A crash with a reset pending | 578,377 |
+| A reset that raced a read | 5,588 |
+| A put refused by a full disk | 8,820,290 |
+| A stall for lack of room | 1,120 |
+| A tail lost to rot, and reported | 758 |
+| A merge abandoned for lack of room | 2 |
+
+The last is barely tested. Nor do these seeds draw a disk that seeks, so the ordering of I/O for hard disks has only its own 1,000 seeds.

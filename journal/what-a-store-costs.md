@@ -58,6 +58,8 @@ Cost-benefit gives up 1% where there is nothing to separate and gains 36% where 
 default. The long tail of puts at half the peak appears when reclamation needs about the eighth of the
 disk's time that background work is guaranteed (it took 12%); I take it that puts then wait for room.
 
+Run again at commit a1242dc, after the work on hard disks, the first row was 4.44, 4.45, 4.13 and 2.65.
+
 **The first attempt missed:** 4.58 (greedy 4.54), with 511 extents of 8 MiB and objects of 40 to 80 KiB.
 Theory gives 3.52 with no reserve, and the curve is steep, so each extent held back shows. Rather than
 shave reserves that keep a full disk from deadlocking, I doubled the default number of extents, which
