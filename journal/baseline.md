@@ -42,3 +42,47 @@ of no fsync, which flatters it (with fsync, a trial on a busy machine gave 482 o
 - Latencies from a closed loop mostly show the length of the queue. All three rounds used one seed.
 - The commit that was measured is not quite the one that is marked. At `7aa2128` the test of a 2 GB put failed, as that disk's extents
   were too small for it; the marked commit has the fix, and other changes, mostly to rare paths, that were not timed.
+
+## The final comparison
+
+The baseline `8fd3ddf` against `d877ca1`, which has all the work on speed, and the three others, in one sitting on a quiet machine of
+the same kind. Settings are as above, but runs lasted 5 s. Each of three rounds ran the baseline alone, from its own checkout, and then
+
+    cargo xtask compare --runs 1 --bench '--clients 128 --duration 5s --warmup 1s' STORE...
+
+at `d877ca1`. These are all the runs. No answer was wrong, and one request failed: Garage's, in the third round of `archive`.
+
+| `thumbnails`, rounds 1 / 2 / 3 | ops/s | per server core-second | get p99 to first byte, ms | put p99, ms |
+|---|--:|--:|--:|--:|
+| **Cairn, `d877ca1`** | 52,131 / 53,196 / 50,152 | 4,185 / 4,248 / 4,000 | 4.6 / 4.6 / 4.7 | 9.8 / 9.7 / 9.7 |
+| Cairn, `8fd3ddf` | 43,953 / 45,976 / 36,491 | 3,515 / 3,656 / 2,935 | 5.9 / 5.7 / 6.8 | 14.0 / 10.6 / 12.9 |
+| SeaweedFS 4.48, fsync on | 6,370 / 6,468 / 5,947 | 440 / 445 / 410 | 44.5 / 48.9 / 55.8 | 73.7 / 70.1 / 75.8 |
+| Ceph RGW 16.2 | 5,936 / 5,139 / 5,305 | 426 / 367 / 378 | 32.1 / 38.4 / 34.3 | 120.3 / 133.1 / 124.4 |
+| Garage 2.5, fsync off | 3,408 / 3,479 / 3,602 | 359 / 372 / 378 | 76.3 / 80.4 / 74.8 | 154.6 / 161.8 / 149.5 |
+
+| `archive`, rounds 1 / 2 / 3 | ops/s | per server core-second | get p99 to first byte, ms | put p99, ms |
+|---|--:|--:|--:|--:|
+| **Cairn, `d877ca1`** | 8,002 / 9,386 / 11,162 | 916 / 1,003 / 1,101 | 34.6 / 34.3 / 29.6 | 92.2 / 86.5 / 68.6 |
+| Cairn, `8fd3ddf` | 10,407 / 10,993 / 10,574 | 961 / 1,047 / 1,008 | 34.0 / 31.6 / 33.0 | 66.6 / 74.8 / 74.8 |
+| SeaweedFS 4.48, fsync on | 3,819 / 4,080 / 4,193 | 264 / 279 / 288 | 102.9 / 85.0 / 70.1 | 187.4 / 113.2 / 118.8 |
+| Ceph RGW 16.2 | 4,511 / 3,586 / 4,182 | 327 / 262 / 302 | 37.1 / 53.5 / 39.2 | 136.2 / 181.2 / 149.5 |
+| Garage 2.5, fsync off | 2,887 / 2,494 / 2,598 | 251 / 211 / 213 | 262.1 / 258.0 / 236.5 | 321.5 / 272.4 / 323.6 |
+
+| `d877ca1`, by medians | Over the baseline | round by round | per core-second | Over the best other | round by round | per core-second |
+|---|--:|--:|--:|--:|--:|--:|
+| `thumbnails` | 1.19 | 1.19 / 1.16 / 1.37 | 1.19 | 8.2 | 8.2 / 8.2 / 8.4 | 9.5 |
+| `archive` | **0.89** | 0.77 / 0.85 / 1.06 | 1.00 | 2.2 | 1.8 / 2.3 / 2.7 | 3.3 |
+
+**Both targets are missed**: 15 times on `thumbnails`, and 3 times on `archive`. [Speed on a local SSD](speed-on-an-ssd.md) says what binds.
+Both builds of Cairn were within the latency limits in every run; of the others, only SeaweedFS was, in two rounds of `thumbnails`. The
+targets ask for that in an open loop, which this was not.
+
+**`archive` is slower than at the baseline in two rounds of three, and we do not know why.** It cost about the same processor time an
+operation, and kept 8.7 to 10.1 cores busy against 10.5 to 10.8, so it waited more. The pacing added for [hard disks](hard-disks.md) may cost that
+on flash. Or the machine did: the host kept its processors waiting for 25, 7 and 2 s in the three comparisons (of about 225 s each), which is
+the order of the results, and only the new build's `archive` runs came straight after another store's. Until the two builds are timed
+alone, with `--build` and longer runs, take it as a loss of a tenth.
+
+**What else to distrust.** All rounds used one seed. The baseline's third `thumbnails` run is a fifth below its others, and an
+[earlier pairing](speed-on-an-ssd.md) showed a gain of only a tenth. Each build was driven by its own `cairn bench`, with the same workloads; the
+load never took more than 2.3 cores. `ecb8eb6`, a later fix to recovery and to failed writes, was not timed.
