@@ -25,7 +25,7 @@ from rig import GaveUp, Rig
 from scenarios import SCENARIOS
 
 # Counters that show which rare paths a run reached. They restart with their node, so they are too low.
-REACHED = ["disk_moved_bytes", "repairs", "write_backs", "resumed_streams", "fetched_parts", "epoch_restarts"]
+REACHED = ["disk_moved_bytes", "repairs", "write_backs", "resumed_streams", "fetched_parts", "epoch_restarts", "s3_turned_away"]
 
 
 def parse_arguments():
@@ -46,16 +46,14 @@ def play(arguments):
     scenario = SCENARIOS[folder.name]
     seed = f"{arguments.seed}/{folder.name}"
     history.pool()
-    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s)
+    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s, scenario.profile)
     reached = Counter()
     try:
         rig.start_all()
         client = Client(rig.cluster, rig.recorder, seed)
         rig.wait_for("the bucket is made", lambda: client.call(0, "PUT", BUCKET).status in (200, 409))
         scenario.play(rig, client, arguments.seconds)
-        for node in rig.nodes:
-            for name, count in re.findall(r"^cairn_(\w+)_total\S* (\d+)", rig.admin(node, "/metrics")[1], re.MULTILINE):
-                reached[name] += int(count) * (name in REACHED)
+        reached.update({name: count for name, count in rig.counts(*rig.nodes).items() if name in REACHED})
     except GaveUp as error:
         rig.expect("P6", False, str(error))
     entries = history.load(folder)

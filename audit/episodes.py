@@ -248,16 +248,28 @@ def one_is_drained_while_others_crash(rig):
 
 
 @episode
-def one_is_declared_lost_while_it_sleeps(rig):
+def one_is_declared_lost_while_it_sleeps(rig, commands=("declare-lost", "give-up")):
     node, other = some(rig, 2)
     rig.pause(node)
     time.sleep(6)
-    rig.order(rig.random.choice(["declare-lost", "give-up"]), via=other, node=rig.cluster["nodes"][node]["name"])
+    command = rig.random.choice(commands)
+    obeyed = rig.order(command, via=other, node=rig.cluster["nodes"][node]["name"])
     linger(rig)
     rig.cut([node], [REGISTRY])
     rig.resume(node)
     linger(rig)
     rig.heal()
+    if obeyed and command == "declare-lost":
+        replace_lost_disks(rig, node, via=other)
+
+
+def replace_lost_disks(rig, node, via):
+    """They may never be used again, so an operator has to. With nodes to spare, the rebuild must not wait for that."""
+    if len(rig.nodes) > 3:
+        rig.wait_whole()
+    name = rig.cluster["nodes"][node]["name"]
+    for disk in rig.disks(node):
+        rig.wait_for("a lost disk is out of use, and is replaced", lambda: rig.order("replace", via=via, node=name, disk=str(disk)))
 
 
 @episode

@@ -5,12 +5,14 @@ import json
 import mmap
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import time
 import urllib.error
 import urllib.request
+from collections import Counter
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -37,14 +39,14 @@ def copy_sparse(source, target):
 
 
 class Rig:
-    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s):
+    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s, profile):
         self.folder, self.random = folder, random.Random(seed)
         self.recorder = Recorder(folder, "faults")
         self.nodes, self.down, self.rebuild_after_s = list(range(nodes)), set(), rebuild_after_s
         # Upkeep is hurried, so that tombstones are dropped and disks scrubbed and rebuilt many times in a run.
         settings = {"rebuild_after": f"{rebuild_after_s}s", "seal_every": "2s", "scrub_every": "20s", "scrub_rate": "32MiB"}
         self.command = [binary, "dev", "--faults", "--dir", folder / "data", "--nodes", str(nodes), "--disks", str(disks)]
-        self.command += ["--disk-size", "256MiB", "--cache-size", "4MiB"]
+        self.command += ["--disk-size", "256MiB", "--cache-size", "4MiB", "--disk-profile", profile]
         self.command += [word for name, value in settings.items() for word in ("--set", f"cluster.{name}={value}")]
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
@@ -84,6 +86,14 @@ class Rig:
             return error.code, error.read().decode()
         except OSError as error:
             return 0, str(error)
+
+    def counts(self, *nodes):
+        """The sums of these nodes' counters."""
+        counts = Counter()
+        for node in nodes:
+            for name, count in re.findall(r"^cairn_(\w+)_total\S* (\d+)", self.admin(node, "/metrics")[1], re.MULTILINE):
+                counts[name] += int(count)
+        return counts
 
     def order(self, command, via=0, **details):
         """An operator's command. Returns whether it was accepted."""

@@ -1,5 +1,6 @@
 """What is done to each cluster. Every scenario gets a fresh one, with the bucket made."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -9,7 +10,7 @@ from typing import Callable
 import history
 import load
 from client import BUCKET, PART_BYTES, Client
-from episodes import EPISODES
+from episodes import EPISODES, one_is_declared_lost_while_it_sleeps
 from history import body, now
 from rig import REGISTRY, copy_sparse
 
@@ -23,12 +24,13 @@ class Scenario:
     nodes: int
     disks: int
     rebuild_after_s: int
+    profile: str
     beyond_the_limits: bool  # Wrong answers are expected, and the audit must find them.
 
 
-def scenario(nodes=3, disks=1, rebuild_after_s=6, beyond_the_limits=False):
+def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", beyond_the_limits=False):
     def register(play):
-        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, beyond_the_limits)
+        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, beyond_the_limits)
         return play
 
     return register
@@ -135,6 +137,62 @@ def random_on_three(rig, client, seconds):
 @scenario(nodes=5, disks=2)
 def random_on_five(rig, client, seconds):
     random_faults(rig, client, seconds)
+
+
+@scenario(nodes=4, disks=2, profile="hdd")
+def random_on_hard_disks_in_a_grouped_bucket(rig, client, seconds):
+    """The stores put their requests in order, and listings of hot and of write-once folders ask only three disks."""
+    rig.wait_for("a bucket is removed", lambda: client.remove_bucket(A, BUCKET)["error"] in (None, "NoSuchBucket"))
+    rig.wait_for("a bucket is made", lambda: client.call(A, "PUT", BUCKET, headers={"x-cairn-grouping-depth": 2}).status in (200, 409))
+    random_faults(rig, client, seconds)
+
+
+@scenario(rebuild_after_s=600)
+def keys_that_every_node_has_cached_change_behind_its_back(rig, client, _seconds):
+    """A coordinator keeps a copy only after 256 hits, which keys under the random load never live to see."""
+    keys = REPLACED[:2] + DELETED[:2]
+    for away in rig.nodes:
+        put_all(rig, A, keys)
+        read_all(rig, keys * 300, rig.nodes)
+        rig.isolate(away)
+        later_writes(rig, rig.others(away)[0])
+        with rig.alone(away):
+            read_all(rig, keys, [away])
+        rig.heal()
+        read_all(rig, keys * 20, rig.nodes)
+        rig.wait_whole()
+    conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600)
+def a_crowd_is_turned_away(rig, client, _seconds):
+    """A client cannot tell a SlowDown at the door, which must do nothing, from one further in. So they are counted."""
+
+    def put(c, key):
+        return c.put(A, key, 20_000)
+
+    keys = witnesses("crowded", 6000)
+    with load.running(rig, kinds=(load.hot, load.once)), contextlib.ExitStack() as slow:
+        for node in rig.nodes:
+            slow.enter_context(rig.misbehaving(rig.disks(node)[0], {"slowdown": 100}))
+        puts = in_parallel(rig, put, keys, width=600)
+    turned_away = rig.counts(A)["s3_turned_away"]
+    slowed = sum(entry["node"] == A and entry["error"] == "SlowDown" for entry in history.load(rig.folder) if entry["op"] != "event")
+    conclude(rig, client)
+    landed = sum(client.get(B, put["key"])["outcome"] != "absent" for put in puts if put["error"] == "SlowDown")
+    rig.expect("S", turned_away, "an overloaded node turns requests away")
+    rig.expect("S", any(put["outcome"] == "acknowledged" for put in puts[-1000:]), "an overloaded node goes on serving")
+    rig.expect("P3", landed <= max(0, slowed - turned_away), "a put that was turned away has no effect")
+
+
+@scenario(nodes=4, disks=2)
+def sleeping_nodes_are_declared_lost(rig, client, _seconds):
+    """The random runs seldom draw this."""
+    with load.running(rig):
+        for _ in range(3):
+            one_is_declared_lost_while_it_sleeps(rig, ["declare-lost"])
+            rig.wait_whole()
+    conclude(rig, client)
 
 
 @scenario()
