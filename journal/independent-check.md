@@ -90,3 +90,56 @@ The history of the fault tests and of the simulator's checks was read up to d857
 | No fault before the first placement is saved | Weaker, for a window of one write in a cluster's life. |
 | Uploads expire before three good copies are demanded | Weaker than it need be: only runs that destroy every copy of a part needed it. |
 | The simulated operator; the moment from which a limit excuses reads; the model's stories | As strict, or stricter. |
+
+## Again, on the final code
+
+A second person, who also wrote none of Cairn, repeated the check after the changes for speed and scale. The load was 30 to 160.
+
+The audit reached none of overload, a coordinator's cache (its hot keys never live to 256 hits) or grouped buckets, and had no run with
+hard-disk timing. Each now has a scenario. A build that serves its cache whatever the version is caught by the one for the cache.
+
+Every run is listed, all with seed 1 and 300 s of random faults. The seed does not fix the episodes, as threads share the dice.
+
+| Commit | Clusters | Requests | Wrong answers within the limits | Verdict |
+|---|---|---|---|---|
+| d877ca1 | 22 | 570,635 | 0 | **Failed**: three nodes never became whole after `declare-lost`. The audit's error, below. |
+| d877ca1, three new scenarios | 3 | 173,727 | 0 | Held. |
+| ecb8eb6 | 25 | 585,315 | 0 | **Failed** in the same way. The run beyond limit 2 also `MISSED`: Cairn noticed the old disk, and gave only errors. |
+| ecb8eb6 | 26 | 705,532 | 0 | **Failed**: a first draft of the new episode waited for a complaint from a cluster that was already whole. |
+| ecb8eb6 | 26 | 691,709 | 0 | **25 held, and the run beyond limit 2 was caught.** |
+
+The last had 81 episodes: 110 kills, 94 pauses, 94 partitions, 27 wipes, 15 roll-backs, 31 misbehaving disks and 5 nodes declared lost. Its nodes
+moved 1.4 GiB to reclaim space, repaired 529 objects, wrote back 5,920 values, resumed 113 streams and turned away 1,476 requests. Requests
+started over in a new epoch 1,566 times, at most 551 in one cluster. Before a pause was added, two runs had counted 59,199 and 137,694.
+
+**The episode that was wrong** declared a node's disks lost and demanded a whole cluster with no operator. But such disks are never used
+again, and three nodes then have nowhere to rebuild. It now has them replaced, which a node refuses while it still serves them. With a node
+to spare, the cluster must first become whole unaided. Somebody else read the change, and found it as strict.
+
+### Findings
+
+4. **On hard disks, requests that wait for a lost quorum keep healthy ones out**, which [overload.md](../docs/overload.md) said never happens.
+   Of five nodes two were killed. With 200 clients of one node asking for keys with no quorum, none of 4,090 gets of other keys was refused.
+   With 400, 990 of 1,129 were. On fast disks none was. The guard is that the requests which succeed must be slow too, and 12.5 ms is not slow for a
+   hard disk. The document is corrected, and the code is not.
+5. **A sound cluster can log "rebuild the registry"**, and fail a put. It was seen once, on a hot key. From the code, a replica that admits a question
+   in one epoch may answer it with a write of the next, which the coordinator takes for a registry that went back. Not fixed.
+6. Two statements had fallen behind: a get holds up to 9 windows, and the console's download links need no token. Their expiry is not tested.
+
+### Changes to tests since
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| The audit's three corrections, above | Yes | As strict as the documents. The first narrowed a promise. |
+| Holding a change also holds it when it is relayed | Yes: undone, one seed of 24 waits for a message that is never sent | As strict. |
+| etcd may keep 10 keys, not 9 | Yes: 100,000 bytes are now two pieces | As strict: the count is exact. |
+| A path that must ask for the token is no longer `/` | Yes: that is the console's static page | As strict. |
+| The large simulation waits for a failed disk's seats to move | Yes: a poll could miss a brief trouble | Stricter. |
+| Survivors are excused as the map shows them accepted | Yes: it missed some | As strict. |
+| A roll-back is excused only if the node's own note cannot tell it | | Stricter. |
+| Uploads expire early only in reckless runs | Yes, for those | As strict again in the others. |
+| The search for leaks runs in the node's process | Yes: it could hang | Stricter: a hang is now a violation. |
+| A history that the search gives up on may pass by zones | It could not decide | Sound: a port agrees with brute force on 200,000 histories, 71,324 of them wrong. |
+
+Limit 6 and the first placement remain weaker, as found above. Limit 2 was widened for [seed 73473](simulating-the-cluster.md), which still
+gives a stale read: that is another promise narrowed, not kept.
