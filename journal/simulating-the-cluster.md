@@ -81,7 +81,7 @@ Each campaign ran on later code than the one before, so the same seeds were diff
 
 Seeds 1 to 100,000 again, on the store and cluster of `ecb8eb6`: **100,000 runs, 395,804 crashes, 1 violation**, in 8 minutes on 14
 threads. The checker gave up on 41 histories. The finale had become stricter: damaged parts of open uploads must be repaired, unless the
-run is reckless.
+run is reckless. Another 114,894 fresh seeds on the same code (456,913 crashes) gave no violation.
 
 **Seed 73473 gives a stale read, and still does.** It is a reckless run. With C down, A and B acknowledge a put. Within 230 ms B's drive goes
 back to just before it, too little to be told, and A's copy rots. When all three are up, two members lack the version and the third has no
