@@ -93,7 +93,7 @@ The history of the fault tests and of the simulator's checks was read up to d857
 
 ## Again, on the final code
 
-A second person, who also wrote none of Cairn, repeated the check after the changes for speed and scale. The load was 30 to 160.
+A second checker, who also wrote none of Cairn, repeated the check after the changes for speed and scale. The load was 30 to 160.
 
 The audit reached none of overload, a coordinator's cache (its hot keys never live to 256 hits) or grouped buckets, and had no run with
 hard-disk timing. Each now has a scenario. A build that serves its cache whatever the version is caught by the one for the cache.
