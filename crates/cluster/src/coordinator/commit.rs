@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use cairn_map::Epoch;
 use cairn_store::{Key, Version};
 use futures::future::{Either, select};
 
 use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
-use super::inquiry::Goal;
+use super::inquiry::{Finding, Goal};
+use super::tally::version;
 use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::message::{Content, Op, Refusal, Reply, Response};
@@ -23,12 +25,7 @@ impl Node {
         content: Content,
         size_bytes: u64,
     ) -> Result<Version, Error> {
-        let bound = self.inquire(key, Goal::Bound).await?;
-        // Only a registry that has gone back in time can do this. The write would be superseded.
-        if bound.holding.is_some_and(|stat| stat.version.epoch > bound.route.epoch.0) {
-            tracing::error!("{key:?} is from a later epoch than the map; rebuild the registry");
-            return Err(Error::Unavailable);
-        }
+        let bound = self.bound(key).await?;
         // From here on the version never changes. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
         let version = Version {
@@ -55,6 +52,27 @@ impl Node {
                     return Ok(version);
                 }
                 Err(refusal) => attempts.recover(refusal).await?,
+            }
+        }
+    }
+
+    /// What a new version must exceed, found in an epoch that is no earlier than its own.
+    async fn bound(self: &Arc<Self>, key: &Key) -> Result<Finding, Error> {
+        loop {
+            let bound = self.inquire(key, Goal::Bound).await?;
+            let written = Epoch(version(&bound.holding).map_or(0, |version| version.epoch));
+            if written <= bound.route.epoch {
+                return Ok(bound);
+            }
+            // A member looks at its index after it has checked the epoch, and in between a write
+            // of the next may come. Failing that, the registry has gone back in time.
+            Box::pin(self.catch_up(written)).await;
+            if self.route(key)?.epoch == bound.route.epoch {
+                tracing::error!(
+                    "{key:?} was written in {written}, which the map does not reach; \
+                     if this lasts and the registry is up, rebuild the registry"
+                );
+                return Err(Error::Unavailable);
             }
         }
     }

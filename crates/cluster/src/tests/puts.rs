@@ -3,11 +3,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_map::{Change, DiskId, PartitionId};
+use cairn_store::Version;
 use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, timed};
 use super::world::Fate;
-use crate::{Config, Error};
+use crate::{Config, Error, key};
 
 const SIZES: [usize; 7] = [0, 1, WINDOW - 1, WINDOW, WINDOW + 1, 2 * WINDOW, 9 * WINDOW + 7];
 
@@ -189,4 +190,28 @@ async fn during_a_move_two_of_the_previous_members_are_not_a_quorum() {
     stage.down(&[4]);
     stage.put("k", &body(1, 10)).await.unwrap();
     assert!(stage.is_behind(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_finds_a_write_of_the_next_epoch_catches_up_and_goes_above_it() {
+    let stage = Stage::new().await;
+    let change = Change::StartMove { partition: PartitionId(0), from: DiskId(1), to: DiskId(4) };
+    let next = stage.nodes[3].propose(change).await.unwrap().epoch();
+    // As if it had come between a member's check of the epoch and its look at the index.
+    let rival = Version { epoch: next.0, ..Version::default() };
+    for disk in 1..=3 {
+        stage.store(disk).delete(key::object(&stage.bucket, "k").unwrap(), rival).await.unwrap();
+    }
+    assert!(stage.put("k", &body(1, 10)).await.unwrap().version > rival);
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_finds_a_write_of_an_epoch_that_never_comes_is_refused() {
+    let stage = Stage::new().await;
+    let rival = Version { epoch: stage.client.map().epoch().0 + 1, ..Version::default() };
+    for disk in 1..=3 {
+        stage.store(disk).delete(key::object(&stage.bucket, "k").unwrap(), rival).await.unwrap();
+    }
+    assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Unavailable));
 }
