@@ -36,6 +36,8 @@ pub struct Body {
     node: Arc<Node>,
     key: Key,
     version: Version,
+    /// No other version will do.
+    bound: bool,
     priority: Priority,
     /// Verified, in order, and not yet handed out.
     ready: VecDeque<Block>,
@@ -73,6 +75,7 @@ impl Body {
             node: node.clone(),
             key,
             version: stat.version,
+            bound: true,
             priority,
             ready: VecDeque::new(),
             unread: range.clip(stat.object.map_or(0, |object| object.size_bytes)),
@@ -115,6 +118,17 @@ impl Body {
         if !self.unread.is_empty() {
             self.share = Some(self.node.reserve(most.min(self.unread.end - self.unread.start))?);
         }
+        Ok(())
+    }
+
+    /// Fetches the rest of a range that ends in the first window. No standby holds such a short
+    /// one, so it could not outlive both its source and an overwrite.
+    pub(super) async fn secure(&mut self) -> Result<(), Refusal> {
+        self.bound = false;
+        while !self.unread.is_empty() && self.unread.end <= self.node.config.window_bytes {
+            Box::pin(self.fetch()).await?;
+        }
+        self.bound = true;
         Ok(())
     }
 
@@ -167,8 +181,10 @@ impl Body {
         }
         if answer.is_none() {
             // Another replica may no longer have this version, so the stalled one is kept.
-            if self.resume().await.is_ok() {
-                return Ok(());
+            match self.resume().await {
+                Ok(()) => return Ok(()),
+                Err(Refusal::Missing) if !self.bound => return Err(Refusal::Missing),
+                Err(_) => {}
             }
             answer = self
                 .await_source(timeout.max(self.node.config.quorum_timeout * LAST_RESORT_TIMEOUTS))

@@ -54,7 +54,22 @@ impl Node {
         self.open(key::as_kind(key, key::Kind::Salvage), read).await.ok()
     }
 
+    /// Nothing has been shown yet, so if the version that was chosen is gone, another will do.
     pub(super) async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
+        let mut attempts = None;
+        loop {
+            let mut object = self.choose(key.clone(), read).await?;
+            match object.body.secure().await {
+                Ok(()) => return Ok(object),
+                Err(refusal) => {
+                    let first = || Attempts::new(self, self.config.quorum_timeout);
+                    Box::pin(attempts.get_or_insert_with(first).recover(refusal)).await?;
+                }
+            }
+        }
+    }
+
+    async fn choose(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
         // The cache serves only what it can serve whole: the rest would need a replica's lease.
         let cached = self.cache.get(&key, 0).and_then(|entry| {
             let range = read.range.clip(entry.stat.object?.size_bytes);

@@ -3,7 +3,8 @@ use std::time::Duration;
 use cairn_map::{Change, DiskId, Loss};
 
 use super::stage::{Stage, WINDOW, body, drain, timed};
-use super::world::Fate;
+use super::world::{Fate, HOP};
+use crate::message::SMALL_LANE_BYTES;
 use crate::{ByteRange, Config, Error, key};
 
 /// Leaves an unacknowledged put of `bytes` on disk 1 alone.
@@ -111,6 +112,20 @@ async fn a_long_get_outlives_its_source_although_the_key_is_overwritten() {
     }
     assert_eq!(got, bytes);
     assert_eq!(stage.count("resumed_streams"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_of_one_window_starts_over_if_its_source_dies_and_its_key_is_overwritten() {
+    let size = SMALL_LANE_BYTES as usize + 1;
+    let config = Config { window_bytes: 2 * SMALL_LANE_BYTES, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    stage.put("k", &body(1, size)).await.unwrap();
+    stage.obstruct(&[(stage.reader_of("k").await, "Read", Fate::Ignored)]);
+    let overwrite = async {
+        tokio::time::sleep(2 * HOP).await;
+        stage.put("k", &body(2, 10)).await.unwrap();
+    };
+    assert_eq!(tokio::join!(stage.get("k"), overwrite).0, Ok(body(2, 10)));
 }
 
 #[tokio::test(start_paused = true)]
