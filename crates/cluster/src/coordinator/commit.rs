@@ -35,9 +35,9 @@ impl Node {
             step: 0,
         };
         let mut attempts = Attempts::new(self, self.config.copy_timeout(size_bytes));
-        let place = self.admission.commits.join(self.now());
         loop {
             let calls = Calls::new(self, attempts.route(key, Access::Write).await?);
+            let place = self.admission.commits.join(self.now());
             let mut commit = Commit {
                 key,
                 version,
@@ -51,7 +51,10 @@ impl Node {
                     place.served(self.now());
                     return Ok(version);
                 }
-                Err(refusal) => attempts.recover(refusal).await?,
+                Err(refusal) => {
+                    drop(place);
+                    attempts.recover(refusal).await?;
+                }
             }
         }
     }

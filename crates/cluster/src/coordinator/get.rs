@@ -127,16 +127,19 @@ impl Node {
     pub(super) async fn inquire(self: &Arc<Self>, key: &Key, goal: Goal) -> Result<Finding, Error> {
         let access = if matches!(goal, Goal::Bound) { Access::Write } else { Access::Read };
         let mut attempts = Attempts::new(self, self.config.quorum_timeout);
-        let place = self.admission.inquiries.join(self.now());
         loop {
             let route = attempts.route(key, access).await?;
+            let place = self.admission.inquiries.join(self.now());
             let outcome = Inquiry::new(self, route, key, goal, attempts.deadline).run().await;
             match outcome {
                 Ok(finding) => {
                     place.served(self.now());
                     return Ok(finding);
                 }
-                Err(refusal) => attempts.recover(refusal).await?,
+                Err(refusal) => {
+                    drop(place);
+                    attempts.recover(refusal).await?;
+                }
             }
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A disk's queue already serves clients first, but one large copy in the way, or a saturated
 //! link, still shows in their latency. So that is what is watched: the rate of copying halves
-//! while too many requests are slow, and creeps back up while they are not.
+//! while too many requests are slow or the node's own clients queue, and creeps up while all is
+//! well. It starts from its floor, and is never far above what is used, so halving it always bites.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,7 +15,6 @@ use crate::{Config, Instant, Node};
 const ADJUST_EVERY: Duration = Duration::from_millis(100);
 /// One request in this many may be slow.
 const TOLERATED: u32 = 20;
-const MAX_BYTES_PER_SECOND: u64 = 1 << 31;
 /// What a copy costs however small it is.
 const OVERHEAD_BYTES: u64 = 4096;
 /// A shorter wait is carried over to the next copy, rather than cost a timer.
@@ -40,6 +40,8 @@ struct Allowance {
     adjusted_at: Instant,
     /// By [`Way`].
     spent_until: [Instant; 2],
+    /// Since it was adjusted, by [`Way`].
+    spent_bytes: [u64; 2],
 }
 
 impl Pace {
@@ -55,7 +57,7 @@ impl Pace {
 
     /// Waits for the turn of a copy of `bytes`.
     pub async fn admit(&self, node: &Node, way: Way, bytes: u64) {
-        let wait = self.spend(way, bytes, node.now(), &node.config);
+        let wait = self.spend(way, bytes, node.now(), node.is_strained(), &node.config);
         if wait >= SHORTEST_WAIT {
             node.env.runtime.sleep(wait).await;
         }
@@ -68,21 +70,33 @@ impl Pace {
         }
     }
 
-    fn spend(&self, way: Way, bytes: u64, now: Instant, config: &Config) -> Duration {
-        let mut allowance = self.allowance.lock();
+    fn spend(
+        &self,
+        way: Way,
+        bytes: u64,
+        now: Instant,
+        strained: bool,
+        config: &Config,
+    ) -> Duration {
+        let (mut allowance, floor) = (self.allowance.lock(), config.min_copy_bytes_per_second);
         let fresh = Allowance {
-            bytes_per_second: MAX_BYTES_PER_SECOND,
+            bytes_per_second: floor,
             adjusted_at: now,
             spent_until: [now; 2],
+            spent_bytes: [0; 2],
         };
-        let Allowance { bytes_per_second: rate, adjusted_at, spent_until } =
+        let Allowance { bytes_per_second: rate, adjusted_at, spent_until, spent_bytes } =
             allowance.get_or_insert(fresh);
         if now - *adjusted_at >= ADJUST_EVERY {
-            *adjusted_at = now;
             let (all, slow) = (self.requests.swap(0, Relaxed), self.slow_requests.swap(0, Relaxed));
-            let wanted = if slow > all / TOLERATED { *rate / 2 } else { *rate + *rate / 4 };
-            *rate = wanted.min(MAX_BYTES_PER_SECOND).max(config.min_copy_bytes_per_second);
+            let [bytes_in, bytes_out] = std::mem::take(spent_bytes);
+            let used = (bytes_in.max(bytes_out) as f64 / (now - *adjusted_at).as_secs_f64()) as u64;
+            let hurts = strained || slow > all / TOLERATED;
+            let wanted =
+                if hurts { used.min(*rate) / 2 } else { (*rate + *rate / 4).min(2 * used) };
+            (*rate, *adjusted_at) = (wanted.max(floor), now);
         }
+        spent_bytes[way as usize] += bytes + OVERHEAD_BYTES;
         let spent_until = &mut spent_until[way as usize];
         let start = now.max(*spent_until);
         *spent_until =
@@ -95,25 +109,45 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The MiB that are copied in each of some seconds, with one client's request in `one_in` slow.
-    fn mib_a_second(pace: &Pace, seconds: std::ops::Range<u64>, one_in: u32) -> u64 {
-        let (config, end) = (Config::default(), Instant(Duration::from_secs(seconds.end)));
-        let (mut now, mut copied) = (Instant(Duration::from_secs(seconds.start)), 0);
-        while now < end {
-            (1..=100).for_each(|request| pace.note(request % one_in == 0));
-            now = now + pace.spend(Way::In, 1 << 20, now, &config);
-            copied += 1;
+    /// Copies as fast as it is let, up to 2 GB a second.
+    #[derive(Default)]
+    struct Copier {
+        pace: Pace,
+        now: Instant,
+    }
+
+    impl Copier {
+        /// With one client's request in `one_in` slow.
+        fn mib_a_second(&mut self, ms: u64, one_in: u32, strained: bool) -> u64 {
+            let (config, end) = (Config::default(), self.now + Duration::from_millis(ms));
+            let mut copied = 0;
+            while self.now < end {
+                (1..=100).for_each(|request| self.pace.note(request % one_in == 0));
+                let wait = self.pace.spend(Way::In, 1 << 20, self.now, strained, &config);
+                self.now = self.now + wait.max(Duration::from_micros(500));
+                copied += 1;
+            }
+            copied * 1000 / ms
         }
-        copied / (seconds.end - seconds.start)
     }
 
     #[test]
     fn copying_yields_to_slow_clients_without_starving_and_recovers() {
-        let pace = Pace::default();
-        assert!(mib_a_second(&pace, 0..2, 100) > 1000);
-        mib_a_second(&pace, 2..4, 5);
-        assert!((13..=15).contains(&mib_a_second(&pace, 4..14, 5)));
-        mib_a_second(&pace, 14..20, 100);
-        assert!(mib_a_second(&pace, 20..22, 100) > 1000);
+        let mut copier = Copier::default();
+        for _ in 0..2 {
+            copier.mib_a_second(4000, 100, false);
+            assert!(copier.mib_a_second(1000, 100, false) > 1000);
+            copier.mib_a_second(2000, 5, false);
+            assert!((13..=15).contains(&copier.mib_a_second(10_000, 5, false)));
+        }
+    }
+
+    #[test]
+    fn copying_begins_gently_and_yields_at_once_to_a_strained_node() {
+        let mut copier = Copier::default();
+        assert!(copier.mib_a_second(500, 100, false) < 30);
+        copier.mib_a_second(10_000, 100, false);
+        copier.mib_a_second(300, 100, true);
+        assert!(copier.mib_a_second(100, 100, true) < 300);
     }
 }

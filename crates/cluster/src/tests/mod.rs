@@ -3,6 +3,7 @@
 //! No controller or round runs here, so replicas stay as unequal as a test makes them. Random
 //! faults against the whole system are the simulator's job.
 
+mod admission;
 mod buckets;
 mod gets;
 mod listings;

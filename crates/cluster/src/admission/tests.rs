@@ -1,0 +1,106 @@
+use super::*;
+
+/// A server that takes its line in order, a millisecond at a time.
+struct Counter<'a> {
+    line: &'a Line,
+    queue: VecDeque<Place<'a>>,
+    now: Instant,
+}
+
+impl<'a> Counter<'a> {
+    fn new(line: &'a Line) -> Self {
+        Self { line, queue: VecDeque::new(), now: Instant::default() }
+    }
+
+    /// Gives how many were served and how many refused.
+    fn run(&mut self, ms: u32, offered_per_ms: usize, capacity_per_ms: usize) -> (usize, u32) {
+        let (mut served, mut refused) = (0, 0);
+        for _ in 0..ms {
+            for _ in 0..offered_per_ms {
+                match self.line.has_room(|| self.now) {
+                    true => self.queue.push_back(self.line.join(self.now)),
+                    false => refused += 1,
+                }
+            }
+            self.now = self.now + Duration::from_millis(1);
+            let count = capacity_per_ms.min(self.queue.len());
+            self.queue.drain(..count).for_each(|place| place.served(self.now));
+            served += count;
+        }
+        (served, refused)
+    }
+}
+
+/// How many are refused in some periods, each of so many ms, offered per ms and capacity per ms.
+fn refused_in(periods: &[(u32, usize, usize)]) -> u32 {
+    let line = Line::new(SLOW_INQUIRY);
+    let mut counter = Counter::new(&line);
+    periods.iter().map(|&(ms, offered, capacity)| counter.run(ms, offered, capacity).1).sum()
+}
+
+#[test]
+fn three_times_capacity_is_served_in_full_with_a_short_line_and_refusals_end_with_it() {
+    for capacity in [2, 20, 200] {
+        let line = Line::new(SLOW_INQUIRY);
+        let mut counter = Counter::new(&line);
+        assert!(counter.run(1500, 3 * capacity, capacity).1 > 0);
+        counter.run(3000, 3 * capacity, capacity);
+        assert_eq!(counter.run(2000, 3 * capacity, capacity).0, 2000 * capacity);
+        assert!(counter.queue.len() <= 256.max(51 * capacity), "{}", counter.queue.len());
+        assert_eq!(counter.run(1000, capacity / 2, capacity).1, 0);
+    }
+}
+
+#[test]
+fn a_little_more_than_capacity_is_refused_in_the_end() {
+    assert!(refused_in(&[(5000, 21, 20)]) > 0);
+}
+
+#[test]
+fn a_stall_at_half_of_capacity_refuses_nobody() {
+    for stall_ms in [300, 1000, 4000] {
+        assert_eq!(refused_in(&[(stall_ms + 2000, 20, 40), (stall_ms, 20, 0)].repeat(4)), 0);
+    }
+}
+
+#[test]
+fn a_burst_that_is_then_worked_off_refuses_nobody() {
+    assert_eq!(refused_in(&[(3000, 20, 40), (600, 120, 40)].repeat(4)), 0);
+}
+
+#[test]
+fn a_rebuild_that_takes_the_processors_is_told_to_yield_and_nobody_is_refused() {
+    let line = Line::new(SLOW_INQUIRY);
+    let mut counter = Counter::new(&line);
+    for _ in 0..100 {
+        let capacity = if line.is_strained(counter.now) { 16 } else { 4 };
+        assert_eq!(counter.run(100, 8, capacity).1, 0);
+    }
+}
+
+#[test]
+fn a_line_that_stands_within_the_promised_time_refuses_nobody() {
+    assert_eq!(refused_in(&[(80, 20, 0), (10_000, 20, 20)]), 0);
+}
+
+#[test]
+fn an_overload_that_is_over_is_not_held_against_the_next_burst() {
+    let line = Line::new(SLOW_INQUIRY);
+    let mut counter = Counter::new(&line);
+    counter.run(5000, 60, 20);
+    counter.run(1000, 0, 20);
+    assert_eq!(counter.run(1, 5000, 20).1, 0);
+}
+
+#[test]
+fn few_clients_are_never_refused_however_slow_the_answers() {
+    assert_eq!(refused_in(&[(1, 250, 0), (10_000, 1, 1)]), 0);
+}
+
+#[test]
+fn requests_that_wait_for_a_lost_quorum_keep_nobody_out_however_slow_the_rest() {
+    let line = Line::new(SLOW_INQUIRY);
+    let _stuck: Vec<_> = (0..10_000).map(|_| line.join(Instant::default())).collect();
+    let mut counter = Counter::new(&line);
+    assert_eq!(counter.run(150, 1, 0).1 + counter.run(5000, 1, 1).1, 0);
+}

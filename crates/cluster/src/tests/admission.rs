@@ -1,0 +1,45 @@
+//! Whom a node turns away.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep};
+
+use super::stage::{Stage, body};
+use super::world::Fate;
+use crate::key;
+
+const RUN: Duration = Duration::from_secs(12);
+
+/// A name in the partition that `disk` is in.
+fn name_on(stage: &Stage, disk: u32) -> String {
+    let is_on_disk = |name: &String| {
+        let route = stage.client.route(&key::object(&stage.bucket, name).unwrap()).unwrap();
+        route.seat_of(cairn_map::DiskId(disk)).is_some()
+    };
+    (0..).map(|number: u32| number.to_string()).find(is_on_disk).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_waits_for_a_lost_quorum_keeps_nobody_from_slow_healthy_disks() {
+    for fate in [Fate::Refused, Fate::Ignored] {
+        let stage = Stage::with(6, vec![[1, 2, 3], [4, 5, 6]], Stage::config()).await;
+        let (healthy, dead) = (name_on(&stage, 1), name_on(&stage, 4));
+        stage.put(&healthy, &body(0, 100)).await.unwrap();
+        (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(150)));
+        stage.obstruct(&[(4, "", fate), (5, "", fate)]);
+
+        let (end, refused) = (Instant::now() + RUN, Cell::new(0));
+        let client = async |nth: u64, name: &str, succeeds: bool| {
+            sleep(Duration::from_millis(7 * nth)).await;
+            while Instant::now() < end {
+                refused.set(refused.get() + u32::from(!stage.client.admits_write()));
+                assert_eq!(stage.get(name).await.is_ok(), succeeds);
+            }
+        };
+        let waiting = join_all((0..400).map(|nth| client(nth, &dead, false)));
+        join(waiting, join_all((0..20).map(|nth| client(nth, &healthy, true)))).await;
+        assert_eq!(refused.get(), 0, "with calls {fate:?}");
+    }
+}
