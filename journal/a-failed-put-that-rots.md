@@ -24,3 +24,24 @@ The price is that the seal refuses the few commits in flight on that partition, 
 error: the second member is gone for good and the third has crashed or is behind. At first the loss was then written over the last good copy
 of v1. Now v1's chunks are first linked to a second key in the same partition, which rounds copy like any other and a "possibly stale" get reads.
 Leaving v1 in place on one member was the other way; but that member would count as synced, and could be promoted and serve v1 as current.
+
+## A witness that had forgotten
+
+"If two lack v2, it was never acknowledged" was wrong, and seed 73473 showed it, once in about 215,000 runs. C was down, and A and B
+acknowledged v2. B then lost power and came back without its last flushes, too few for its report to tell. A's copy rotted. B and C both lacked
+v2, so A voided it, and a get returned v1.
+
+We left this open for a while, because the obvious cure broke a test that we believed in: a failed put rots at A while B and C have crashed.
+The three disks are then in exactly the state of seed 73473, and the test demanded v1. One of the two had to give way.
+
+| | Wrong answers | Errors |
+|---|---|---|
+| Every member is a witness | 1 run in 215,000 | none |
+| An unsynced member is a witness unless the third is behind (not built) | Still possible: the third had the put, and crashed before flushing it | fewer |
+| **No unsynced member is a witness** | none seen | 2 runs in 20,000 (seeds 856 and 2083) |
+| Tell the replicas that a put was acknowledged (not built) | Possible until that news is durable, unless every put waits for a second flush | |
+
+So the error is some twenty times likelier than the wrong answer was, and needs only one bad disk. We chose it all the same. The wrong answer was
+silent and destroyed the only trace of v2. The error says what happened, v1 is salvaged, and a get and a put bring it back. The simulator excuses
+that error only for a key with a failed put and a member that was unsynced since. It then reads the salvaged value and holds it to the history, so an
+acknowledged write that went missing would still show.

@@ -118,11 +118,14 @@ impl Node {
         let lacks = |stat: &Option<Stat>| stat.is_none_or(|stat| stat.version < damaged.version);
         let lacking = answers.iter().filter(|(_, stat)| lacks(stat)).map(|(seat, _)| *seat);
         let alone = lacking.clone().count() + 1 == answers.len();
-        let mut witnesses = lacking.filter(|&seat| seat < REPLICAS && !partition.newcomers[seat]);
-        let unmarked = |seat: Seat| {
-            map.disk(route.disks[seat].disk).is_some_and(|it| it.is_unmarked(route.partition))
-        };
-        let stray = alone && (witnesses.clone().count() > REPLICAS / 2 || witnesses.any(unmarked));
+        // One that is unsynced is no witness: it may have flushed the write, and then lost it.
+        let mut witnesses = lacking
+            .filter(|&seat| seat < REPLICAS && !partition.newcomers[seat])
+            .filter_map(|seat| map.disk(route.disks[seat].disk))
+            .filter(|disk| !disk.unsynced.contains(route.partition));
+        let stray = alone
+            && (witnesses.clone().count() > REPLICAS / 2
+                || witnesses.any(|disk| disk.is_unmarked(route.partition)));
         match map.members(route.partition) {
             Some(now) if now.epoch == route.epoch => Ok(Census { route, answers, damaged, stray }),
             _ => Err(Refusal::Stale(map.epoch())),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_cluster::{ByteRange, Error, ListQuery, Listing, Node, ObjectInfo, Put, UploadId};
+use cairn_cluster::{ByteRange, Error, ListQuery, Listing, Node, ObjectInfo, Put, Read, UploadId};
 use cairn_map::NodeId;
 
 use super::layout::{NEVER, WINDOW_BYTES};
@@ -150,11 +150,31 @@ impl Client {
         name: &str,
         range: ByteRange,
     ) -> impl Future<Output = Result<Option<Value>, Error>> + use<> {
+        self.read(name, range.into())
+    }
+
+    /// Reads the value that was kept when a newer one was lost; `None` if none was. The history
+    /// holds that to be the key's value, so it shows if anything acknowledged is gone.
+    pub async fn get_salvaged(&self, name: &str) -> Result<Option<Value>, Error> {
+        let start = self.world.history.begin_read(name);
+        let read = self.read(name, Read { range: ByteRange::ALL, possibly_stale: true }).await;
+        if read != Err(Error::Damaged) {
+            return read;
+        }
+        self.world.history.read(self.node, name, start, None);
+        Ok(None)
+    }
+
+    fn read(
+        &self,
+        name: &str,
+        read @ Read { range, .. }: Read,
+    ) -> impl Future<Output = Result<Option<Value>, Error>> + use<> {
         let name = name.to_owned();
         self.ask(async move |client, node| {
             let history = &client.world.history;
             let start = history.begin_read(&name);
-            let mut object = match node.get(&client.world.bucket, &name, range.into()).await {
+            let mut object = match node.get(&client.world.bucket, &name, read).await {
                 Ok(object) => object,
                 Err(Error::NoSuchKey) => {
                     history.read(client.node, &name, start, None);

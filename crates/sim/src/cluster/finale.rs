@@ -65,13 +65,25 @@ impl World {
         tracing::info!("FINALE: everything must be readable");
         self.insist_for_each_name(async |name| {
             let error = self.client(self.any_machine().id).get(name).await.err()?;
-            if error == Error::Damaged && self.allowances.is_reckless() {
-                tracing::info!(path = "an object was lost, and that was reported");
+            if error == Error::Damaged && self.excuse_damage(name).await {
                 self.client(self.any_machine().id).delete(name).await.ok();
             }
             Some(format!("{name} cannot be read: {error}"))
         })
         .await
+    }
+
+    /// Whether `name` may read as damaged. Unless the run was reckless, its last acknowledged value
+    /// must then still be had as possibly stale.
+    async fn excuse_damage(self: &Rc<Self>, name: &str) -> bool {
+        if self.allowances.is_reckless() {
+            tracing::info!(path = "an object was lost, and that was reported");
+            return true;
+        }
+        self.allowances.may_be_taken_for_lost(self, name) && {
+            tracing::info!(path = "a failed put rotted, and was taken for a loss");
+            self.client(self.any_machine().id).get_salvaged(name).await.is_ok()
+        }
     }
 
     /// Repeats `attempt` on each name until it meets no obstacle.

@@ -1,11 +1,11 @@
 //! Bugs that random runs found, each acted out so that it does not depend on a seed.
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Error, Operation};
 use cairn_map::Change;
 use cairn_map::registry::State;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, ms, until};
+use cairn_sim::cluster::{Crash, Value, ms, until};
 
 use crate::stage::*;
 
@@ -72,31 +72,88 @@ fn a_get_that_hears_of_a_new_epoch_does_not_wait_for_a_silent_replica() {
     });
 }
 
-/// The members are left just as if B had silently lost an acknowledged put (limit 2). Doubting B
-/// and C for having crashed would close that limit, and lose this key to a single bad sector.
+/// A put of 200 bytes that reaches only A, and fails.
+async fn strand_a_put(stage: &Stage) {
+    let commits = stage.hold(WRITER, [B, C], "Commit");
+    let put = stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 200).await;
+    assert!(put.is_err());
+    stage.machine(WRITER).crash(Crash::Power);
+    drop(commits);
+    sleep(ms(100)).await;
+}
+
+/// Flips a bit in A's copy of that put.
+async fn rot_at_a(stage: &Stage) {
+    let (replica, key) = (stage.machine(A).replicas().remove(0), stage.store_key(KEY));
+    let stat = stage.machine(A).perform(move |_| replica.store.stat(key)).await;
+    let copy = stat.and_then(|stat| stat.ok()??.object).expect("the put reached A");
+    assert_eq!(copy.size_bytes, 200);
+    stage.machine(A).drives()[0].disk().flip_bit(copy.position + 100);
+}
+
+async fn start_and_sync_b_and_c(stage: &Stage) -> Played {
+    let machines = [B, C].map(|node| stage.machine(node));
+    machines.iter().for_each(|machine| machine.start());
+    until("both are open", || machines.iter().all(|machine| !machine.replicas().is_empty()))
+        .await?;
+    until("both are synced", || stage.map().troubles().is_empty()).await
+}
+
+fn size_of(read: Result<Option<Value>, Error>) -> Result<Option<u64>, Error> {
+    read.map(|value| value.map(|value| value.size_bytes))
+}
+
 #[test]
-fn a_failed_put_that_rots_while_the_other_members_are_down_does_not_cost_the_value_before() {
+fn a_failed_put_that_rots_while_the_other_members_are_stopped_does_not_cost_the_value_before() {
     holds(async |stage| {
-        let commits = stage.hold(WRITER, [B, C], "Commit");
-        let put = stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 200).await;
-        assert!(put.is_err());
-        for node in [WRITER, B, C] {
-            stage.machine(node).crash(Crash::Power);
+        strand_a_put(&stage).await;
+        for node in [B, C] {
+            stage.machine(node).stop().await;
         }
-        drop(commits);
-        sleep(ms(100)).await;
-
-        let (replica, key) = (stage.machine(A).replicas().remove(0), stage.store_key(KEY));
-        let stat = stage.machine(A).perform(move |_| replica.store.stat(key)).await;
-        let stray = stat.and_then(|stat| stat.ok()??.object).expect("the put reached A");
-        assert_eq!(stray.size_bytes, 200);
-        stage.machine(A).drives()[0].disk().flip_bit(stray.position + 100);
-
+        rot_at_a(&stage).await;
         [B, C].into_iter().for_each(|node| stage.machine(node).start());
         stage.until_whole().await?;
         let _cut = stage.cut(READER, [A]);
-        let read = stage.client(READER).get(KEY).await;
-        assert_eq!(read.map(|value| value.map(|value| value.size_bytes)), Ok(Some(100)));
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(100)));
         Ok(())
     });
+}
+
+/// No member can tell this from the next scene, where the value before would be a wrong answer.
+#[test]
+fn a_failed_put_that_rots_while_the_other_members_have_crashed_leaves_the_value_before_salvaged() {
+    holds(async |stage| {
+        strand_a_put(&stage).await;
+        [B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        rot_at_a(&stage).await;
+        start_and_sync_b_and_c(&stage).await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
+        let _cut = stage.cut(READER, [A]);
+        assert_eq!(size_of(stage.client(READER).get_salvaged(KEY).await), Ok(Some(100)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_one_member_silently_loses_and_rots_at_the_other_is_not_taken_for_one_that_failed() {
+    for third_is_behind in [true, false] {
+        holds(async move |stage| {
+            stage.allowances.become_reckless();
+            stage.let_reports_pass().await;
+            let reports = stage.hold(B, [REGISTRY], "Report");
+            let before = [B, C].map(|node| stage.snapshot(node));
+            let cut = stage.cut(WRITER, third_is_behind.then_some(C));
+            let round = stage.cut(C, [A, B]);
+            stage.client(WRITER).put(KEY, 200).await.expect("two members flush it");
+            for (node, image) in [B, C].into_iter().zip(before) {
+                stage.roll_back(node, 0, image);
+            }
+            rot_at_a(&stage).await;
+            drop((cut, round, reports));
+            start_and_sync_b_and_c(&stage).await?;
+            stage.probe().await;
+            assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
+            Ok(())
+        });
+    }
 }

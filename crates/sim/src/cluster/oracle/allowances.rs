@@ -30,6 +30,8 @@ pub struct Allowances {
     void_from: RefCell<BTreeMap<String, u64>>,
     /// When, in a reckless run, disks lost their contents or were given up as lost.
     destructions: RefCell<Vec<u64>>,
+    /// Each map that had an unsynced disk, and until when it was current.
+    unsynced_maps: RefCell<Vec<(Map, u64)>>,
 }
 
 impl Allowances {
@@ -87,6 +89,16 @@ impl Allowances {
         self.void_from.borrow().contains_key(name)
     }
 
+    /// A put that failed and then rotted is taken for a loss if a member that lacks it is unsynced.
+    /// Whether `name` had a failed put, and an unsynced member since.
+    pub fn may_be_taken_for_lost(&self, world: &World, name: &str) -> bool {
+        let Some(failed_at) = world.history.first_failed_put(name) else { return false };
+        self.unsynced_maps.borrow().iter().any(|(map, until)| {
+            let partition = world.partition(map, name);
+            *until > failed_at && map.disks().any(|disk| disk.unsynced.contains(partition))
+        })
+    }
+
     fn note_destruction(&self, world: &World) {
         if self.is_reckless() {
             self.destructions.borrow_mut().push(world.history.tick());
@@ -100,6 +112,7 @@ impl Allowances {
     /// Must see every map as it is made.
     pub(super) fn review(&self, world: &World, map: &Map, changes: &[Change]) {
         self.review_votes(world, map);
+        self.review_marks(world, map);
         for change in changes {
             // An operator takes a survivor that may have missed writes for the truth.
             if let Change::AcceptSurvivor { partition } = *change {
@@ -124,6 +137,16 @@ impl Allowances {
                     self.void(name, world.history.tick());
                 }
             }
+        }
+    }
+
+    fn review_marks(&self, world: &World, map: &Map) {
+        let mut maps = self.unsynced_maps.borrow_mut();
+        if let Some((_, until @ u64::MAX)) = maps.last_mut() {
+            *until = world.history.tick();
+        }
+        if map.disks().any(|disk| !disk.unsynced.is_empty()) {
+            maps.push((map.clone(), u64::MAX));
         }
     }
 

@@ -82,6 +82,13 @@ impl History {
         self.enter(node, name, start, Action::Get(id));
     }
 
+    /// When the first put of `name` began that was never acknowledged.
+    pub fn first_failed_put(&self, name: &str) -> Option<u64> {
+        let key = *self.keys.borrow().get(name)?;
+        let failed = |it: &&Operation| matches!(it.action, Action::Put(_, Outcome::Unknown));
+        self.operations.borrow().iter().filter(|it| it.key == key).find(failed).map(|it| it.start)
+    }
+
     fn enter(&self, node: NodeId, name: &str, start: u64, action: Action) -> usize {
         let mut keys = self.keys.borrow_mut();
         let fresh = keys.len() as u64;
