@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use cairn_map::registry::{Position, Registry, Snapshot};
-use cairn_map::{AccessKey, Change, ClusterId, Map};
+use cairn_map::{AccessKey, Change, ClusterId, Map, Right};
 use serde::{Deserialize, Serialize};
 
 use crate::secrets;
@@ -17,7 +17,9 @@ pub struct Founding {
 
 impl Founding {
     pub fn new() -> Self {
-        Self { key: secrets::new_access_key("first"), lineage: rand::random() }
+        let (all_buckets, creates_buckets) = (Some(Right::Owner), true);
+        let key = AccessKey { all_buckets, creates_buckets, ..secrets::new_access_key("first") };
+        Self { key, lineage: rand::random() }
     }
 
     /// Founds the cluster, unless this founding already has. Safe to repeat after any failure.

@@ -21,10 +21,16 @@ pub fn random_text(chars: usize) -> String {
     Alphanumeric.sample_string(&mut rand::rng(), chars)
 }
 
-/// A new key, of the shape that AWS's own have, since some tools check that.
+/// A key that may do nothing yet. It has the shape of AWS's own, since some tools check that.
 pub fn new_access_key(name: &str) -> AccessKey {
     let id = format!("CK{}", random_text(18).to_uppercase());
-    AccessKey { id, secret: random_text(40), name: name.into() }
+    AccessKey {
+        id,
+        secret: random_text(40),
+        name: name.into(),
+        all_buckets: None,
+        creates_buckets: false,
+    }
 }
 
 /// Makes whichever of the cluster's secret and the admin token `folder` lacks.

@@ -185,7 +185,14 @@ mod tests {
         let names = [(0, "a/b", "a/b"), (1, "a/b/c", "a/"), (2, "a/b", "a/b"), (2, "//\0", "//")];
         for (grouping_depth, name, group) in names {
             let (id, created_ms) = (BucketId(9), 0);
-            let bucket = Bucket { id, name: "b".into(), created_ms, grouping_depth, closing: None };
+            let bucket = Bucket {
+                id,
+                name: "b".into(),
+                created_ms,
+                grouping_depth,
+                closing: None,
+                access: Default::default(),
+            };
             let upload = upload(&bucket, name, UploadId(u128::MAX)).unwrap();
             let part = part(&upload, 0x2f2f);
             for key in [&object(&bucket, name).unwrap(), &upload, &part] {

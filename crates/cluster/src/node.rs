@@ -75,7 +75,7 @@ impl Node {
     }
 
     /// The same, for a moment's use, without touching a count that all threads share.
-    pub(crate) fn peek_map(&self) -> Guard<Arc<Map>> {
+    pub fn peek_map(&self) -> Guard<Arc<Map>> {
         self.follower.peek()
     }
 
@@ -109,19 +109,24 @@ impl Node {
     /// Asks peers for the deltas that this node lacks, for ever. The registry may have gone down
     /// when it had told only some of the nodes, and the rest must not be stranded.
     async fn ask_around(self: &Arc<Self>) {
-        let (runtime, pause) = (&self.env.runtime, self.config.behind_after / 4);
         let _turn = self.asking_around.lock().await;
         loop {
-            let (head, map) = self.follower.head();
-            let peers: Vec<_> =
-                map.nodes().map(|node| node.id).filter(|&id| id != self.id).collect();
-            if let Some(&peer) = peers.get(runtime.random() as usize % peers.len().max(1)) {
-                let answer = runtime.within(pause * 4, self.call(peer, Request::Deltas(head)));
-                if let Some(Ok(Reply::Deltas(deltas))) = answer.await {
-                    self.follower.absorb(deltas);
-                }
+            self.ask_a_peer().await;
+            self.env.runtime.sleep(self.config.behind_after / 4).await;
+        }
+    }
+
+    /// Asks one peer, chosen at random, for the deltas that this node lacks.
+    pub async fn ask_a_peer(self: &Arc<Self>) {
+        let (runtime, (head, map)) = (&self.env.runtime, self.follower.head());
+        let peers: Vec<_> = map.nodes().map(|node| node.id).filter(|&id| id != self.id).collect();
+        if let Some(&peer) = peers.get(runtime.random() as usize % peers.len().max(1)) {
+            let answer = self.call(peer, Request::Deltas(head));
+            if let Some(Ok(Reply::Deltas(deltas))) =
+                runtime.within(self.config.behind_after, answer).await
+            {
+                self.follower.absorb(deltas);
             }
-            runtime.sleep(pause).await;
         }
     }
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessKey, BucketId, DiskId, Epoch, Loss, NodeId, PartitionId, Presence, REPLICAS, Synced,
+    AccessKey, BucketAccess, BucketId, DiskId, Epoch, Grant, Loss, NodeId, PartitionId, Presence,
+    REPLICAS, Synced,
 };
 
 /// One step from a map to the next. Several may share an epoch.
@@ -67,7 +68,9 @@ pub enum Change {
     AcceptSurvivor { partition: PartitionId },
 
     /// Creates a bucket.
-    CreateBucket { name: String, created_ms: u64, grouping_depth: u8 },
+    CreateBucket { name: String, created_ms: u64, grouping_depth: u8, access: BucketAccess },
+    /// Lets anybody read a bucket, or stops that.
+    SetPublicRead { bucket: BucketId, public_read: bool },
     /// Stops a bucket's writes, and fences every partition, so that it can be seen to be empty.
     CloseBucket { bucket: BucketId },
     /// Undoes the closing at that epoch.
@@ -76,6 +79,8 @@ pub enum Change {
     RemoveBucket { bucket: BucketId, closing: Epoch },
     /// Adds an access key, or replaces the one of that id.
     PutAccessKey(AccessKey),
+    /// Changes what an access key may do.
+    Grant { id: String, grant: Grant },
     /// Revokes an access key.
     RemoveAccessKey { id: String },
 }

@@ -7,13 +7,15 @@ use serde::de::DeserializeOwned;
 use crate::{Change, Map};
 
 /// The first byte of every encoding.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// Why bytes from the registry could not be read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Undecodable {
-    /// A later release wrote them.
-    #[error("the map has format {0}, which this program does not know; upgrade Cairn")]
+    /// Another release wrote them.
+    #[error(
+        "the map has format {0}, which this program does not know; use the Cairn that wrote it"
+    )]
     Format(u8),
     /// They are not what they should be.
     #[error("the registry's copy of the map is corrupt; rebuild the registry from the nodes")]

@@ -9,6 +9,7 @@
 //! - [`Map::troubles`] says why the cluster is not whole.
 //! - [`placement`] says which partitions should move.
 
+mod access;
 mod apply;
 mod change;
 mod codec;
@@ -28,6 +29,7 @@ mod rule;
 mod tenant;
 mod trouble;
 
+pub use access::{AccessKey, BucketAccess, Grant, Right};
 pub use change::{Change, Refusal};
 pub use codec::Undecodable;
 pub use disk::{Disk, Loss, Node, Presence};
@@ -39,5 +41,5 @@ pub use partition_set::PartitionSet;
 pub use partitioner::Partitioner;
 pub use round::{Grade, Synced};
 pub use rule::Rule;
-pub use tenant::{AccessKey, Bucket};
+pub use tenant::Bucket;
 pub use trouble::Trouble;

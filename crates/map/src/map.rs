@@ -195,8 +195,8 @@ impl Map {
     }
 
     /// One access key.
-    pub fn access_key(&self, id: &str) -> Option<&AccessKey> {
-        self.access_keys.get(id).map(Arc::as_ref)
+    pub fn access_key(&self, id: &str) -> Option<&Arc<AccessKey>> {
+        self.access_keys.get(id)
     }
 
     /// In order of id.

@@ -1,10 +1,8 @@
-//! What the map holds for clients: buckets and access keys.
-
-use std::fmt;
+//! Buckets.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Epoch};
+use crate::{BucketAccess, BucketId, Epoch};
 
 /// A namespace for objects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,21 +17,6 @@ pub struct Bucket {
     pub grouping_depth: u8,
     /// Since when it takes no writes, while somebody checks that it is empty and may be removed.
     pub closing: Option<Epoch>,
-}
-
-/// What a client signs its requests with.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AccessKey {
-    /// Sent with each request.
-    pub id: String,
-    /// Never sent.
-    pub secret: String,
-    /// For the operator: whose it is.
-    pub name: String,
-}
-
-impl fmt::Debug for AccessKey {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "AccessKey({}, {})", self.id, self.name)
-    }
+    /// Who may use it.
+    pub access: BucketAccess,
 }

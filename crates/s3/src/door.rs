@@ -107,15 +107,16 @@ impl Door {
 
     /// The answer, and whether the request's body was read to its end.
     async fn pass(&self, head: Head, body: Incoming) -> (HttpResponse, bool) {
-        let (operation, request) = match self.guard.admit(head, body).await {
+        let (operation, permit, request) = match self.guard.admit(head, body).await {
             Ok(admitted) => admitted,
             Err(error) => return (refusal(error), false),
         };
         let submission = request.extensions().get::<Submission>().cloned();
-        let (parts, body) = request.into_parts();
-        let response = match self.operations.answer_directly(operation, &parts).await {
+        let (mut parts, body) = request.into_parts();
+        let response = match self.operations.answer_directly(operation, &permit, &parts).await {
             Ok(Some(response)) => response,
             Ok(None) => {
+                parts.extensions.insert(permit);
                 let call = Box::pin(self.service.call(Request::from_parts(parts, body)));
                 call.await.unwrap_or_else(|error| {
                     refusal(s3s::s3_error!(InternalError, "cannot write the answer: {error:?}"))

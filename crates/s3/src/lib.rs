@@ -3,7 +3,8 @@
 //! A request goes one way:
 //!
 //! 1. `server` accepts the connection, and `door` names and counts each request on it.
-//! 2. `guard` checks the signature, and refuses anything that would not be honoured in full.
+//! 2. `guard` checks the signature and the key's rights, and refuses anything that would not be
+//!    honoured in full.
 //! 3. `s3s` parses what is left into a typed input, and later writes the answer. Gets, heads, puts
 //!    and deletes of one object skip this step.
 //! 4. `operations` carries it out on the coordinator, reading any body through `payload`.

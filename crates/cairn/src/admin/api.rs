@@ -1,14 +1,19 @@
 //! What the admin endpoint takes and gives, as JSON.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
+use cairn_map::Right;
 use serde::{Deserialize, Serialize};
 
 pub const STATUS_PATH: &str = "/v1/status";
 pub const LOCATE_PATH: &str = "/v1/locate";
 pub const VERIFY_PATH: &str = "/v1/verify";
 pub const COMMANDS_PATH: &str = "/v1/commands";
+
+/// In place of a bucket's name: every bucket, present and future.
+pub const ALL_BUCKETS: &str = "*";
 
 /// A node's disks: all, or one.
 #[derive(Debug, Clone, clap::Args, Serialize, Deserialize)]
@@ -62,10 +67,38 @@ pub enum Command {
     },
     /// Starts verifying every byte on every disk now
     Scrub,
-    /// Makes an access key, and shows its secret this once
+    /// Makes an access key, and shows its secret this once. It has no rights until granted some
     CreateKey {
         /// Whose it is
         name: String,
+        /// Let it create buckets, which it then owns
+        #[arg(long)]
+        #[serde(default)]
+        create_buckets: bool,
+    },
+    /// Sets a key's right on a bucket, in place of any that it had there
+    Grant {
+        /// The key's id
+        id: String,
+        /// read, write (which includes read) or owner (which includes both)
+        right: Right,
+        /// The bucket's name, or '*' for every bucket, present and future
+        bucket: String,
+    },
+    /// Takes back what `grant` gave for a bucket, or for '*'
+    Withdraw {
+        /// The key's id
+        id: String,
+        /// The bucket's name, or '*'
+        bucket: String,
+    },
+    /// Says whether a key may create buckets
+    MayCreateBuckets {
+        /// The key's id
+        id: String,
+        /// true or false
+        #[arg(action = clap::ArgAction::Set)]
+        allowed: bool,
     },
     /// Revokes an access key
     RevokeKey {
@@ -103,6 +136,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Their names.
     pub buckets: Vec<String>,
+    /// The names of those that anybody may read.
+    pub public_buckets: Vec<String>,
     /// Without their secrets.
     pub keys: Vec<KeyStatus>,
 }
@@ -114,6 +149,10 @@ pub struct KeyStatus {
     pub id: String,
     /// Whose it is.
     pub name: String,
+    /// Whether it may create buckets.
+    pub creates_buckets: bool,
+    /// By the bucket's name, or `*` for every bucket.
+    pub rights: BTreeMap<String, Right>,
 }
 
 /// One node in a [`Status`].

@@ -2,11 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use cairn_cluster::Operation;
-use cairn_map::{Change, Disk, DiskId, Map};
-
+use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, Right};
 use serde::de::IgnoredAny;
 
-use super::api::{Command, Done, Target};
+use super::api::{ALL_BUCKETS, Command, Done, Target};
 use crate::node::{Daemon, Errand};
 use crate::secrets;
 
@@ -16,6 +15,7 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
     let _ = host.node().refresh().await;
     let map = host.node().map();
     let live = |target| disks(&map, target, |disk| !disk.is_lost());
+    let grant = |id: &str, grant| host.node().propose(Change::Grant { id: id.into(), grant });
     let mut key = None;
     let message = match &command {
         Command::Add(target) => {
@@ -71,10 +71,28 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             host.operate(Operation::Scrub).await?;
             "Scrubbing every disk.".into()
         }
-        Command::CreateKey { name } => {
-            let new = key.insert(secrets::new_access_key(name));
+        Command::CreateKey { name, create_buckets } => {
+            let creates_buckets = *create_buckets;
+            let new = key.insert(AccessKey { creates_buckets, ..secrets::new_access_key(name) });
             host.node().propose(Change::PutAccessKey(new.clone())).await?;
             format!("Made a key for {name}. Its secret is not shown again.")
+        }
+        Command::Grant { id, right, bucket } => {
+            grant(id, right_on(&map, bucket, Some(*right))?).await?;
+            format!("Gave {id} the {right} right on {bucket}.")
+        }
+        Command::Withdraw { id, bucket } => {
+            let now = grant(id, right_on(&map, bucket, None)?).await?;
+            match now.access_key(id).and_then(|key| key.all_buckets) {
+                Some(right) => {
+                    format!("Withdrew that, but {id} still has the {right} right on '*'.")
+                }
+                None => format!("Withdrew what {id} was granted on {bucket}."),
+            }
+        }
+        Command::MayCreateBuckets { id, allowed } => {
+            grant(id, Grant::Creation(*allowed)).await?;
+            format!("{id} may {} create buckets.", if *allowed { "now" } else { "no longer" })
         }
         Command::RevokeKey { id } => {
             host.node().propose(Change::RemoveAccessKey { id: id.clone() }).await?;
@@ -82,6 +100,16 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
         }
     };
     Ok(Done { message, key })
+}
+
+fn right_on(map: &Map, bucket: &str, right: Option<Right>) -> Result<Grant> {
+    if bucket == ALL_BUCKETS {
+        return Ok(Grant::AllBuckets(right));
+    }
+    let found = map.bucket_named(bucket).with_context(|| {
+        format!("no bucket is called {bucket}; create it first, with any S3 client")
+    })?;
+    Ok(Grant::Bucket(found.id, right))
 }
 
 pub(super) fn node<'a>(map: &'a Map, name: &str) -> Result<&'a cairn_map::Node> {

@@ -1,12 +1,16 @@
 //! The map and each node's own word, put together for an operator.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use cairn_cluster::key;
-use cairn_map::{Disk, Map, Presence};
+use cairn_map::{AccessKey, Disk, Map, Presence};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
 
-use super::api::{DiskState, DiskStatus, KeyStatus, Location, NodeStatus, Replica, Status};
+use super::api::{
+    ALL_BUCKETS, DiskState, DiskStatus, KeyStatus, Location, NodeStatus, Replica, Status,
+};
 use crate::node::{Daemon, Errand, LocalDisk};
 
 pub(super) const NODES_AT_ONCE: usize = 128;
@@ -21,6 +25,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let leaving = nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
         matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
     });
+    let public = map.buckets().filter(|bucket| bucket.access.public_read);
     Ok(Status {
         to_move: leaving.map(|disk| disk.partitions).sum::<usize>().max(map.moving().count()),
         epoch: map.epoch().0,
@@ -30,11 +35,27 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         doubted: map.doubted().count(),
         nodes,
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
-        keys: map
-            .access_keys()
-            .map(|key| KeyStatus { id: key.id.clone(), name: key.name.clone() })
-            .collect(),
+        public_buckets: public.map(|bucket| bucket.name.clone()).collect(),
+        keys: key_statuses(&map),
     })
+}
+
+fn key_statuses(map: &Map) -> Vec<KeyStatus> {
+    let status = |key: &AccessKey| KeyStatus {
+        id: key.id.clone(),
+        name: key.name.clone(),
+        creates_buckets: key.creates_buckets,
+        rights: key.all_buckets.map(|right| (ALL_BUCKETS.into(), right)).into_iter().collect(),
+    };
+    let mut keys: BTreeMap<_, _> = map.access_keys().map(|key| (&key.id, status(key))).collect();
+    for bucket in map.buckets() {
+        for (id, &right) in &bucket.access.grants {
+            if let Some(key) = keys.get_mut(id) {
+                key.rights.insert(bucket.name.clone(), right);
+            }
+        }
+    }
+    keys.into_values().collect()
 }
 
 async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> NodeStatus {

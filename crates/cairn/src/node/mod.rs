@@ -27,6 +27,7 @@ use crate::system::{self, FolderLock, Port, patiently};
 
 /// A hung disk must not keep the process from ending. Giving up is as safe as a crash.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
+const ASK_PEERS_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -175,6 +176,8 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     daemon.network.follow(host.node());
     let host = daemon.host.get_or_init(|| host);
 
+    tokio::spawn(listen_to_peers(host.clone()));
+
     let s3 = cairn_s3::Server::new(host.node().clone(), config.s3.clone(), &mut metrics.registry());
     tracing::info!(name = config.name, s3 = %listen.s3, admin = %listen.admin, "started");
     let stop = stop.map(|()| {
@@ -187,4 +190,15 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         .context("not every disk closed; they will be synced with their peers at the next start")?;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Most changes to the map reach a node that is cut off from the registry, because replicas refuse
+/// its requests until they have. A revoked key stops no request, so the node has to ask.
+async fn listen_to_peers(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(ASK_PEERS_EVERY).await;
+        if host.registry_problem().is_some() {
+            host.node().ask_a_peer().await;
+        }
+    }
 }

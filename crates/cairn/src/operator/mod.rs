@@ -58,7 +58,7 @@ enum Action {
     Buckets,
     /// Shows where an object's copies are, and what each holds
     Locate(ObjectName),
-    /// Lists the access keys
+    /// Lists the access keys, and what each may do
     Keys,
     /// Shows the progress of rebuilds and moves until they are over and the cluster is whole
     #[command(visible_alias = "rebuild")]
@@ -73,7 +73,7 @@ pub fn run(args: AdminArgs) -> Result<()> {
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
-        Action::Buckets => args.show(&status.buckets, status.buckets.join("\n")),
+        Action::Buckets => args.show(&status.buckets, tables::buckets(&status)),
         Action::Locate(name) => {
             let location = client.locate(name)?;
             args.show(&location, tables::location(&location))
@@ -155,7 +155,10 @@ fn warning(command: &Command) -> Option<String> {
         | Command::Undrain(_)
         | Command::GiveUp(_)
         | Command::Scrub
-        | Command::CreateKey { .. } => return None,
+        | Command::CreateKey { .. }
+        | Command::Grant { .. }
+        | Command::Withdraw { .. }
+        | Command::MayCreateBuckets { .. } => return None,
     })
 }
 

@@ -85,11 +85,22 @@ fn disk_cells(disk: &DiskStatus) -> [String; 7] {
     ]
 }
 
+pub fn buckets(status: &Status) -> String {
+    let lines = status.buckets.iter().map(|name| {
+        let is_public = status.public_buckets.contains(name);
+        if is_public { format!("{name}  (anybody may read it)") } else { name.clone() }
+    });
+    lines.collect::<Vec<_>>().join("\n")
+}
+
 pub fn keys(status: &Status) -> String {
-    table(
-        &["ID", "NAME"],
-        status.keys.iter().map(|key| vec![key.id.clone(), key.name.clone()]).collect(),
-    )
+    let rows = status.keys.iter().map(|key| {
+        let rights = key.rights.iter().map(|(bucket, right)| format!("{right} {bucket}"));
+        let all: Vec<_> =
+            rights.chain(key.creates_buckets.then(|| "create buckets".into())).collect();
+        vec![key.id.clone(), key.name.clone(), all.join(", ")]
+    });
+    table(&["ID", "NAME", "RIGHTS"], rows.collect())
 }
 
 pub fn done(done: &Done) -> String {

@@ -49,7 +49,7 @@ fn status_and_health_say_which_node_is_down() {
 #[test]
 fn a_key_works_on_every_node_until_it_is_revoked() {
     let cluster = Cluster::dev(&[]);
-    let made = cluster.admin(&["create-key", "backups", "--json"]).unwrap();
+    let made = cluster.admin(&["create-key", "backups", "--create-buckets", "--json"]).unwrap();
     let key = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
     let s3 = cluster.s3(2, "photos").with_key(&key.id, &key.secret);
     s3.create_bucket().unwrap();

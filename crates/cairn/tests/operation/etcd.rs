@@ -94,6 +94,7 @@ fn an_old_backup_is_noticed_even_by_nodes_that_restart_and_nothing_goes_back() {
     let load = Load::start(&cluster, &[0, 1, 2]);
     let made = cluster.admin(&["create-key", "leaked", "--json"]).unwrap();
     let leaked = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
+    cluster.admin(&["grant", &leaked.id, "read", "*"]).unwrap();
     etcd.back_up();
     create_bucket(&cluster, 0, "newer");
     let newer = cluster.s3(0, "newer");

@@ -6,21 +6,27 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Bucket, BucketId, Change, Epoch, Map, Refusal};
+use cairn_map::{Bucket, BucketAccess, BucketId, Change, Epoch, Map, Refusal};
 
 use super::attempts::Access;
 use crate::ProposeError;
 use crate::{Error, ListQuery, Node};
 
 impl Node {
-    /// The secret of an access key, or `None` if there is no such key.
-    pub async fn secret_key(self: &Arc<Self>, access_key: &str) -> Result<Option<String>, Error> {
-        self.look_up(|map| Some(map.access_key(access_key)?.secret.clone())).await
+    /// What `find` makes of this node's map or, if that is an error, of the registry's.
+    pub async fn look_up<T, E>(
+        self: &Arc<Self>,
+        find: impl Fn(&Map) -> Result<T, E>,
+    ) -> Result<Result<T, E>, Error> {
+        if let Ok(found) = find(&self.peek_map()) {
+            return Ok(Ok(found));
+        }
+        Ok(find(&*Box::pin(self.latest_map()).await?))
     }
 
     /// A bucket, to pass to a request on its objects.
     pub async fn bucket(self: &Arc<Self>, name: &str) -> Result<Arc<Bucket>, Error> {
-        self.look_up(|map| map.bucket_named(name).cloned()).await?.ok_or(Error::NoSuchBucket)
+        self.look_up(|map| map.bucket_named(name).cloned().ok_or(Error::NoSuchBucket)).await?
     }
 
     /// Every bucket, in order of name, as the registry has them. While it is down nothing changes,
@@ -34,19 +40,29 @@ impl Node {
         self: &Arc<Self>,
         name: &str,
         grouping_depth: u8,
+        access: BucketAccess,
     ) -> Result<(), Error> {
         let created_ms = self.env.runtime.wall_ms();
-        self.change(Change::CreateBucket { name: name.into(), created_ms, grouping_depth }).await?;
+        self.change(Change::CreateBucket { name: name.into(), created_ms, grouping_depth, access })
+            .await?;
         Ok(())
+    }
+
+    /// Lets anybody read a bucket, or stops that.
+    pub async fn set_public_read(
+        self: &Arc<Self>,
+        bucket: BucketId,
+        public_read: bool,
+    ) -> Result<(), Error> {
+        self.change(Change::SetPublicRead { bucket, public_read }).await.map(drop)
     }
 
     /// Removes a bucket that has no objects. Its open uploads go with it.
     ///
     /// The bucket is closed to writes, seen to be empty, and removed only if it has stayed closed.
     /// An acknowledged put has reached a quorum before the closing did, so the listing sees it.
-    pub async fn delete_bucket(self: &Arc<Self>, name: &str) -> Result<(), Error> {
-        let bucket =
-            self.latest_map().await?.bucket_named(name).cloned().ok_or(Error::NoSuchBucket)?;
+    pub async fn delete_bucket(self: &Arc<Self>, id: BucketId) -> Result<(), Error> {
+        let bucket = self.latest_map().await?.bucket(id).cloned().ok_or(Error::NoSuchBucket)?;
         // A bucket that is in use must not be closed just to find that out.
         self.require_empty(&bucket).await?;
         let map = self.change(Change::CloseBucket { bucket: bucket.id }).await?;
@@ -86,17 +102,6 @@ impl Node {
             self.change(Change::ReopenBucket { bucket: id, closing }).await?;
         }
         Ok(None)
-    }
-
-    async fn look_up<T>(
-        self: &Arc<Self>,
-        find: impl Fn(&Map) -> Option<T>,
-    ) -> Result<Option<T>, Error> {
-        let known = find(&self.peek_map());
-        match known {
-            Some(found) => Ok(Some(found)),
-            None => Ok(find(&*Box::pin(self.latest_map()).await?)),
-        }
     }
 
     async fn latest_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {

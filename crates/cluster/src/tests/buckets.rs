@@ -11,8 +11,11 @@ use crate::Error;
 async fn a_new_bucket_is_usable_at_once_through_a_node_that_has_not_heard_of_it() {
     let mut stage = Stage::new().await;
     assert_eq!(stage.client.bucket("new").await, Err(Error::NoSuchBucket));
-    stage.nodes[0].create_bucket("new", 0).await.unwrap();
-    assert_eq!(stage.nodes[1].create_bucket("new", 0).await, Err(Error::BucketExists));
+    stage.nodes[0].create_bucket("new", 0, Default::default()).await.unwrap();
+    assert_eq!(
+        stage.nodes[1].create_bucket("new", 0, Default::default()).await,
+        Err(Error::BucketExists)
+    );
     stage.bucket = stage.client.bucket("new").await.unwrap();
     stage.put("k", &body(1, 10)).await.unwrap();
 }
@@ -22,9 +25,9 @@ async fn a_bucket_goes_only_when_empty_and_takes_its_keys_with_it() {
     let stage = Stage::new().await;
     stage.put("k", &body(1, 10)).await.unwrap();
     stage.client.create_upload(&stage.bucket, "open", body(2, 10)).await.unwrap();
-    assert_eq!(stage.nodes[0].delete_bucket("b").await, Err(Error::BucketNotEmpty));
+    assert_eq!(stage.nodes[0].delete_bucket(stage.bucket.id).await, Err(Error::BucketNotEmpty));
     stage.client.delete(&stage.bucket, "k").await.unwrap();
-    stage.nodes[0].delete_bucket("b").await.unwrap();
+    stage.nodes[0].delete_bucket(stage.bucket.id).await.unwrap();
     assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::NoSuchBucket));
     stage.announce().await;
     stage.calls("").await;
@@ -39,7 +42,7 @@ async fn a_put_and_the_removal_of_its_bucket_never_both_succeed() {
         stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(HOP * delay))));
         let bytes = body(1, 10);
         let (put, removal) =
-            tokio::join!(stage.put("k", &bytes), stage.nodes[3].delete_bucket("b"));
+            tokio::join!(stage.put("k", &bytes), stage.nodes[3].delete_bucket(stage.bucket.id));
         assert_ne!(put.is_ok(), removal.is_ok(), "{delay}: {put:?} {removal:?}");
         outcomes.push(put.is_ok());
     }
@@ -60,7 +63,7 @@ async fn a_put_that_waits_for_room_on_its_second_disk_keeps_its_bucket_from_look
             sleep(HOP).await;
         }
         stage.obstruct(&[(1, "Stat", Fate::Refused)]);
-        stage.nodes[3].delete_bucket("b").await
+        stage.nodes[3].delete_bucket(stage.bucket.id).await
     };
     let (put, removal) = tokio::join!(stage.put("k", &bytes), removal);
     assert!(put.is_ok() && removal.is_err(), "{put:?} {removal:?}");
@@ -79,8 +82,8 @@ async fn a_bucket_left_closed_by_a_dead_node_is_reopened_by_the_next_put() {
 #[tokio::test(start_paused = true)]
 async fn a_node_that_missed_a_buckets_replacement_does_not_answer_from_the_old_one() {
     let stage = Stage::new().await;
-    stage.nodes[0].delete_bucket("b").await.unwrap();
-    stage.nodes[0].create_bucket("b", 0).await.unwrap();
+    stage.nodes[0].delete_bucket(stage.bucket.id).await.unwrap();
+    stage.nodes[0].create_bucket("b", 0, Default::default()).await.unwrap();
     assert_eq!(stage.get("k").await, Err(Error::Unavailable));
     assert_ne!(stage.client.bucket("b").await.unwrap().id, stage.bucket.id);
 }

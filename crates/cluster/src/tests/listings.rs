@@ -83,7 +83,7 @@ async fn a_listing_fails_rather_than_leave_out_a_partition() {
 #[tokio::test(start_paused = true)]
 async fn listing_one_folder_of_a_grouped_bucket_asks_three_disks() {
     let mut stage = spread().await;
-    stage.client.create_bucket("grouped", 2).await.unwrap();
+    stage.client.create_bucket("grouped", 2, Default::default()).await.unwrap();
     stage.bucket = stage.client.bucket("grouped").await.unwrap();
     for name in (0..5).flat_map(|user| (0..4).map(move |photo| format!("users/{user}/{photo}"))) {
         stage.put(&name, &body(0, 1)).await.unwrap();

@@ -214,6 +214,11 @@ fn first_map(disk_count: u32, seats: Vec<[u32; 3]>, capacity_bytes: u64) -> Map 
         apply(Change::OpenDisk { disk: DiskId(id), path: "d".into(), stamp: 1, closed: None });
     }
     apply(Change::Place { seats: seats.into_iter().map(|seats| seats.map(DiskId)).collect() });
-    apply(Change::CreateBucket { name: "b".into(), created_ms: 0, grouping_depth: 0 });
+    apply(Change::CreateBucket {
+        name: "b".into(),
+        created_ms: 0,
+        grouping_depth: 0,
+        access: Default::default(),
+    });
     map
 }

@@ -1,5 +1,6 @@
 //! Applying changes. Every node does this, to the same deltas, and must get the same map.
 
+mod access;
 mod disks;
 mod rounds;
 mod seats;
@@ -62,8 +63,11 @@ impl Map {
             Change::CancelMove { partition } => self.cancel_move(partition),
             Change::Reseat { partition, seats } => self.reseat(partition, seats),
             Change::AcceptSurvivor { partition } => self.accept_survivor(partition),
-            Change::CreateBucket { ref name, created_ms, grouping_depth } => {
-                self.create_bucket(name, created_ms, grouping_depth)
+            Change::CreateBucket { ref name, created_ms, grouping_depth, ref access } => {
+                self.create_bucket(name, created_ms, grouping_depth, access)
+            }
+            Change::SetPublicRead { bucket, public_read } => {
+                self.access_to(bucket).map(|access| access.public_read = public_read)
             }
             Change::CloseBucket { bucket } => self.close_bucket(bucket),
             Change::ReopenBucket { bucket, closing } => self.reopen_bucket(bucket, closing),
@@ -72,9 +76,8 @@ impl Map {
                 self.access_keys.insert(key.id.clone(), Arc::new(key.clone()));
                 Ok(())
             }
-            Change::RemoveAccessKey { ref id } => {
-                self.access_keys.remove(id).map(drop).ok_or(Refusal::NoSuchAccessKey)
-            }
+            Change::Grant { ref id, grant } => self.grant(id, grant),
+            Change::RemoveAccessKey { ref id } => self.remove_access_key(id),
         }
     }
 

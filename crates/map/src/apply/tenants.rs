@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Applied, require};
-use crate::{Bucket, BucketId, Epoch, Map, Refusal};
+use crate::{Bucket, BucketAccess, BucketId, Epoch, Map, Refusal};
 
 impl Map {
     pub(super) fn create_bucket(
@@ -11,11 +11,14 @@ impl Map {
         name: &str,
         created_ms: u64,
         grouping_depth: u8,
+        access: &BucketAccess,
     ) -> Applied {
         require(self.bucket_named(name).is_none(), Refusal::BucketExists)?;
         self.last_bucket.0 += 1;
         let id = self.last_bucket;
-        let bucket = Bucket { id, name: name.into(), created_ms, grouping_depth, closing: None };
+        let access = access.clone();
+        let bucket =
+            Bucket { id, name: name.into(), created_ms, grouping_depth, closing: None, access };
         self.buckets.insert(id, Arc::new(bucket));
         self.bucket_names.insert(name.into(), id);
         Ok(())

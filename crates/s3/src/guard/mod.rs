@@ -2,9 +2,11 @@
 //!
 //! `s3s` never sees a signature or a raw body. It would hold each `aws-chunked` chunk whole, and
 //! to stream a signed one we need the signing key, which it keeps to itself. So the guard
-//! authenticates, decides whether the request can be honoured in full, and passes on a plain one.
+//! authenticates, decides whether the request is allowed and can be honoured in full, and passes on
+//! a plain one.
 
 mod operation;
+mod permit;
 mod query;
 mod sigv2;
 mod sigv4;
@@ -13,21 +15,25 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use cairn_cluster::Node;
+use cairn_map::AccessKey;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, RANGE};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Request};
-use s3s::dto::Range;
-use s3s::header::{X_AMZ_CHECKSUM_CRC32, X_AMZ_DECODED_CONTENT_LENGTH};
+use s3s::dto::{CopySource, Range};
+use s3s::header::{X_AMZ_CHECKSUM_CRC32, X_AMZ_COPY_SOURCE, X_AMZ_DECODED_CONTENT_LENGTH};
 use s3s::{Body, HttpRequest, S3Error, S3Result, s3_error};
 use time::OffsetDateTime;
 use tokio::sync::{Mutex, MutexGuard};
 
 use self::operation::{Input, Target};
 pub use self::operation::{OPERATIONS, Operation};
+use self::permit::Application;
+pub use self::permit::{Permit, key_in};
 use self::query::Query;
 pub use self::sigv4::Chain;
 use crate::budget::Budget;
+use crate::error::OrS3Error;
 use crate::metadata::StoredHeaders;
 use crate::payload::{Payload, Verifier};
 use crate::{Config, text};
@@ -135,8 +141,8 @@ impl Guard {
         &self,
         mut head: Head,
         body: Incoming,
-    ) -> S3Result<(&'static Operation, HttpRequest)> {
-        let chain = self.authenticate(&mut head).await?;
+    ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
+        let (key, chain) = self.authenticate(&mut head).await?;
         if head.query.changed || head.host_bucket.is_some() {
             let uri = format!("{}?{}", head.full_path(), head.query.canonical());
             head.parts.uri = uri.parse().map_err(|_| s3_error!(InvalidURI))?;
@@ -149,20 +155,39 @@ impl Guard {
             .ok_or_else(|| s3_error!(NotImplemented, "this operation is not implemented"))?;
         operation.check(&query, headers)?;
         check_range(headers)?;
+        // These would let a stranger choose what a browser takes somebody's object for.
+        if key.is_none() && query.iter().any(|(name, _)| name.starts_with("response-")) {
+            return Err(permit::unsigned());
+        }
+        let source = (operation.input == Input::Source).then(|| source_in(headers)).transpose()?;
+        let bucket = parts.uri.path()[1..].split('/').next().unwrap_or_default();
+        if target != Target::Service && !s3s::path::check_bucket_name(bucket) {
+            return Err(s3_error!(InvalidBucketName));
+        }
+        let application =
+            Application { key, need: operation.need, bucket, source: source.as_deref() };
+        let permit = application.decide(&self.node).await?;
+
         let stored = operation.stores_headers.then(|| StoredHeaders::take(headers)).transpose()?;
         // `s3s` takes any POST of form data for a browser's upload, and holds all of it.
         headers.remove(CONTENT_TYPE);
 
         let (body, payload) = self.read_body(operation.input, headers, body, chain).await?;
+        if matches!(operation.input, Input::Xml | Input::PartList) {
+            permit.confirm(&self.node)?;
+        }
         if stored.is_some() || payload.is_some() {
             let contents = Contents { headers: stored.unwrap_or_default(), payload };
             parts.extensions.insert(Submission(Arc::new(Mutex::new(contents))));
         }
-        Ok((operation, Request::from_parts(parts, body)))
+        Ok((operation, permit, Request::from_parts(parts, body)))
     }
 
-    /// Checks the signature, and removes it.
-    async fn authenticate(&self, head: &mut Head) -> S3Result<Option<Chain>> {
+    /// Checks the signature, if there is one, and removes it. Gives the key that made it.
+    async fn authenticate(
+        &self,
+        head: &mut Head,
+    ) -> S3Result<(Option<Arc<AccessKey>>, Option<Chain>)> {
         let now_s = OffsetDateTime::now_utc().unix_timestamp();
         let in_header = head.parts.headers.contains_key(AUTHORIZATION);
         let v4_signature = head.query.take(sigv4::SIGNATURE);
@@ -172,13 +197,21 @@ impl Guard {
             (false, Some(signature), false) => {
                 sigv4::Claim::in_query(&head.parts, &head.query, signature)?
             }
-            (false, None, true) => return self.authenticate_v2(head, now_s).await.map(|()| None),
-            (false, None, false) => return Err(s3_error!(AccessDenied, "sign the request")),
+            (false, None, true) => {
+                return self.authenticate_v2(head, now_s).await.map(|key| (Some(key), None));
+            }
+            (false, None, false) => {
+                // A presigned URL that has lost its signature is not a request without one.
+                let is_bare = |name| head.query.get(name).is_none();
+                let is_anonymous = sigv4::PARAMETERS.into_iter().chain([sigv2::KEY]).all(is_bare);
+                head.query.restore_headers(&mut head.parts.headers)?;
+                return is_anonymous.then_some((None, None)).ok_or_else(permit::unsigned);
+            }
             _ => return Err(s3_error!(InvalidArgument, "sign the request in only one way")),
         };
         claim.check(&self.config.region, now_s)?;
-        let secret = self.secret(claim.access_key()).await?;
-        let chain = claim.verify(&head.query, &secret, &self.signing_keys)?;
+        let key = self.key(claim.access_key()).await?;
+        let chain = claim.verify(&head.query, &key.secret, &self.signing_keys)?;
 
         head.parts.headers.remove(AUTHORIZATION);
         if v4_signature.is_some() {
@@ -191,22 +224,21 @@ impl Guard {
             }
         }
         head.query.restore_headers(&mut head.parts.headers)?;
-        Ok(chain)
+        Ok((Some(key), chain))
     }
 
-    async fn authenticate_v2(&self, head: &mut Head, now_s: i64) -> S3Result<()> {
+    async fn authenticate_v2(&self, head: &mut Head, now_s: i64) -> S3Result<Arc<AccessKey>> {
         if !self.config.presigned_v2 || head.target != Target::Object {
             return Err(s3_error!(InvalidRequest, "presign with Signature Version 4"));
         }
         let claim = sigv2::Claim::take(&mut head.query, now_s)?;
         head.query.restore_headers(&mut head.parts.headers)?;
-        let secret = self.secret(&claim.access_key).await?;
-        claim.verify(&head.parts, &head.full_path(), &head.query, &secret)
+        let key = self.key(&claim.access_key).await?;
+        claim.verify(&head.parts, &head.full_path(), &head.query, &key.secret).map(|()| key)
     }
 
-    async fn secret(&self, access_key: &str) -> S3Result<String> {
-        let secret = self.node.secret_key(access_key).await.map_err(crate::error::from_cluster)?;
-        secret.ok_or_else(|| s3_error!(InvalidAccessKeyId, "the access key does not exist"))
+    async fn key(&self, id: &str) -> S3Result<Arc<AccessKey>> {
+        self.node.look_up(|map| key_in(map, id).cloned()).await.or_s3_error()?
     }
 
     /// The body for `s3s`, which is verified XML or nothing; and the payload for the operation.
@@ -256,6 +288,15 @@ impl Guard {
                 Ok((xml.into(), None))
             }
         }
+    }
+}
+
+/// The bucket that a copy reads from.
+fn source_in(headers: &HeaderMap) -> S3Result<Box<str>> {
+    match text::header(headers, X_AMZ_COPY_SOURCE).map(CopySource::parse) {
+        Some(Ok(CopySource::Bucket { bucket, .. })) => Ok(bucket),
+        Some(Ok(_)) => Err(s3_error!(NotImplemented, "access points are not implemented")),
+        _ => Err(s3_error!(InvalidArgument, "write x-amz-copy-source like bucket/key")),
     }
 }
 

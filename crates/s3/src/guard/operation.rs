@@ -4,10 +4,12 @@
 //! passes over what it does not know: to it `DELETE /bucket/key?acl` deletes the object, and
 //! `PUT /bucket/key?renameObject` empties it.
 
+use cairn_map::Right;
 use hyper::{HeaderMap, Method};
 use s3s::header::X_AMZ_COPY_SOURCE;
 use s3s::{S3Result, s3_error};
 
+use super::permit::Need;
 use super::query::Query;
 use crate::checksum::Algorithm;
 use crate::metadata::USER_PREFIX;
@@ -40,6 +42,7 @@ pub struct Operation {
     pub name: &'static str,
     method: &'static str,
     target: Target,
+    pub need: Need,
     pub input: Input,
     /// Whether the request brings an object's stored headers.
     pub stores_headers: bool,
@@ -53,12 +56,17 @@ pub struct Operation {
 
 type Names = &'static [&'static str];
 
-const fn on(target: Target, method: &'static str, name: &'static str) -> Operation {
+const READER: Need = Need::Right(Right::Read);
+const WRITER: Need = Need::Right(Right::Write);
+const OWNER: Need = Need::Right(Right::Owner);
+
+const fn on(target: Target, method: &'static str, name: &'static str, need: Need) -> Operation {
     let (input, stores_headers) = (Input::Nothing, false);
     Operation {
         name,
         method,
         target,
+        need,
         input,
         stores_headers,
         selectors: &[],
@@ -83,7 +91,7 @@ const READ: Operation = Operation {
         "if-unmodified-since",
         "x-cairn-read",
     ],
-    ..on(Target::Object, "GET", "GetObject")
+    ..on(Target::Object, "GET", "GetObject", READER)
 };
 
 /// Headers that both kinds of copy understand.
@@ -97,14 +105,14 @@ const SOURCE_HEADERS: Names = &[
 ];
 
 /// A request is for the first of these that it matches.
-pub static OPERATIONS: [Operation; 21] = {
+pub static OPERATIONS: [Operation; 23] = {
     use Target::{Bucket, Object, Service};
     [
-        Operation { selectors: &["tagging"], ..on(Object, "GET", "GetObjectTagging") },
+        Operation { selectors: &["tagging"], ..on(Object, "GET", "GetObjectTagging", READER) },
         Operation {
             selectors: &["uploadId"],
             parameters: &["max-parts", "part-number-marker"],
-            ..on(Object, "GET", "ListParts")
+            ..on(Object, "GET", "ListParts", WRITER)
         },
         READ,
         Operation { name: "HeadObject", method: "HEAD", ..READ },
@@ -112,12 +120,12 @@ pub static OPERATIONS: [Operation; 21] = {
             input: Input::Source,
             selectors: &["partNumber", "uploadId"],
             headers: &["x-amz-copy-source-range"],
-            ..on(Object, "PUT", "UploadPartCopy")
+            ..on(Object, "PUT", "UploadPartCopy", WRITER)
         },
         Operation {
             input: Input::Payload,
             selectors: &["partNumber", "uploadId"],
-            ..on(Object, "PUT", "UploadPart")
+            ..on(Object, "PUT", "UploadPart", WRITER)
         },
         Operation {
             input: Input::Source,
@@ -129,29 +137,43 @@ pub static OPERATIONS: [Operation; 21] = {
                 "x-amz-object-annotation-directive",
                 "x-amz-tagging-directive",
             ],
-            ..on(Object, "PUT", "CopyObject")
+            ..on(Object, "PUT", "CopyObject", WRITER)
         },
-        Operation { input: Input::Payload, stores_headers: true, ..on(Object, "PUT", "PutObject") },
-        Operation { selectors: &["uploadId"], ..on(Object, "DELETE", "AbortMultipartUpload") },
-        on(Object, "DELETE", "DeleteObject"),
+        Operation {
+            input: Input::Payload,
+            stores_headers: true,
+            ..on(Object, "PUT", "PutObject", WRITER)
+        },
+        Operation {
+            selectors: &["uploadId"],
+            ..on(Object, "DELETE", "AbortMultipartUpload", WRITER)
+        },
+        on(Object, "DELETE", "DeleteObject", WRITER),
         Operation {
             stores_headers: true,
             selectors: &["uploads"],
             headers: &["x-amz-checksum-algorithm", "x-amz-checksum-type"],
-            ..on(Object, "POST", "CreateMultipartUpload")
+            ..on(Object, "POST", "CreateMultipartUpload", WRITER)
         },
         Operation {
             input: Input::PartList,
             selectors: &["uploadId"],
             headers: &["x-amz-checksum-type", "x-amz-mp-object-size"],
-            ..on(Object, "POST", "CompleteMultipartUpload")
+            ..on(Object, "POST", "CompleteMultipartUpload", WRITER)
         },
         Operation {
             input: Input::Xml,
             selectors: &["delete"],
-            ..on(Bucket, "POST", "DeleteObjects")
+            ..on(Bucket, "POST", "DeleteObjects", WRITER)
         },
-        Operation { selectors: &["location"], ..on(Bucket, "GET", "GetBucketLocation") },
+        Operation { selectors: &["acl"], ..on(Bucket, "GET", "GetBucketAcl", OWNER) },
+        Operation {
+            input: Input::Xml,
+            selectors: &["acl"],
+            headers: &["x-amz-acl"],
+            ..on(Bucket, "PUT", "PutBucketAcl", OWNER)
+        },
+        Operation { selectors: &["location"], ..on(Bucket, "GET", "GetBucketLocation", READER) },
         Operation {
             selectors: &["uploads"],
             parameters: &[
@@ -163,7 +185,7 @@ pub static OPERATIONS: [Operation; 21] = {
                 "upload-id-marker",
             ],
             headers: &["x-cairn-read"],
-            ..on(Bucket, "GET", "ListMultipartUploads")
+            ..on(Bucket, "GET", "ListMultipartUploads", WRITER)
         },
         Operation {
             selectors: &["list-type"],
@@ -177,23 +199,23 @@ pub static OPERATIONS: [Operation; 21] = {
                 "start-after",
             ],
             headers: &["x-cairn-read"],
-            ..on(Bucket, "GET", "ListObjectsV2")
+            ..on(Bucket, "GET", "ListObjectsV2", READER)
         },
         Operation {
             parameters: &["delimiter", "encoding-type", "marker", "max-keys", "prefix"],
             headers: &["x-cairn-read"],
-            ..on(Bucket, "GET", "ListObjects")
+            ..on(Bucket, "GET", "ListObjects", READER)
         },
-        on(Bucket, "HEAD", "HeadBucket"),
+        on(Bucket, "HEAD", "HeadBucket", READER),
         Operation {
             input: Input::Xml,
-            headers: &["x-cairn-grouping-depth"],
-            ..on(Bucket, "PUT", "CreateBucket")
+            headers: &["x-amz-acl", "x-cairn-grouping-depth"],
+            ..on(Bucket, "PUT", "CreateBucket", Need::Creation)
         },
-        on(Bucket, "DELETE", "DeleteBucket"),
+        on(Bucket, "DELETE", "DeleteBucket", OWNER),
         Operation {
             parameters: &["bucket-region", "continuation-token", "max-buckets", "prefix"],
-            ..on(Service, "GET", "ListBuckets")
+            ..on(Service, "GET", "ListBuckets", Need::Key)
         },
     ]
 };
@@ -262,7 +284,9 @@ impl Operation {
             "x-amz-user-agent" | "x-amz-api-version" | "x-amz-te" | "x-amz-checksum-mode" => true,
             "if-range" => matches!(self.method, "GET" | "HEAD"),
             // These values ask for what always holds.
-            "x-amz-acl" => matches!(value, b"private" | b"bucket-owner-full-control"),
+            "x-amz-acl" if self.target == Target::Object => {
+                matches!(value, b"private" | b"bucket-owner-full-control")
+            }
             "x-amz-storage-class" => value == b"STANDARD",
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),

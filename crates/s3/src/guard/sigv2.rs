@@ -13,6 +13,8 @@ use super::{MAX_SKEW_S, MAX_VALIDITY_S, wrong_signature};
 
 /// The parameter that marks such a URL.
 pub const SIGNATURE: &str = "Signature";
+/// The parameter that names its key.
+pub const KEY: &str = "AWSAccessKeyId";
 
 /// What a URL says about its signature. None of it is trusted yet.
 pub struct Claim {
@@ -25,7 +27,7 @@ impl Claim {
     /// Takes it out of `query`, and checks its expiry.
     pub fn take(query: &mut Query, now_s: i64) -> S3Result<Self> {
         let [Some(access_key), Some(expires), Some(signature)] =
-            ["AWSAccessKeyId", "Expires", SIGNATURE].map(|name| query.take(name))
+            [KEY, "Expires", SIGNATURE].map(|name| query.take(name))
         else {
             return Err(s3_error!(AccessDenied, "the URL needs AWSAccessKeyId and Expires"));
         };

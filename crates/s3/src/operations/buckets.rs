@@ -1,10 +1,13 @@
 //! Buckets.
 
+use cairn_cluster::Error;
+use cairn_map::{BucketAccess, Right};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use super::{Answer, Operations, owner};
+use super::{Answer, Operations, acl, owner, permit};
 use crate::error::OrS3Error;
+use crate::guard::key_in;
 use crate::text;
 
 /// The region that S3 names by leaving the name out.
@@ -17,7 +20,7 @@ impl Operations {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> Answer<CreateBucketOutput> {
-        let CreateBucketInput { bucket, create_bucket_configuration, .. } = request.input;
+        let CreateBucketInput { acl, bucket, create_bucket_configuration, .. } = request.input;
         let mut configuration = create_bucket_configuration.unwrap_or_default();
         let (wanted, region) = (configuration.location_constraint.take(), &self.config.region);
         if wanted.is_some_and(|wanted| ![region, ""].contains(&wanted.as_str())) {
@@ -29,7 +32,19 @@ impl Operations {
         let grouping_depth = text::header(&request.headers, "x-cairn-grouping-depth")
             .map_or(Ok(0), str::parse)
             .map_err(|_| s3_error!(InvalidArgument, "x-cairn-grouping-depth must be 0 to 255"))?;
-        self.node.create_bucket(&bucket, grouping_depth).await.or_s3_error()?;
+        let key = permit(&request.extensions).key();
+        let access = BucketAccess {
+            public_read: acl.as_ref().map_or(Ok(false), acl::is_public)?,
+            grants: [(key.id.clone(), Right::Owner)].into(),
+        };
+        let created = self.node.create_bucket(&bucket, grouping_depth, access).await;
+        let map = self.node.map();
+        let is_anothers =
+            map.bucket_named(&bucket).is_some_and(|it| !it.allows(Some(key), Right::Write));
+        if created == Err(Error::BucketExists) && is_anothers {
+            return Err(s3_error!(BucketAlreadyExists, "somebody else has a bucket of that name"));
+        }
+        created.or_s3_error()?;
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{bucket}")) }))
     }
 
@@ -56,7 +71,7 @@ impl Operations {
     async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
         let buckets = self.node.buckets().await.or_s3_error()?;
         let exists = buckets.iter().any(|bucket| bucket.name == name);
-        exists.then_some(()).ok_or(cairn_cluster::Error::NoSuchBucket).or_s3_error()
+        exists.then_some(()).ok_or(Error::NoSuchBucket).or_s3_error()
     }
 
     pub(super) async fn list_buckets(
@@ -73,8 +88,11 @@ impl Operations {
         };
         let region = &self.config.region;
         let mut found = self.node.buckets().await.or_s3_error()?;
+        let (map, signer) = (self.node.map(), permit(&request.extensions).key());
+        let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {
-            bucket.name.starts_with(prefix.as_deref().unwrap_or_default())
+            key.right_on(bucket).is_some()
+                && bucket.name.starts_with(prefix.as_deref().unwrap_or_default())
                 && continuation_token.as_deref().is_none_or(|after| *bucket.name > *after)
                 && bucket_region.as_ref().is_none_or(|wanted| wanted == region)
         });
@@ -93,7 +111,7 @@ impl Operations {
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> Answer<DeleteBucketOutput> {
-        self.node.delete_bucket(&request.input.bucket).await.or_s3_error()?;
+        self.node.delete_bucket(permit(&request.extensions).bucket().id).await.or_s3_error()?;
         Ok(S3Response::new(DeleteBucketOutput::default()))
     }
 }

@@ -38,7 +38,7 @@ impl Operations {
         let input = request.input;
         let parts = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
         let manifest = Manifest::read(parts, input.mpu_object_size, &request.headers)?;
-        let upload = self.upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
         let (info, checksum) = match self.assemble(&upload, &manifest).await {
             Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
                 self.assembled_before(&upload, &manifest).await?.ok_or(error)?

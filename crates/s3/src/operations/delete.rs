@@ -6,7 +6,7 @@ use s3s::dto::{DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Error, Ob
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::direct::ObjectRequest;
-use super::{Answer, Operations};
+use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
 
 const MAX_KEYS_A_BATCH: usize = 1000;
@@ -16,8 +16,7 @@ const DELETES_IN_FLIGHT: usize = 128;
 
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<()> {
-        let bucket = self.bucket(request.bucket).await?;
-        self.node.delete(&bucket, &request.key).await.or_s3_error()
+        self.node.delete(request.permit.bucket(), &request.key).await.or_s3_error()
     }
 
     pub(super) async fn delete_objects(
@@ -28,7 +27,7 @@ impl Operations {
         if !(1..=MAX_KEYS_A_BATCH).contains(&batch.objects.len()) {
             return Err(s3_error!(MalformedXML, "a batch has 1 to {MAX_KEYS_A_BATCH} keys"));
         }
-        let bucket = &self.bucket(&request.input.bucket).await?;
+        let bucket = permit(&request.extensions).bucket();
         let mut outcomes = stream::iter(batch.objects)
             .map(|object| async move { (self.delete_listed(bucket, &object).await, object) })
             .buffered(DELETES_IN_FLIGHT);

@@ -8,31 +8,27 @@ use std::borrow::Cow;
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
-use s3s::path::{check_bucket_name, check_key};
+use s3s::path::check_key;
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 
 use super::Operations;
-use crate::guard::Operation;
+use crate::guard::{Operation, Permit};
 
 /// An admitted request for one object.
 pub struct ObjectRequest<'a> {
-    pub bucket: &'a str,
+    pub permit: &'a Permit,
     pub key: Cow<'a, str>,
     pub parts: &'a Parts,
 }
 
 impl<'a> ObjectRequest<'a> {
-    fn new(parts: &'a Parts) -> S3Result<Self> {
+    fn new(permit: &'a Permit, parts: &'a Parts) -> S3Result<Self> {
         let names = parts.uri.path().strip_prefix('/').and_then(|path| path.split_once('/'));
-        let (bucket, key) = names.ok_or_else(|| s3_error!(InvalidURI))?;
+        let (_, key) = names.ok_or_else(|| s3_error!(InvalidURI))?;
         let key = percent_decode_str(key).decode_utf8().map_err(|_| s3_error!(InvalidURI))?;
-        if !check_bucket_name(bucket) {
-            Err(s3_error!(InvalidBucketName))
-        } else if !check_key(&key) {
-            Err(s3_error!(KeyTooLongError))
-        } else {
-            Ok(Self { bucket, key, parts })
-        }
+        check_key(&key)
+            .then_some(Self { permit, key, parts })
+            .ok_or_else(|| s3_error!(KeyTooLongError))
     }
 }
 
@@ -41,9 +37,10 @@ impl Operations {
     pub async fn answer_directly(
         &self,
         operation: &Operation,
+        permit: &Permit,
         parts: &Parts,
     ) -> S3Result<Option<HttpResponse>> {
-        let request = || ObjectRequest::new(parts);
+        let request = || ObjectRequest::new(permit, parts);
         let mut response = HttpResponse::new(Body::empty());
         match operation.name {
             "GetObject" => {

@@ -6,7 +6,7 @@ use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use super::{Answer, Operations, allows_stale, owner};
+use super::{Answer, Operations, allows_stale, owner, permit};
 use crate::error::OrS3Error;
 use crate::text;
 
@@ -85,8 +85,11 @@ impl Operations {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } =
             request.input;
         let page = Page::new(prefix, delimiter, marker, max_keys, encoding_type, &request.headers)?;
-        let listing =
-            self.node.list(&*self.bucket(&bucket).await?, &page.query).await.or_s3_error()?;
+        let listing = self
+            .node
+            .list(permit(&request.extensions).bucket(), &page.query)
+            .await
+            .or_s3_error()?;
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(bucket),
             marker: page.write(page.query.after.as_deref().unwrap_or_default()),
@@ -123,8 +126,8 @@ impl Operations {
             input.encoding_type,
             &request.headers,
         )?;
-        let bucket = self.bucket(&input.bucket).await?;
-        let listing = self.node.list(&bucket, &page.query).await.or_s3_error()?;
+        let bucket = permit(&request.extensions).bucket();
+        let listing = self.node.list(bucket, &page.query).await.or_s3_error()?;
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: page.write(&page.query.prefix),
@@ -159,8 +162,8 @@ impl Operations {
             .map(str::parse::<UploadId>)
             .transpose()
             .map_err(|_| s3_error!(InvalidArgument, "the upload-id-marker is not one of ours"))?;
-        let bucket = self.bucket(&input.bucket).await?;
-        let listing = self.node.list_uploads(&bucket, &page.query, after_id).await.or_s3_error()?;
+        let bucket = permit(&request.extensions).bucket();
+        let listing = self.node.list_uploads(bucket, &page.query, after_id).await.or_s3_error()?;
         let uploads = listing.entries.iter().map(|(key, id)| MultipartUpload {
             key: page.write(key),
             upload_id: Some(id.to_string()),

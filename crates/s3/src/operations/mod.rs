@@ -1,5 +1,6 @@
 //! S3's operations, carried out on the coordinator.
 
+mod acl;
 mod buckets;
 mod complete;
 mod conditions;
@@ -13,7 +14,6 @@ mod write;
 use std::sync::Arc;
 
 use cairn_cluster::Node;
-use cairn_map::Bucket;
 use hyper::HeaderMap;
 use hyper::http::Extensions;
 use s3s::dto::*;
@@ -21,8 +21,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::Config;
 use crate::budget::Budget;
-use crate::error::OrS3Error;
-use crate::guard::Submission;
+use crate::guard::{Permit, Submission};
 use crate::metrics::Metrics;
 
 type Answer<T> = S3Result<S3Response<T>>;
@@ -36,10 +35,9 @@ pub struct Operations {
     pub metrics: Arc<Metrics>,
 }
 
-impl Operations {
-    async fn bucket(&self, name: &str) -> S3Result<Arc<Bucket>> {
-        self.node.bucket(name).await.or_s3_error()
-    }
+/// What the request may reach.
+fn permit(extensions: &Extensions) -> &Permit {
+    extensions.get().expect("the door passes every request's permit on")
 }
 
 /// What the request brought to be stored.
@@ -80,6 +78,8 @@ forward! {
     get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
     list_buckets(ListBucketsInput) -> ListBucketsOutput;
     delete_bucket(DeleteBucketInput) -> DeleteBucketOutput;
+    get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput;
+    put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput;
 
     get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
     copy_object(CopyObjectInput) -> CopyObjectOutput;

@@ -15,7 +15,7 @@ use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{self, Verdict};
 use super::direct::ObjectRequest;
-use super::{Answer, Operations, allows_stale};
+use super::{Answer, Operations, allows_stale, permit};
 use crate::error::OrS3Error;
 use crate::metadata::{ObjectRecord, Record, STANDARD_HEADERS};
 use crate::text;
@@ -28,21 +28,21 @@ impl Operations {
         &self,
         request: ObjectRequest<'_>,
     ) -> S3Result<(HeaderMap, s3s::Body)> {
-        let ObjectRequest { bucket, key, parts: Parts { headers, uri, .. } } = request;
-        let bucket = self.bucket(bucket).await?;
+        let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
+        let bucket = permit.bucket();
         let mut range = range_in(headers);
-        let mut object = self.open(&bucket, &key, to_read(range), headers).await?;
+        let mut object = self.open(bucket, &key, to_read(range), headers).await?;
         if range.is_some() && !conditions::range_stands(headers, &object.info.attributes) {
             range = None;
-            object = self.open(&bucket, &key, ByteRange::ALL, headers).await?;
+            object = self.open(bucket, &key, ByteRange::ALL, headers).await?;
         }
         Ok((describe(&object, range, headers, uri)?, self.send(object).await?))
     }
 
     pub(super) async fn head_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
-        let ObjectRequest { bucket, key, parts: Parts { headers, uri, .. } } = request;
-        let bucket = self.bucket(bucket).await?;
-        let object = self.open(&bucket, &key, ByteRange::Nothing, headers).await?;
+        let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
+        let bucket = permit.bucket();
+        let object = self.open(bucket, &key, ByteRange::Nothing, headers).await?;
         let range = range_in(headers)
             .filter(|_| conditions::range_stands(headers, &object.info.attributes));
         describe(&object, range, headers, uri)
@@ -53,8 +53,8 @@ impl Operations {
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> Answer<GetObjectTaggingOutput> {
-        let bucket = self.bucket(&request.input.bucket).await?;
-        self.open(&bucket, &request.input.key, ByteRange::Nothing, &request.headers).await?;
+        let bucket = permit(&request.extensions).bucket();
+        self.open(bucket, &request.input.key, ByteRange::Nothing, &request.headers).await?;
         Ok(S3Response::new(GetObjectTaggingOutput::default()))
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cairn_cluster::{Node, UploadId};
 use cairn_map::Bucket;
 use futures::{StreamExt, TryStreamExt, stream};
+use hyper::http::Extensions;
 use s3s::dto::{
     AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumAlgorithm, ChecksumType,
     CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput, Part,
@@ -14,7 +15,7 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::list::page_size;
-use super::{Answer, Operations, owner, submission};
+use super::{Answer, Operations, owner, permit, submission};
 use crate::checksum::{self, Algorithm, Scheme, checksum_fields};
 use crate::error::OrS3Error;
 use crate::metadata::{PartRecord, Record, UploadRecord};
@@ -59,13 +60,13 @@ impl Upload<'_> {
 }
 
 impl Operations {
-    pub(super) async fn upload<'a>(
+    pub(super) fn upload<'a>(
         &'a self,
-        bucket: &str,
+        extensions: &Extensions,
         key: &'a str,
         id: &str,
     ) -> S3Result<Upload<'a>> {
-        let bucket = self.bucket(bucket).await?;
+        let bucket = permit(extensions).bucket().clone();
         Ok(Upload { node: &self.node, bucket, key, id: id.parse().or_s3_error()? })
     }
 
@@ -84,8 +85,8 @@ impl Operations {
         };
         let headers = mem::take(&mut submission(&request.extensions).open().headers);
         let record = UploadRecord { headers, scheme }.encode();
-        let bucket = self.bucket(&input.bucket).await?;
-        let id = self.node.create_upload(&bucket, &input.key, record).await.or_s3_error()?;
+        let bucket = permit(&request.extensions).bucket();
+        let id = self.node.create_upload(bucket, &input.key, record).await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
@@ -101,8 +102,8 @@ impl Operations {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
-        let AbortMultipartUploadInput { bucket, key, upload_id, .. } = &request.input;
-        let upload = self.upload(bucket, key, upload_id).await?;
+        let AbortMultipartUploadInput { key, upload_id, .. } = &request.input;
+        let upload = self.upload(&request.extensions, key, upload_id)?;
         self.node.abort_upload(&upload.bucket, key, upload.id).await.or_s3_error()?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
@@ -112,7 +113,7 @@ impl Operations {
         request: S3Request<ListPartsInput>,
     ) -> Answer<ListPartsOutput> {
         let input = request.input;
-        let upload = self.upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
         let scheme = upload.record().await?.scheme;
         let limit = page_size(input.max_parts)?;
         let after = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PARTS.into()) as u16;

@@ -13,9 +13,10 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use super::conditions::{self, Verdict};
 use super::direct::ObjectRequest;
 use super::uploads::{Upload, part_number};
-use super::{Answer, Operations, read, submission};
+use super::{Answer, Operations, permit, read, submission};
 use crate::checksum::{self, Algorithm, Checksum, checksum_fields};
 use crate::error::OrS3Error;
+use crate::guard::Permit;
 use crate::metadata::{ObjectRecord, PartRecord, Record, StoredHeaders};
 use crate::payload::{Digests, Payload, Verifier};
 use crate::text;
@@ -49,10 +50,10 @@ impl Stored {
 
 impl Operations {
     pub(super) async fn put_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
-        let ObjectRequest { bucket, key, parts } = request;
+        let ObjectRequest { permit, key, parts } = request;
         let mut contents = submission(&parts.extensions).open();
         let headers = mem::take(&mut contents.headers);
-        let stored = self.store_object(bucket, &key, contents.payload(), headers).await?;
+        let stored = self.store_object(permit, &key, contents.payload(), headers).await?;
         let mut headers = stored.answer(()).headers;
         headers.insert(ETAG, text::etag_header(&stored.info.attributes));
         Ok(headers)
@@ -62,10 +63,12 @@ impl Operations {
         &self,
         request: S3Request<UploadPartInput>,
     ) -> Answer<UploadPartOutput> {
-        let UploadPartInput { bucket, key, upload_id, part_number, .. } = &request.input;
-        let upload = self.upload(bucket, key, upload_id).await?;
+        let UploadPartInput { key, upload_id, part_number, .. } = &request.input;
+        let upload = self.upload(&request.extensions, key, upload_id)?;
         let mut contents = submission(&request.extensions).open();
-        let stored = self.store_part(&upload, *part_number, contents.payload()).await?;
+        let stored = self
+            .store_part(permit(&request.extensions), &upload, *part_number, contents.payload())
+            .await?;
         Ok(stored.answer(UploadPartOutput { e_tag: stored.etag(), ..Default::default() }))
     }
 
@@ -86,13 +89,15 @@ impl Operations {
             return Err(s3_error!(InvalidRequest, "a copy onto itself must replace the metadata"));
         }
 
-        let (mut payload, source) = self.source(&input.copy_source, None, &request.headers).await?;
+        let permit = permit(&request.extensions);
+        let (mut payload, source) =
+            self.source(permit, &input.copy_source, None, &request.headers).await?;
         if let Some(algorithm) = algorithm.or(source.checksum.map(|it| it.algorithm)) {
             payload.compute(algorithm)?;
         }
         let sent = mem::take(&mut submission(&request.extensions).open().headers);
         let headers = if replaces_headers { sent } else { source.headers };
-        let stored = self.store_object(&input.bucket, &input.key, &mut payload, headers).await?;
+        let stored = self.store_object(permit, &input.key, &mut payload, headers).await?;
 
         let (e_tag, last_modified) = (stored.etag(), stored.modified());
         let mut result = CopyObjectResult { e_tag, last_modified, ..Default::default() };
@@ -108,14 +113,16 @@ impl Operations {
         request: S3Request<UploadPartCopyInput>,
     ) -> Answer<UploadPartCopyOutput> {
         let input = &request.input;
-        let upload = self.upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
             None => None,
             Some(Ok(Range::Int { first, last: Some(last) })) => Some((first, last)),
             Some(_) => return Err(s3_error!(InvalidArgument, "write the range like bytes=0-99")),
         };
-        let (mut payload, _) = self.source(&input.copy_source, range, &request.headers).await?;
-        let stored = self.store_part(&upload, input.part_number, &mut payload).await?;
+        let permit = permit(&request.extensions);
+        let (mut payload, _) =
+            self.source(permit, &input.copy_source, range, &request.headers).await?;
+        let stored = self.store_part(permit, &upload, input.part_number, &mut payload).await?;
 
         let (e_tag, last_modified) = (stored.etag(), stored.modified());
         let mut result = CopyPartResult { e_tag, last_modified, ..Default::default() };
@@ -129,13 +136,14 @@ impl Operations {
     /// Opens what a copy reads: all of it, or from one offset to another, which is included.
     async fn source(
         &self,
+        permit: &Permit,
         source: &CopySource,
         range: Option<(u64, u64)>,
         headers: &HeaderMap,
     ) -> S3Result<(Payload, ObjectRecord)> {
-        let (bucket, key) = locate(source)?;
+        let (_, key) = locate(source)?;
         let wanted = range.map_or(ByteRange::ALL, |(first, last)| ByteRange::Between(first, last));
-        let object = self.open(&*self.bucket(bucket).await?, key, wanted, headers).await?;
+        let object = self.open(permit.source(), key, wanted, headers).await?;
         if conditions::ON_SOURCE.judge(headers, &object.info.attributes) != Verdict::Met {
             return Err(s3_error!(PreconditionFailed, "the source does not meet the conditions"));
         }
@@ -154,13 +162,13 @@ impl Operations {
 
     async fn store_object(
         &self,
-        bucket: &str,
+        permit: &Permit,
         key: &str,
         payload: &mut Payload,
         headers: StoredHeaders,
     ) -> S3Result<Stored> {
-        let put = self.node.put(&*self.bucket(bucket).await?, key, allowed_size(payload)?);
-        self.store(put, payload, |digests| {
+        let put = self.node.put(permit.bucket(), key, allowed_size(payload)?);
+        self.store(permit, put, payload, |digests| {
             ObjectRecord { headers, checksum: digests.checksum.clone(), upload: None }.encode()
         })
         .await
@@ -168,6 +176,7 @@ impl Operations {
 
     async fn store_part(
         &self,
+        permit: &Permit,
         upload: &Upload<'_>,
         number: i32,
         payload: &mut Payload,
@@ -177,7 +186,7 @@ impl Operations {
             payload.compute(scheme.algorithm)?;
         }
         let put = self.node.put_part(&upload.bucket, upload.key, upload.id, number, size_bytes);
-        self.store(put.await.or_s3_error()?, payload, |digests| {
+        self.store(permit, put.await.or_s3_error()?, payload, |digests| {
             PartRecord { etag: digests.md5, size_bytes, checksum: digests.checksum.clone() }
                 .encode()
         })
@@ -187,6 +196,7 @@ impl Operations {
     /// The one place where a body is committed. Any early return drops the put, which aborts it.
     async fn store(
         &self,
+        permit: &Permit,
         mut put: Put,
         payload: &mut Payload,
         record: impl FnOnce(&Digests) -> Bytes,
@@ -197,6 +207,7 @@ impl Operations {
             }
         }
         let digests = payload.finish()?;
+        permit.confirm(&self.node)?;
         let info = put.commit(digests.md5, record(&digests)).await.or_s3_error()?;
         self.metrics.received_bytes.inc_by(info.size_bytes);
         Ok(Stored { info, checksum: digests.checksum })

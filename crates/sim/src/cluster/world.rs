@@ -271,7 +271,12 @@ fn first_map(layout: &Layout) -> Map {
         Change::PutNode { name, zone, address }
     });
     let grouping_depth = layout.grouping_depth;
-    let bucket = Change::CreateBucket { name: BUCKET.into(), created_ms: 0, grouping_depth };
+    let bucket = Change::CreateBucket {
+        name: BUCKET.into(),
+        created_ms: 0,
+        grouping_depth,
+        access: Default::default(),
+    };
     map.apply(&nodes.chain([bucket]).collect::<Vec<_>>()).expect("an empty map takes these");
     map
 }

@@ -1,0 +1,83 @@
+//! The two ACLs that a bucket can have: `private` and `public-read`.
+
+use s3s::dto::*;
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
+
+use super::{Answer, Operations, owner, permit};
+use crate::error::OrS3Error;
+
+/// S3's name for anybody, with or without a key.
+const EVERYBODY: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
+
+impl Operations {
+    pub(super) async fn get_bucket_acl(
+        &self,
+        request: S3Request<GetBucketAclInput>,
+    ) -> Answer<GetBucketAclOutput> {
+        let grant = |permission, kind, Owner { id, display_name }, uri| Grant {
+            permission: Some(Permission::from_static(permission)),
+            grantee: Some(Grantee {
+                type_: Type::from_static(kind),
+                id,
+                display_name,
+                uri,
+                email_address: None,
+            }),
+        };
+        let mut grants = vec![grant(Permission::FULL_CONTROL, Type::CANONICAL_USER, owner(), None)];
+        if permit(&request.extensions).bucket().access.public_read {
+            grants.push(grant(
+                Permission::READ,
+                Type::GROUP,
+                Owner::default(),
+                Some(EVERYBODY.into()),
+            ));
+        }
+        Ok(S3Response::new(GetBucketAclOutput { grants: Some(grants), owner: Some(owner()) }))
+    }
+
+    pub(super) async fn put_bucket_acl(
+        &self,
+        request: S3Request<PutBucketAclInput>,
+    ) -> Answer<PutBucketAclOutput> {
+        let public_read = match (&request.input.acl, &request.input.access_control_policy) {
+            (Some(canned), None) => is_public(canned)?,
+            (None, Some(policy)) => spells_public(policy)?,
+            _ => return Err(s3_error!(InvalidRequest, "send either x-amz-acl or a body")),
+        };
+        let bucket = permit(&request.extensions).bucket();
+        self.node.set_public_read(bucket.id, public_read).await.or_s3_error()?;
+        Ok(S3Response::new(PutBucketAclOutput::default()))
+    }
+}
+
+/// Whether a canned ACL lets anybody read.
+pub fn is_public(acl: &BucketCannedACL) -> S3Result<bool> {
+    match acl.as_str() {
+        BucketCannedACL::PRIVATE => Ok(false),
+        BucketCannedACL::PUBLIC_READ => Ok(true),
+        _ => Err(other_acl()),
+    }
+}
+
+/// The same for one that is written out, as s3cmd sends it.
+fn spells_public(policy: &AccessControlPolicy) -> S3Result<bool> {
+    let mut public_read = false;
+    for Grant { grantee, permission } in policy.grants.iter().flatten() {
+        match (grantee, permission.as_ref().map(Permission::as_str)) {
+            (Some(to), Some(Permission::FULL_CONTROL)) if to.id == owner().id => {}
+            (Some(to), Some(Permission::READ)) if to.uri.as_deref() == Some(EVERYBODY) => {
+                public_read = true;
+            }
+            _ => return Err(other_acl()),
+        }
+    }
+    Ok(public_read)
+}
+
+fn other_acl() -> S3Error {
+    s3_error!(
+        NotImplemented,
+        "a bucket's ACL is private or public-read; keys are granted rights with `cairn admin`"
+    )
+}
