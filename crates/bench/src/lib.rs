@@ -12,10 +12,12 @@ mod load;
 mod object;
 mod sizes;
 mod target;
+mod trust;
 mod verify;
 
 pub use load::workload::{Choice, Sampler, Workload};
 pub use load::{BenchArgs, bench};
 pub use sizes::Sizes;
 pub use target::Target;
+pub use trust::authorities;
 pub use verify::{Findings, Plan, Probe, Silence, Verifier, VerifyArgs, verify};

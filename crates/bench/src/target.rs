@@ -4,6 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
+use tokio_rustls::TlsConnector;
+
+use crate::trust;
 
 /// The options that say which store to use.
 #[derive(Clone, Debug, clap::Args)]
@@ -50,7 +53,11 @@ impl TargetArgs {
                 secret_key: secret_key.clone(),
                 region: self.region.clone(),
             },
-            nodes: self.endpoint.iter().map(|url| Node::parse(url, url)).collect::<Result<_>>()?,
+            nodes: self
+                .endpoint
+                .iter()
+                .map(|url| Node::parse(url, url, None))
+                .collect::<Result<_>>()?,
             bucket: self.bucket.clone(),
             disks: None,
             pid_files: Vec::new(),
@@ -76,20 +83,21 @@ pub(crate) struct Credentials {
     pub region: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub(crate) struct Node {
     pub name: String,
     /// What goes in the `Host` header.
     pub authority: String,
     pub host: String,
     pub port: u16,
-    pub tls: bool,
+    pub tls: Option<TlsConnector>,
 }
 
 #[derive(Deserialize)]
 struct ClusterFile {
     #[serde(flatten)]
     credentials: Credentials,
+    authority_file: Option<PathBuf>,
     nodes: Vec<ClusterFileNode>,
     #[serde(default)]
     other_pid_files: Vec<PathBuf>,
@@ -117,7 +125,8 @@ impl Target {
         let file: ClusterFile = serde_json::from_slice(&text)
             .with_context(|| format!("{} does not describe a cluster", path.display()))?;
         ensure!(!file.nodes.is_empty(), "{} lists no nodes", path.display());
-        let nodes = file.nodes.iter().map(|node| Node::parse(&node.name, &node.s3));
+        let authority_file = file.authority_file.as_deref();
+        let nodes = file.nodes.iter().map(|node| Node::parse(&node.name, &node.s3, authority_file));
         let pid_files = file.nodes.iter().filter_map(|node| node.pid_file.clone());
         Ok(Self {
             credentials: file.credentials,
@@ -140,7 +149,7 @@ impl Target {
 }
 
 impl Node {
-    fn parse(name: &str, url: &str) -> Result<Self> {
+    fn parse(name: &str, url: &str, authority_file: Option<&Path>) -> Result<Self> {
         let advice = || format!("the endpoint {url} is not of the form http(s)://HOST[:PORT]");
         let uri: hyper::Uri = url.parse().with_context(advice)?;
         let (Some(scheme @ ("http" | "https")), Some(authority), "/") =
@@ -154,7 +163,7 @@ impl Node {
             authority: authority.to_string(),
             host: authority.host().trim_matches(['[', ']']).to_owned(),
             port: authority.port_u16().unwrap_or(if tls { 443 } else { 80 }),
-            tls,
+            tls: tls.then(|| trust::connector(authority_file)),
         })
     }
 }
@@ -165,7 +174,9 @@ mod tests {
 
     #[test]
     fn an_endpoint_is_a_scheme_a_host_and_perhaps_a_port() {
-        let parts = |url| Node::parse("n", url).map(|node| (node.host, node.port, node.tls)).ok();
+        let parts = |url| {
+            Node::parse("n", url, None).map(|node| (node.host, node.port, node.tls.is_some())).ok()
+        };
         assert_eq!(parts("https://s3.example/"), Some(("s3.example".into(), 443, true)));
         assert_eq!(parts("http://[::1]:9000"), Some(("::1".into(), 9000, false)));
         assert_eq!(parts("s3.example:9000"), None);

@@ -3,6 +3,7 @@
 //! What is public here is for the tests that drive real processes.
 
 mod admin;
+mod authority;
 mod config;
 mod dev;
 mod founding;

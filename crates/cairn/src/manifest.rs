@@ -7,7 +7,7 @@ use cairn_map::AccessKey;
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
-use crate::secrets;
+use crate::{AdminClient, secrets};
 
 /// The contents of `cluster.json`. It holds secrets, so it has no `Debug`.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct Manifest {
     pub region: String,
     /// What the admin endpoint asks for.
     pub admin_token: String,
+    /// Who signed the nodes' certificates, if they have some and the system's authorities did not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority_file: Option<PathBuf>,
     /// Every node.
     pub nodes: Vec<ManifestNode>,
     /// Of the cluster's processes that are not nodes.
@@ -50,8 +53,8 @@ impl ManifestNode {
     pub(crate) fn new(config: &Config, program: &str, file: &Path) -> Self {
         Self {
             name: config.name.clone(),
-            s3: format!("http://{}", config.listen.s3),
-            admin: format!("http://{}", config.listen.admin),
+            s3: config.url(config.listen.s3),
+            admin: config.url(config.listen.admin),
             pid_file: None,
             command: [program, "node", "--config", &file.to_string_lossy()]
                 .map(String::from)
@@ -77,9 +80,15 @@ impl Manifest {
             secret_key: key.secret.clone(),
             region: config.s3.region.clone(),
             admin_token: config.admin_token()?,
+            authority_file: config.authority_file(),
             nodes,
             other_pid_files: Vec::new(),
         })
+    }
+
+    /// A client of one node's admin endpoint.
+    pub fn admin_client(&self, node: &ManifestNode) -> AdminClient {
+        AdminClient::new(&node.admin, &self.admin_token, self.authority_file.as_deref())
     }
 
     /// Reads the file at `path`.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cairn_map::{Change, REPLICAS};
 use cairn_net::{Client, Timing};
 
+use crate::authority::{self, Authority};
 use crate::config::{Config, Draft, Setting};
 use crate::founding::Founding;
 use crate::manifest::{Manifest, ManifestNode};
@@ -34,6 +35,9 @@ pub struct SetupArgs {
     /// The S3 port of hosts that name none. The next two are used too
     #[arg(long, value_name = "P", default_value_t = 9000)]
     port: u16,
+    /// Serve S3 and the console over TLS, signed by an authority that is made in the folder
+    #[arg(long)]
+    tls: bool,
     /// The folder to write, which is then copied to every machine
     #[arg(long, value_name = "D", default_value = "cairn-cluster")]
     out: PathBuf,
@@ -58,7 +62,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         .with_context(|| format!("{} is wrong", args.hosts.display()))?;
     let out = std::path::absolute(&args.out)?;
     let shared = out.join("nodes");
-    let (mut files, mut nodes, mut last) = (Vec::new(), Vec::new(), None);
+    let (mut files, mut nodes, mut configs) = (Vec::new(), Vec::new(), Vec::new());
     let mut enrolments = Vec::new();
     for machine in &machines {
         let (text, config) = draft(&args, machine, machines.len())
@@ -83,12 +87,16 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             zone: config.zone.clone(),
             address: config.listen.advertised().to_string(),
         });
-        last = Some(config);
+        configs.push(config);
     }
-    let config = last.context("a cluster has nodes")?;
+    let config = configs.last().context("a cluster has nodes")?;
 
     system::make_private_folder(&shared)?;
     secrets::provide(&shared)?;
+    if args.tls {
+        let authority = Authority::provide(&out, &shared)?;
+        configs.iter().try_for_each(|config| authority.certify(config))?;
+    }
     let founding = founding(&out.join(FOUNDING_FILE))?;
     // Once the cluster exists, an empty registry is a lost one, and must not be founded again.
     if !out.join(Manifest::FILE).exists() {
@@ -101,7 +109,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     for (file, text) in files {
         fs::write(file, text)?;
     }
-    Manifest::new(&founding.key, &config, nodes)?.save(&out)?;
+    Manifest::new(&founding.key, config, nodes)?.save(&out)?;
 
     let (out, shared, first) = (out.display(), shared.display(), &machines[0].name);
     println!(
@@ -136,6 +144,9 @@ fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
     draft.set("admin_token_file", TOKEN_FILE);
     draft.set("disks", args.disks.iter().map(own).collect::<Vec<_>>());
     draft.listen(machine.ip, machine.port);
+    if args.tls {
+        draft.secure(&format!("{}.tls", machine.name), authority::CERTIFICATE_FILE);
+    }
     draft.set("registry.etcd", args.etcd.clone());
     draft.set("cluster.first_nodes", machines as i64);
     draft

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
 /// The front door's settings: the `[s3]` table of a node's configuration.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,6 +19,8 @@ pub struct Config {
     pub presigned_v2: bool,
     /// Connections beyond this many wait in the listener's backlog.
     pub max_connections: u32,
+    /// Connections beyond this many from one address are closed.
+    pub max_connections_per_address: u32,
     /// For bodies that are being read and checked. Requests beyond it are answered `SlowDown`.
     pub upload_memory_mib: u32,
     /// How long a client may stop sending or receiving in the middle of a body.
@@ -32,6 +36,7 @@ impl Default for Config {
             domain: None,
             presigned_v2: true,
             max_connections: 8192,
+            max_connections_per_address: 6144,
             upload_memory_mib: 1024,
             stall_timeout_s: 20,
             idle_timeout_s: 60,
@@ -60,6 +65,7 @@ impl Config {
         require(is_label(&self.region), "region", "lower-case letters, digits and hyphens")?;
         require(is_domain, "domain", "a lower-case host name without a port")?;
         require(self.max_connections > 0, "max_connections", "at least 1")?;
+        require(self.max_connections_per_address > 0, "max_connections_per_address", "at least 1")?;
         require(self.upload_memory_mib >= 8, "upload_memory_mib", "at least 8")?;
         require((1..=86_400).contains(&self.stall_timeout_s), "stall_timeout_s", "1 to 86400")?;
         require((1..=86_400).contains(&self.idle_timeout_s), "idle_timeout_s", "1 to 86400")
@@ -69,8 +75,14 @@ impl Config {
         Duration::from_secs(self.stall_timeout_s.into())
     }
 
-    pub(crate) fn idle_timeout(&self) -> Duration {
-        Duration::from_secs(self.idle_timeout_s.into())
+    /// What these settings allow the clients of the S3 port.
+    pub fn limits(&self) -> Limits {
+        Limits {
+            connections: self.max_connections as usize,
+            connections_per_address: self.max_connections_per_address as usize,
+            stall: self.stall_timeout(),
+            idle: Duration::from_secs(self.idle_timeout_s.into()),
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
 use crate::overload::{self, Turnstile};
-use crate::{Config, text};
+use crate::{Config, Handler, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
@@ -125,6 +125,14 @@ impl Door {
             Err(error) => refusal(error),
         };
         (response, submission.is_none_or(|submission| submission.is_read()))
+    }
+}
+
+impl Handler for Door {
+    type Body = Body;
+
+    fn answer(&self, request: Request<Incoming>) -> impl Future<Output = HttpResponse> + Send {
+        Door::answer(self, request)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A request goes one way:
 //!
-//! 1. `server` accepts the connection, and `door` names and counts each request on it.
+//! 1. `listener` accepts the connection, and `door` names and counts each request on it.
 //! 2. `guard` checks the signature and the key's rights, and refuses anything that would not be
 //!    honoured in full.
 //! 3. `s3s` parses what is left into a typed input, and later writes the answer. Gets, heads, puts
@@ -20,6 +20,7 @@ mod config;
 mod door;
 mod error;
 mod guard;
+mod listener;
 mod metadata;
 mod metrics;
 mod operations;
@@ -29,5 +30,6 @@ mod server;
 mod text;
 
 pub use config::{Config, ConfigError};
+pub use listener::{Handler, Limits, Listener};
 pub use metadata::of_content_type;
 pub use server::Server;

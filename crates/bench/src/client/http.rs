@@ -2,30 +2,17 @@
 //! read: a general client's tasks, channels and header maps would cost more than the servers do.
 
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::{self, pki_types::ServerName};
+use tokio_rustls::rustls::pki_types::ServerName;
 
 use super::failure::Cause;
 use crate::object::Body;
 use crate::target::Node;
 
 const BUFFER_BYTES: usize = 128 << 10;
-
-/// Trusts the system's certificates, or those that `SSL_CERT_FILE` names.
-static TLS: LazyLock<TlsConnector> = LazyLock::new(|| {
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("the default provider has the default versions");
-    Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into()
-});
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -102,11 +89,11 @@ impl Connection {
         let connect = async {
             let tcp = TcpStream::connect((node.host.as_str(), node.port)).await?;
             tcp.set_nodelay(true)?;
-            if !node.tls {
+            let Some(tls) = &node.tls else {
                 return Ok(Box::new(tcp) as Box<dyn Stream>);
-            }
+            };
             let name = ServerName::try_from(node.host.clone()).map_err(std::io::Error::other)?;
-            Ok::<_, std::io::Error>(Box::new(TLS.connect(name, tcp).await?) as Box<dyn Stream>)
+            Ok::<_, std::io::Error>(Box::new(tls.connect(name, tcp).await?) as Box<dyn Stream>)
         };
         let stream = match tokio::time::timeout(patience, connect).await {
             Ok(result) => result.map_err(|error| Cause::Connect(error.to_string()))?,

@@ -18,7 +18,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use tokio::net::TcpListener;
+use cairn_s3::{Handler, Limits, Listener};
+use hyper::body::Incoming;
+use tower::ServiceExt;
 
 use self::api::{
     COMMANDS_PATH, Command, Done, LOCATE_PATH, Location, ObjectName, STATUS_PATH, Status,
@@ -32,11 +34,19 @@ pub const READY_PATH: &str = "/health/ready";
 /// Answers 200 when every partition has three good copies, and otherwise says why not.
 pub const WHOLE_PATH: &str = "/health/whole";
 
+/// For consoles, commands and monitors, which are few.
+const MAX_CONNECTIONS: usize = 512;
+
 type Shared = State<Arc<Daemon>>;
 type Answer<T> = Result<T, (StatusCode, String)>;
 
 /// Serves until the process ends.
-pub async fn serve(listener: TcpListener, daemon: Arc<Daemon>, token: String, metrics: Metrics) {
+pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metrics: Metrics) {
+    let limits = Limits {
+        connections: MAX_CONNECTIONS,
+        connections_per_address: MAX_CONNECTIONS / 2,
+        ..daemon.limits()
+    };
     let tickets = objects::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
@@ -58,8 +68,17 @@ pub async fn serve(listener: TcpListener, daemon: Arc<Daemon>, token: String, me
         .merge(guarded)
         .layer(axum::middleware::map_response(console::confine))
         .with_state(daemon);
-    if let Err(error) = axum::serve(listener, all).await {
-        tracing::error!(%error, "the admin endpoint has stopped");
+    listener.serve(Arc::new(Routes(all)), limits, Default::default(), std::future::pending()).await;
+}
+
+struct Routes(Router);
+
+impl Handler for Routes {
+    type Body = axum::body::Body;
+
+    async fn answer(&self, request: Request<Incoming>) -> Response {
+        let Ok(response) = self.0.clone().oneshot(request).await;
+        response
     }
 }
 

@@ -18,6 +18,7 @@ use futures::{StreamExt, stream};
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::api::ObjectName;
 use super::{Answer, Shared, unavailable};
@@ -144,7 +145,8 @@ async fn upload(
         size_bytes.ok_or((StatusCode::LENGTH_REQUIRED, "say how long it is\n".into()))?;
     let (mut put, mut digest) = (node.put(&bucket, &name.key, size_bytes), Md5::new());
     let mut pieces = body.into_data_stream();
-    while let Some(piece) = pieces.next().await {
+    let stalled = |_| (StatusCode::REQUEST_TIMEOUT, "the upload stopped coming\n".into());
+    while let Some(piece) = timeout(daemon.limits().stall, pieces.next()).await.map_err(stalled)? {
         let piece = piece.map_err(|error| unavailable(error.into()))?;
         digest.update(&piece);
         put.write(piece).await.map_err(refused)?;

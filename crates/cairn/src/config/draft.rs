@@ -52,6 +52,13 @@ impl Draft {
         }
     }
 
+    /// Turns TLS on, with the files `NAME.pem` and `NAME.key`.
+    pub fn secure(&mut self, name: &str, authority_file: &str) {
+        self.set("tls.certificate_file", format!("{name}.pem"));
+        self.set("tls.key_file", format!("{name}.key"));
+        self.set("tls.authority_file", authority_file);
+    }
+
     /// The file's text, with `overrides` on top; and what a node would make of it in `folder`.
     pub fn finish(mut self, overrides: &[Setting], folder: &Path) -> Result<(String, Config)> {
         for Setting { name, value } in overrides {

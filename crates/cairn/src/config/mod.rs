@@ -2,6 +2,7 @@
 
 mod draft;
 mod registry;
+mod tls;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -20,6 +21,7 @@ use serde::Deserialize;
 
 pub use self::draft::{Draft, Setting};
 pub use self::registry::RegistrySettings;
+use self::tls::TlsSettings;
 use crate::secrets;
 
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
@@ -37,6 +39,7 @@ pub struct Config {
     pub disks: Vec<PathBuf>,
     pub threads: Option<NonZeroUsize>,
     pub listen: Listen,
+    pub tls: Option<TlsSettings>,
     pub registry: RegistrySettings,
     #[serde(default)]
     pub storage: Storage,
@@ -101,7 +104,10 @@ impl Config {
             None => anyhow!("{}", error.inner().message()),
         })?;
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
-        for path in files.into_iter().chain(&mut config.disks).chain(config.registry.paths_mut()) {
+        let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
+        for path in
+            files.into_iter().chain(tls).chain(&mut config.disks).chain(config.registry.paths_mut())
+        {
             *path = folder.join(&path).components().collect();
         }
         config.validate()?;
@@ -131,6 +137,20 @@ impl Config {
 
     pub fn admin_token(&self) -> Result<String> {
         secrets::read_token(&self.admin_token_file).context("`admin_token_file`")
+    }
+
+    /// Where a client finds `port`, which is the S3 or the admin one.
+    pub fn url(&self, port: SocketAddr) -> String {
+        match &self.tls {
+            None => format!("http://{port}"),
+            Some(TlsSettings { host: None, .. }) => format!("https://{port}"),
+            Some(TlsSettings { host: Some(host), .. }) => format!("https://{host}:{}", port.port()),
+        }
+    }
+
+    /// Who signed this node's certificate, if not one of the system's authorities.
+    pub fn authority_file(&self) -> Option<PathBuf> {
+        self.tls.as_ref()?.authority_file.clone()
     }
 
     /// The settings of the data path.

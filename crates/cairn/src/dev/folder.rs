@@ -1,8 +1,8 @@
 //! The folder of a `dev` cluster.
 //!
 //! ```text
-//! cluster.json  cluster.secret  admin.token  dev.json  dev.pid  registry/
-//! n1/  cairn.toml  disk1  disk2  log  pid  map
+//! cluster.json  cluster.secret  admin.token  dev.json  dev.pid  registry/  [authority.pem  authority.key]
+//! n1/  cairn.toml  disk1  disk2  log  pid  map  [tls.pem  tls.key]
 //! ```
 
 use std::fs;
@@ -15,6 +15,7 @@ use cairn_map::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use super::DevArgs;
+use crate::authority::{self, Authority};
 use crate::config::{Config, Draft};
 use crate::founding::Founding;
 use crate::manifest::{Manifest, ManifestNode};
@@ -77,6 +78,7 @@ impl DevFolder {
     pub fn configure(&self, args: &DevArgs) -> Result<(Manifest, Config)> {
         let program = std::env::current_exe()?.display().to_string();
         let (mut nodes, mut last) = (Vec::new(), None);
+        let authority = args.tls.then(|| Authority::provide(&self.path, &self.path)).transpose()?;
         for number in 1..=self.memory.nodes {
             let folder = self.path.join(format!("n{number}"));
             let (text, config) = self
@@ -85,6 +87,7 @@ impl DevFolder {
                 .context("these options do not work")?;
             let file = folder.join("cairn.toml");
             system::make_private_folder(&folder)?;
+            authority.iter().try_for_each(|authority| authority.certify(&config))?;
             fs::write(&file, format!("# `cairn dev` writes this anew at each start.\n\n{text}"))?;
             nodes.push(ManifestNode {
                 pid_file: Some(folder.join("pid")),
@@ -112,6 +115,9 @@ impl DevFolder {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         draft.set("threads", (cores / usize::from(memory.nodes)).max(2) as i64);
         draft.listen(address(number).into(), args.port);
+        if args.tls {
+            draft.secure("tls", &format!("../{}", authority::CERTIFICATE_FILE));
+        }
         if memory.etcd.is_empty() {
             draft.set(
                 "registry.embedded",

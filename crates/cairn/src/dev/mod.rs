@@ -44,6 +44,9 @@ pub struct DevArgs {
     /// Node i serves S3 at 127.0.0.(10+i):P, and uses the next two ports too
     #[arg(long, value_name = "P", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..=65533))]
     port: u16,
+    /// Serve S3 and the console over TLS, signed by an authority that is made in the folder
+    #[arg(long)]
+    tls: bool,
     /// Put the disks behind the fault layer: a SIGKILL then acts like a power cut
     #[arg(long)]
     faults: bool,
@@ -113,6 +116,9 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
 fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {
     let Manifest { access_key, secret_key, region, nodes, .. } = manifest;
     let (endpoint, admin, folder) = (&nodes[0].s3, &nodes[0].admin, folder.path().display());
+    let bundle = manifest.authority_file.as_ref();
+    let bundle =
+        bundle.map(|file| format!(" AWS_CA_BUNDLE={}", file.display())).unwrap_or_default();
     format!(
         "Cairn is serving: {} nodes of {} disks, in {folder}
 
@@ -123,7 +129,7 @@ fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {
 
 Paste this into another shell, and the AWS CLI uses it:
 
-  export AWS_ENDPOINT_URL={endpoint} AWS_ACCESS_KEY_ID={access_key} AWS_SECRET_ACCESS_KEY={secret_key} AWS_DEFAULT_REGION={region}
+  export AWS_ENDPOINT_URL={endpoint} AWS_ACCESS_KEY_ID={access_key} AWS_SECRET_ACCESS_KEY={secret_key} AWS_DEFAULT_REGION={region}{bundle}
 
 Ctrl-C stops it.
 ",

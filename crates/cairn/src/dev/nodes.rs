@@ -32,6 +32,7 @@ pub struct Nodes<'a> {
 
 struct DevNode<'a> {
     entry: &'a ManifestNode,
+    admin: AdminClient,
     pid_file: &'a Path,
     folder: &'a Path,
     /// The process that we started, and the task that waits for its end.
@@ -42,7 +43,13 @@ impl<'a> Nodes<'a> {
     pub fn new(manifest: &'a Manifest) -> Self {
         let nodes = manifest.nodes.iter().filter_map(|entry| {
             let pid_file = entry.pid_file.as_deref()?;
-            Some(DevNode { entry, pid_file, folder: pid_file.parent()?, child: Mutex::default() })
+            Some(DevNode {
+                entry,
+                admin: manifest.admin_client(entry),
+                pid_file,
+                folder: pid_file.parent()?,
+                child: Mutex::default(),
+            })
         });
         Self { nodes: nodes.collect() }
     }
@@ -123,7 +130,7 @@ impl DevNode<'_> {
     async fn serving(&self) -> Result<()> {
         let mut complained = Instant::now();
         loop {
-            let client = AdminClient::new(&self.entry.admin, "");
+            let client = self.admin.clone();
             let answer = spawn_blocking(move || client.text(READY_PATH)).await?;
             ensure!(
                 self.pid().is_some(),

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use cairn_cluster::{Env, Host, Setup};
 use cairn_net::{Client, Message, Responder, Timing};
+use cairn_s3::{Limits, Listener};
 use futures::FutureExt;
 
 use self::disks::Devices;
@@ -55,6 +56,11 @@ impl Daemon {
     /// An error until the node has a map.
     pub fn host(&self) -> Result<&Arc<Host>> {
         self.host.get().context("this node is opening its disks, or waiting for the registry")
+    }
+
+    /// What the clients of the S3 port may hold. The admin port has the same timeouts.
+    pub fn limits(&self) -> Limits {
+        self.config.s3.limits()
     }
 
     /// Whether clients should be sent here, or why not.
@@ -120,6 +126,7 @@ pub fn run(args: NodeArgs) -> Result<()> {
 async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     let stop = system::stop_signal()?.shared();
     let (credentials, token) = (config.credentials()?, config.admin_token()?);
+    let tls = config.tls.as_ref().map(|tls| tls.acceptor()).transpose()?;
     let client = Client::new(credentials.clone(), config.listen.source(), Timing::default());
     let registry = config.registry.connect(&client, config.listen.source())?;
     let daemon = Arc::new(Daemon {
@@ -151,6 +158,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     .with_context(refused("nodes", listen.nodes))?;
     let metrics = admin::Metrics::new(daemon.clone());
     daemon.pulse.follow(metrics.clone());
+    let admin_port = Listener { socket: admin_port, tls: tls.clone() };
     tokio::spawn(admin::serve(admin_port, daemon.clone(), token, metrics.clone()));
 
     let start = async {
@@ -184,7 +192,8 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         tracing::info!("stopping; requests under way may finish");
         daemon.stopping.store(true, Relaxed);
     });
-    s3.serve(s3_port.listen().with_context(refused("s3", listen.s3))?, stop).await;
+    let socket = s3_port.listen().with_context(refused("s3", listen.s3))?;
+    s3.serve(Listener { socket, tls }, stop).await;
     tokio::time::timeout(STOP_PATIENCE, host.stop())
         .await
         .context("not every disk closed; they will be synced with their peers at the next start")?;

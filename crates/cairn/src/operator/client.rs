@@ -1,10 +1,14 @@
 //! Calls to admin endpoints.
 
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use serde::de::DeserializeOwned;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use ureq::http::Response;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body};
 
 use crate::admin::api::{
@@ -19,43 +23,47 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 const LONGEST_ANSWER_BYTES: u64 = 256 << 20;
 
 /// The admin endpoint of one node. Its calls block.
+#[derive(Clone)]
 pub struct AdminClient {
     url: String,
     authorization: String,
+    authority_file: Option<PathBuf>,
 }
 
 impl AdminClient {
-    /// `url` is like `http://10.0.0.1:9001`.
-    pub fn new(url: &str, token: &str) -> Self {
-        Self { url: url.into(), authorization: format!("Bearer {token}") }
+    /// `url` is like `http://10.0.0.1:9001`. For `https`, only the authorities in `authority_file`
+    /// are trusted, or without one the system's.
+    pub fn new(url: &str, token: &str, authority_file: Option<&Path>) -> Self {
+        let authority_file = authority_file.map(Into::into);
+        Self { url: url.into(), authorization: format!("Bearer {token}"), authority_file }
     }
 
     /// The text at a path that needs no token, or why it was refused.
     pub fn text(&self, path: &str) -> Result<String> {
-        self.read(agent(QUESTION_TIMEOUT).get(format!("{}{path}", self.url)).call())
+        self.read(self.agent(QUESTION_TIMEOUT).get(format!("{}{path}", self.url)).call())
     }
 
     /// The cluster, as this node sees it.
     pub fn status(&self) -> Result<Status> {
-        let request = agent(QUESTION_TIMEOUT).get(format!("{}{STATUS_PATH}", self.url));
+        let request = self.agent(QUESTION_TIMEOUT).get(format!("{}{STATUS_PATH}", self.url));
         self.parse(request.header("authorization", &self.authorization).call())
     }
 
     pub(crate) fn locate(&self, name: &ObjectName) -> Result<Location> {
-        let request = agent(QUESTION_TIMEOUT).get(format!("{}{LOCATE_PATH}", self.url));
+        let request = self.agent(QUESTION_TIMEOUT).get(format!("{}{LOCATE_PATH}", self.url));
         let request = request.query("bucket", &name.bucket).query("key", &name.key);
         self.parse(request.header("authorization", &self.authorization).call())
     }
 
     pub(crate) fn report(&self, verification: &Verification) -> Result<()> {
-        let request = agent(CONNECT_TIMEOUT).post(format!("{}{VERIFY_PATH}", self.url));
+        let request = self.agent(CONNECT_TIMEOUT).post(format!("{}{VERIFY_PATH}", self.url));
         self.read(request.header("authorization", &self.authorization).send_json(verification))
             .map(drop)
     }
 
     /// Has the node carry out `command`.
     pub fn execute(&self, command: &Command) -> Result<Done> {
-        let request = agent(COMMAND_TIMEOUT).post(format!("{}{COMMANDS_PATH}", self.url));
+        let request = self.agent(COMMAND_TIMEOUT).post(format!("{}{COMMANDS_PATH}", self.url));
         self.parse(request.header("authorization", &self.authorization).send_json(command))
     }
 
@@ -76,10 +84,23 @@ impl AdminClient {
         }
         Ok(text)
     }
-}
 
-fn agent(timeout: Duration) -> Agent {
-    // A proxy from the environment would be shown the token.
-    let config = Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
-    config.timeout_connect(Some(CONNECT_TIMEOUT)).timeout_global(Some(timeout)).build().new_agent()
+    fn agent(&self, timeout: Duration) -> Agent {
+        // A proxy from the environment would be shown the token.
+        let mut config =
+            Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
+        if self.url.starts_with("https:") {
+            let trusted = cairn_bench::authorities(self.authority_file.as_deref());
+            let roots = trusted.iter().map(|root| Certificate::from_der(root).to_owned());
+            let tls = TlsConfig::builder()
+                .root_certs(RootCerts::from(roots))
+                .unversioned_rustls_crypto_provider(Arc::new(default_provider()));
+            config = config.tls_config(tls.build());
+        }
+        config
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_global(Some(timeout))
+            .build()
+            .new_agent()
+    }
 }

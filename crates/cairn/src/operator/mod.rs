@@ -106,20 +106,20 @@ impl AdminArgs {
 
 /// Finds a node that answers. Only this harmless question is tried on one node after another.
 fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
-    let (urls, token) = match &args.config {
+    let clients = match &args.config {
         Some(path) => {
             let config = Config::load(path)?;
-            (vec![format!("http://{}", config.listen.admin)], config.admin_token()?)
+            let (url, token) = (config.url(config.listen.admin), config.admin_token()?);
+            vec![AdminClient::new(&url, &token, config.authority_file().as_deref())]
         }
         None => {
             let manifest = Manifest::find(&args.cluster)
                 .context("say which cluster, with --cluster or --config")?;
-            (manifest.nodes.into_iter().map(|node| node.admin).collect(), manifest.admin_token)
+            manifest.nodes.iter().map(|node| manifest.admin_client(node)).collect()
         }
     };
     let mut failures = Vec::new();
-    for url in urls {
-        let client = AdminClient::new(&url, &token);
+    for client in clients {
         match client.status() {
             Ok(status) => return Ok((client, status)),
             Err(error) => failures.push(format!("{error:#}")),

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::Result;
 use cairn_bench::{Findings, VerifyArgs};
 
-use super::AdminClient;
 use crate::admin::api::Verification;
 use crate::manifest::Manifest;
 
@@ -17,12 +16,10 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     // With no room in the channel, a report is made only when the teller is waiting for one.
     let (reports, received) = mpsc::sync_channel(0);
     // Any other store has no such manifest, and is verified all the same.
-    if let Some(Manifest { nodes, admin_token, .. }) =
-        args.cluster().and_then(|path| Manifest::find(path).ok())
-    {
+    if let Some(manifest) = args.cluster().and_then(|path| Manifest::find(path).ok()) {
         std::thread::spawn(move || {
             let clients: Vec<_> =
-                nodes.iter().map(|node| AdminClient::new(&node.admin, &admin_token)).collect();
+                manifest.nodes.iter().map(|node| manifest.admin_client(node)).collect();
             for report in received {
                 clients.iter().find(|client| client.report(&report).is_ok());
                 std::thread::sleep(REPORT_EVERY);

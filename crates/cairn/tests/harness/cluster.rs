@@ -202,9 +202,13 @@ impl Cluster {
 
     /// What a node's admin endpoint has at a path that needs no token, or why not.
     pub fn admin_text(&self, node: usize, path: &str) -> Result<String, String> {
-        AdminClient::new(&self.manifest.nodes[node].admin, "")
-            .text(path)
-            .map_err(|error| format!("{error:#}"))
+        AdminClient::new(
+            &self.manifest.nodes[node].admin,
+            "",
+            self.manifest.authority_file.as_deref(),
+        )
+        .text(path)
+        .map_err(|error| format!("{error:#}"))
     }
 
     /// Runs `cairn admin`. Gives its output, or its complaint.

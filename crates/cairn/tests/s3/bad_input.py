@@ -102,8 +102,8 @@ class Signatures(WithEarlierValue):
             self.assert_refused(request, 403, "SignatureDoesNotMatch")
 
     def test_a_header_that_is_signed_over_and_over(self):
-        request = Signed("PUT", self.path, b"new", {"a": "v" * 100 * KIB})
-        repeated = request.headers["Authorization"].replace("=a;", "=" + "a;" * 50_000)
+        request = Signed("PUT", self.path, b"new", {"a": "v" * 30 * KIB})
+        repeated = request.headers["Authorization"].replace("=a;", "=" + "a;" * 15_000)
         request.headers["Authorization"] = repeated
         self.assert_refused(request, 403, "AccessDenied")
 

@@ -5,12 +5,12 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
-use std::fs;
 use std::io::Write;
 use std::process::Command;
 
+use cairn::{AdminClient, Manifest};
 use cairn_xtask::python::Client;
-use harness::Cluster;
+use harness::{Cluster, cairn, succeeded};
 
 /// Small, so that it cannot hide the growth that some tests measure.
 const CACHE_MIB: u32 = 16;
@@ -23,10 +23,6 @@ fn cluster(options: &[&str]) -> Cluster {
 fn run(tests: &str, cluster: &Cluster) {
     // The clients must have their default settings, whatever this machine's user has chosen.
     let home = tempfile::tempdir().unwrap();
-    let certificate = home.path().join("proxy.pem");
-    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    fs::write(&certificate, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
-
     let output = Command::new(Client::Boto3.programs().unwrap().join("python"))
         .args(["-B", "-X", "utf8", "-m", "unittest", "--verbose", tests])
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"))
@@ -35,7 +31,6 @@ fn run(tests: &str, cluster: &Cluster) {
         .env("LANG", "C.UTF-8")
         .env("CAIRN_CLUSTER", cluster.manifest_path())
         .env("CAIRN_AWS_CLI", Client::AwsCli.programs().unwrap().join("aws"))
-        .env("CAIRN_CERTIFICATE", certificate)
         .env("CAIRN_CACHE_MIB", CACHE_MIB.to_string())
         .output()
         .unwrap();
@@ -61,8 +56,18 @@ fn the_aws_cli_works() {
 }
 
 #[test]
-fn both_clients_can_send_aws_chunked_bodies() {
-    run("behind_tls", &cluster(&[]));
+fn both_clients_and_our_own_commands_work_over_tls() {
+    let cluster = cluster(&["--tls"]);
+    run("over_tls", &cluster);
+    assert!(cluster.admin(&["wait"]).unwrap().starts_with("Whole"));
+    let run =
+        |arguments: &[&str], path| succeeded(cairn().args(arguments).arg(path).output().unwrap());
+    run(&["admin", "status", "--config"], cluster.config_path(1)).unwrap();
+    run(&["verify", "--duration", "1s", "--cluster"], cluster.manifest_path()).unwrap();
+
+    let Manifest { nodes, admin_token, .. } = &cluster.manifest;
+    let refusal = AdminClient::new(&nodes[0].admin, admin_token, None).status().unwrap_err();
+    assert!(refusal.to_string().contains("UnknownIssuer"), "{refusal}");
 }
 
 #[test]

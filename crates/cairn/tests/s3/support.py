@@ -26,6 +26,7 @@ def client(endpoint=ENDPOINTS[0], **settings):
         "aws_access_key_id": CLUSTER["access_key"],
         "aws_secret_access_key": CLUSTER["secret_key"],
         "region_name": CLUSTER["region"],
+        "verify": CLUSTER.get("authority_file"),
     }
     return boto3.client("s3", endpoint_url=endpoint, **identity | settings)
 

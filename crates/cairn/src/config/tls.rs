@@ -1,0 +1,51 @@
+//! The `[tls]` table.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::secrets;
+
+/// What the S3 and admin ports show to their clients.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsSettings {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// Whom Cairn's own commands trust to have signed it, in place of the system's authorities.
+    pub authority_file: Option<PathBuf>,
+    /// The name by which they reach this node, if the certificate is not for its address.
+    pub host: Option<String>,
+}
+
+impl TlsSettings {
+    pub(super) fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.certificate_file, &mut self.key_file].into_iter().chain(&mut self.authority_file)
+    }
+
+    /// Reads the files.
+    pub fn acceptor(&self) -> Result<TlsAcceptor> {
+        let chain = CertificateDer::pem_file_iter(&self.certificate_file)
+            .and_then(Iterator::collect)
+            .context("`tls.certificate_file`")?;
+        let key = secrets::read_private(&self.key_file).context("`tls.key_file`")?;
+        // The parser's own error may quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes())
+            .ok()
+            .context("`tls.key_file` holds no private key in PEM")?;
+        let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .context("`tls.certificate_file` must begin with the certificate of `tls.key_file`")?;
+        config.alpn_protocols = vec![b"http/1.1".into()];
+        Ok(Arc::new(config).into())
+    }
+}
