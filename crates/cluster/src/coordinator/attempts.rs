@@ -68,7 +68,8 @@ impl<'a> Attempts<'a> {
                 Box::pin(self.node.catch_up(epoch)).await;
                 Ok(())
             }
-            Refusal::Unreachable | Refusal::Missing => {
+            // A full queue may be a stall that passes. Overload is for admission to tell.
+            Refusal::Unreachable | Refusal::Missing | Refusal::Busy => {
                 self.node.env.runtime.sleep(self.backoff.next_delay().min(left)).await;
                 Ok(())
             }

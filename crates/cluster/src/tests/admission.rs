@@ -7,8 +7,8 @@ use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 
 use super::stage::{Stage, body};
-use super::world::Fate;
-use crate::key;
+use super::world::{Fate, HOP};
+use crate::{Config, key};
 
 const RUN: Duration = Duration::from_secs(12);
 
@@ -42,4 +42,23 @@ async fn a_crowd_that_waits_for_a_lost_quorum_keeps_nobody_from_slow_healthy_dis
         join(waiting, join_all((0..20).map(|nth| client(nth, &healthy, true)))).await;
         assert_eq!(refused.get(), 0, "with calls {fate:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_of_every_disk_delays_requests_and_fails_none() {
+    let config = Config { disk_queue_bytes: 1 << 20, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    let stall = async {
+        (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_secs(2)));
+        sleep(Duration::from_secs(1)).await;
+        (1..=3).for_each(|disk| stage.slow_disk(disk, HOP));
+    };
+    let client = async |nth: u64| {
+        sleep(Duration::from_millis(10 * nth)).await;
+        let (name, value) = (nth.to_string(), body(nth, 10));
+        stage.put(&name, &value).await.unwrap();
+        assert_eq!(stage.get(&name).await, Ok(value));
+    };
+    join(stall, join_all((0..200).map(client))).await;
+    assert!(stage.count("overloads") > 0);
 }
