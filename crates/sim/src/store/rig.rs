@@ -27,9 +27,23 @@ struct State {
     /// Counts processes, so that one that has crashed can do no more.
     process: u64,
     stragglers: u32,
-    /// If it works like a hard disk: when it will have done all that it was given.
-    busy_until: Option<u64>,
+    /// Without one no time passes, as far as a store can tell.
+    clock: Option<Clock>,
     rng: Xoshiro256PlusPlus,
+}
+
+/// The time of a hard disk. It has quick spells too, so that a store changes its mind about it.
+#[derive(Default)]
+struct Clock {
+    now: Duration,
+    quick: bool,
+}
+
+impl Clock {
+    fn pass_request(&mut self, rng: &mut impl Rng) {
+        self.quick ^= rng.random_ratio(1, if self.quick { 50 } else { 500 });
+        self.now += Duration::from_millis(if self.quick { 0 } else { rng.random_range(0..30) });
+    }
 }
 
 /// One process's way to the disk.
@@ -48,14 +62,14 @@ impl Rig {
             now: 0,
             process: 0,
             stragglers,
-            busy_until: None,
+            clock: None,
             rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
         })))
     }
 
-    /// Has it do one thing at a time and tell the time, so that a store takes it for a hard disk.
+    /// Has each request take milliseconds, so that a store takes it for a hard disk.
     pub fn seek(&self) {
-        self.0.lock().busy_until = Some(0);
+        self.0.lock().clock = Some(Clock::default());
     }
 
     /// The disk itself, to be looked at or harmed.
@@ -73,6 +87,9 @@ impl Rig {
         let mut state = self.0.lock();
         let Some(Reverse((due, id))) = state.due.pop() else { return false };
         state.now = due;
+        if let State { clock: Some(clock), rng, .. } = &mut *state {
+            clock.pass_request(rng);
+        }
         let (completion, sink) = (state.disk.complete(id), state.sink.clone());
         drop(state);
         sink.expect("it came with the request")(completion);
@@ -110,8 +127,7 @@ impl Device for Cable {
     }
 
     fn now(&self) -> Duration {
-        let state = self.rig.0.lock();
-        state.busy_until.map_or(Duration::ZERO, |_| Duration::from_millis(state.now))
+        self.rig.0.lock().clock.as_ref().map_or(Duration::ZERO, |clock| clock.now)
     }
 
     fn submit(&self, io: Io, sink: &Sink) {
@@ -119,9 +135,7 @@ impl Device for Cable {
         if state.process == self.process {
             let straggles = state.rng.random_ratio(state.stragglers, 100);
             let delay = state.rng.random_range(0..if straggles { 3_000 } else { 30 });
-            let due = state.busy_until.unwrap_or(0).max(state.now) + delay;
-            state.busy_until = state.busy_until.and(Some(due));
-            state.due.push(Reverse((due, io.id)));
+            state.due.push(Reverse((state.now + delay, io.id)));
             state.sink = Some(sink.clone());
             state.disk.submit(io);
         }

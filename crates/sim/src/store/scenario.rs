@@ -265,7 +265,8 @@ impl Op {
 impl Scenario {
     /// Draws scenarios, and shrinks them.
     pub fn strategy() -> impl Strategy<Value = Self> {
-        (Setup::strategy(), prop::collection::vec(Op::strategy(), 0..300))
-            .prop_map(|(setup, ops)| Self { setup, ops })
+        // What is new is drawn last, so that a seed that once failed keeps its operations.
+        (Setup::strategy(), prop::collection::vec(Op::strategy(), 0..300), any::<bool>())
+            .prop_map(|(setup, ops, seeks)| Self { setup: Setup { seeks, ..setup }, ops })
     }
 }

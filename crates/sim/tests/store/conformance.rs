@@ -26,7 +26,7 @@ proptest! {
 
 #[test]
 fn fixed_seeds_conform_and_reach_the_rare_paths() {
-    let counters = Campaign::new(0, 1500).run(store::simulate).expect_no_violation();
+    let counters = Campaign::new(0, 2500).run(store::simulate).expect_no_violation();
     for path in [
         Counters::CRASHES,
         "crashes in mid-move",
@@ -40,23 +40,15 @@ fn fixed_seeds_conform_and_reach_the_rare_paths() {
     ] {
         assert!(counters.get(path) > 0, "there were no {path}");
     }
-}
-
-#[test]
-fn fixed_seeds_conform_on_a_disk_that_seeks() {
-    let on_hard_disk = |run: Run| {
-        let mut scenario = store::scenario(run.seed);
-        scenario.setup.seeks = true;
-        scenario.run(false)
-    };
-    let counters = Campaign::new(0, 1000).run(on_hard_disk).expect_no_violation();
     assert!(counters.get("crashes with requests in order") > 100);
 }
 
 #[test]
-fn seeds_that_once_failed_pass() {
-    for &seed in REGRESSIONS {
-        assert_eq!(store::simulate(Run::quiet(seed)).err(), None, "seed {seed}");
+fn seeds_that_once_failed_pass_on_either_kind_of_disk() {
+    for (&seed, seeks) in REGRESSIONS.iter().flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut scenario = store::scenario(seed);
+        scenario.setup.seeks = seeks;
+        assert_eq!(scenario.run(false).err(), None, "seed {seed}, seeks: {seeks}");
     }
 }
 
