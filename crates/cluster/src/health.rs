@@ -21,10 +21,12 @@ const DISKS_PER_PAGE: usize = 64;
 pub(crate) enum Cost {
     Memory,
     Disk,
+    /// Taking a window of a streamed put.
+    Stream,
 }
 
 /// A table that is read without locks. Disks whose ids collide share their hints.
-pub(crate) struct Health([OnceLock<Box<[[Gauge; 2]; DISKS_PER_PAGE]>>; PAGES]);
+pub(crate) struct Health([OnceLock<Box<[[Gauge; 3]; DISKS_PER_PAGE]>>; PAGES]);
 
 impl Health {
     pub fn new() -> Self {
@@ -56,7 +58,7 @@ impl Gauge {
     }
 
     /// Smooths latency as TCP does round trips (RFC 6298), over more samples.
-    fn sample(&self, latency: Duration) {
+    pub fn sample(&self, latency: Duration) {
         let sample = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
         let (mean, deviation) = (self.mean_us.load(Relaxed), self.deviation_us.load(Relaxed));
         self.mean_us.store(mean - mean / 16 + sample / 16, Relaxed);

@@ -12,6 +12,7 @@ use super::inquiry::{Finding, Goal};
 use super::tally::version;
 use crate::backoff::Backoff;
 use crate::counters::Event;
+use crate::health::Cost;
 use crate::message::{Content, Op, Refusal, Reply, Response};
 use crate::replica::holds;
 use crate::route::{MAX_SEATS, Seat};
@@ -211,6 +212,9 @@ impl Commit<'_> {
     async fn await_excuses(&mut self) -> Result<(), Refusal> {
         let node = self.calls.node.clone();
         node.counters.note(Event::Behind);
+        for seat in self.absentees().filter(|&seat| self.progress[seat] == Progress::Sent) {
+            self.calls.gauge(seat, Cost::Stream).failed(node.now());
+        }
         let alarm = self.deadline.min(node.now() + node.config.quorum_timeout / 5);
         loop {
             let route = node.route(self.key)?;

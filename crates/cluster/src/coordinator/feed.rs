@@ -13,6 +13,7 @@ use cairn_store::{Block, Key};
 use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
 use crate::counters::Event;
+use crate::health::Cost;
 use crate::message::{LeaseId, Op, Refusal, length};
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Error, Instant, Node};
@@ -35,6 +36,10 @@ pub(super) struct Feed {
     pushed_bytes: u64,
     /// How many windows each seat has taken; `None` once it is out.
     taken: [Option<u64>; MAX_SEATS],
+    /// When each was last sent one.
+    sent_at: [Instant; MAX_SEATS],
+    /// The members that have lately been left behind by another write.
+    lagging: [bool; MAX_SEATS],
     verdict: Verdict,
     began: Instant,
     last_push: Instant,
@@ -52,7 +57,12 @@ impl Feed {
             route = attempts.route(key, Access::Write).await?;
         }
         let mut taken = [None; MAX_SEATS];
-        route.seats().for_each(|seat| taken[seat] = Some(0));
+        let mut lagging = [false; MAX_SEATS];
+        for seat in route.seats() {
+            let gauge = node.health.of(route.disks[seat].disk, Cost::Stream);
+            lagging[seat] = !gauge.take_turn(node.now(), node.config.shun_for);
+            taken[seat] = Some(0);
+        }
         Ok(Self {
             calls: Calls::new(node, route),
             lease: LeaseId(node.env.runtime.random()),
@@ -61,6 +71,8 @@ impl Feed {
             pushed: 0,
             pushed_bytes: 0,
             taken,
+            sent_at: [node.now(); MAX_SEATS],
+            lagging,
             verdict: Verdict::default(),
             began: node.now(),
             last_push: node.now(),
@@ -83,7 +95,11 @@ impl Feed {
 
     /// Done when every member that is still in has the whole body.
     pub async fn finish(&mut self) -> Result<LeaseId, Error> {
-        self.pump(0).await.map(|()| self.lease)
+        self.pump(0).await?;
+        for seat in self.calls.route.seats().filter(|&seat| self.taken[seat].is_some()) {
+            self.calls.gauge(seat, Cost::Stream).recovered();
+        }
+        Ok(self.lease)
     }
 
     /// Sends until no member lacks more than `slack` windows.
@@ -111,6 +127,9 @@ impl Feed {
                 News::Alarm if needed => return Err(Error::Unavailable),
                 News::Alarm => {
                     node.counters.note(Event::Laggard);
+                    if !self.lagging[laggard] {
+                        self.calls.gauge(laggard, Cost::Stream).failed(node.now());
+                    }
                     self.dismiss(laggard);
                 }
                 answer => self.record(answer),
@@ -122,10 +141,19 @@ impl Feed {
     }
 
     fn grace(&self, laggard: Seat, now: Instant) -> Duration {
-        let at_once = match self.calls.node.config.behind_after {
-            _ if self.calls.route.disks[laggard].excused => return Duration::ZERO,
-            limit if self.calls.is_shunned(laggard) => limit / 4,
-            limit => limit,
+        let Calls { node, route, .. } = &self.calls;
+        let shunned = self.calls.is_shunned(laggard);
+        // A record alone is no reason to leave it. A healthy disk that every stream left would be
+        // recorded again as soon as its round began, and so never catch up.
+        if route.disks[laggard].excused && (shunned || self.lagging[laggard]) {
+            return Duration::ZERO;
+        }
+        // On hard disks a window waits for the other streams, and each member has different ones.
+        let others = route.seats().filter(|&seat| seat != laggard);
+        let queueing = others.map(|seat| self.calls.gauge(seat, Cost::Stream).usual_limit()).max();
+        let at_once = match node.config.behind_after {
+            limit if shunned => limit / 4,
+            limit => limit + (queueing.unwrap_or_default() * 2).min(limit * 4),
         };
         // When every member is slow, a record and the round that follows it only add to the load.
         let usual = (now - self.began).saturating_sub(self.indulged) / self.pushed as u32;
@@ -147,6 +175,7 @@ impl Feed {
                 let append =
                     Op::Append { lease, size_bytes, offset: *offset, blocks: blocks.clone() };
                 self.calls.send(seat, Purpose::Append, append);
+                self.sent_at[seat] = self.calls.node.now();
             }
         }
     }
@@ -154,7 +183,9 @@ impl Feed {
     fn record(&mut self, news: News) {
         match news {
             News::Answer(seat, _, Ok(_)) => {
-                self.taken[seat] = self.taken[seat].map(|taken| taken + 1)
+                let took = self.calls.node.now() - self.sent_at[seat];
+                self.calls.gauge(seat, Cost::Stream).sample(took);
+                self.taken[seat] = self.taken[seat].map(|taken| taken + 1);
             }
             News::Answer(seat, _, Err(refusal)) => {
                 self.verdict.note(refusal);

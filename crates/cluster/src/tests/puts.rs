@@ -92,6 +92,23 @@ async fn a_slow_third_replica_is_left_behind_and_a_slightly_slower_one_is_not() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_that_is_behind_is_left_by_streams_only_while_it_is_slow() {
+    let stage = Stage::new().await;
+    let bytes = body(1, 10 * WINDOW);
+    stage.obstruct(&[(3, "Append", Fate::Delayed(Duration::from_millis(300)))]);
+    stage.put("k", &bytes).await.unwrap();
+    let (outcome, took) = timed(stage.put("k", &bytes)).await;
+    assert!(outcome.is_ok() && took < Stage::config().behind_after / 2, "{took:?}");
+
+    stage.obstruct(&[(3, "Append", Fate::Delayed(Duration::from_millis(2)))]);
+    sleep(Stage::config().shun_for).await;
+    for name in ["first", "second"] {
+        stage.put(name, &bytes).await.unwrap();
+        assert!(stage.is_behind(3) && stage.stat(3, name).await.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_disk_soon_refuses_work_rather_than_hold_up_its_connections() {
     let config = Config { disk_queue_bytes: 16 << 20, ..Stage::config() };
     let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
