@@ -10,6 +10,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::admit::Admitted;
 use super::stamp::Stamp;
+use crate::budget::Budget;
 use crate::upkeep::sync::{Digests, Lane};
 use crate::upkeep::{DiskReport, Host};
 use crate::{Node, Replica};
@@ -22,6 +23,8 @@ pub(in crate::upkeep) struct ServingDisk {
     pub scrub_now: Notify,
     /// For each lane of rounds, whether its last one ran out of room.
     pub lacks_room: Mutex<[bool; 2]>,
+    /// The bytes of copies that are on their way here for partitions that it is joining.
+    pub arriving: Budget,
     stamp: Stamp,
 }
 
@@ -82,6 +85,7 @@ impl Host {
             digests: Digests::default(),
             scrub_now: Notify::new(),
             lacks_room: Mutex::default(),
+            arriving: Budget::new(u64::MAX),
             stamp,
         });
         self.serving.lock().insert(id, disk.clone());

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::digests::{Slices, Table};
 use super::source::{PAGE_ENTRIES, yield_now};
+use crate::budget::Share;
 use crate::key;
 use crate::message::Refusal;
 use crate::replica::{Way, counts};
@@ -146,13 +147,7 @@ impl Pull<'_> {
         let (node, replica) = (&self.host.node, &self.disk.replica);
         let size_bytes = stat.object.map_or(0, |object| object.size_bytes);
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
-        if joining && size_bytes > 0 {
-            let stats = replica.store.stats();
-            let reserve_bytes = stats.capacity_bytes / RESERVE_SHARE;
-            if stats.used_bytes + size_bytes + reserve_bytes > stats.capacity_bytes {
-                return Err(Refusal::Full);
-            }
-        }
+        let _room = (joining && size_bytes > 0).then(|| self.claim_room(size_bytes)).transpose()?;
         replica.pace.admit(node, Way::In, size_bytes.min(node.config.window_bytes)).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
         let _memory = self.host.copy_kib.acquire_many(held_kib).await;
@@ -161,5 +156,13 @@ impl Pull<'_> {
             Err(Refusal::Damaged) => node.copy_loss(replica, key, self.source).await,
             outcome => outcome,
         }
+    }
+
+    /// Counts the copies under way too, or all of them would be let into the same last room.
+    fn claim_room(&self, size_bytes: u64) -> Result<Share, Refusal> {
+        let (claim, stats) = (self.disk.arriving.take(size_bytes), self.disk.replica.store.stats());
+        let room_bytes = stats.capacity_bytes - stats.capacity_bytes / RESERVE_SHARE;
+        let fits = stats.used_bytes + self.disk.arriving.used() <= room_bytes;
+        claim.filter(|_| fits).ok_or(Refusal::Full)
     }
 }
