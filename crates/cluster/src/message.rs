@@ -20,6 +20,10 @@ const FORMAT: u8 = 1;
 /// The most payload that a message may carry in the small lane.
 pub(crate) const SMALL_LANE_BYTES: u64 = 128 * 1024;
 
+/// The longest page that is asked for in the small lane. In a large cluster each disk's share of a
+/// listing is a few keys, which are not worth a second connection to every node.
+const SMALL_LANE_KEYS: usize = 16;
+
 /// A request, and who makes it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -276,7 +280,8 @@ impl Request {
             Self::Upkeep(_) | Self::Deltas(_) => return Lane::Bulk,
         };
         match op {
-            Op::Read { .. } | Op::Append { .. } | Op::Scan(_) => Lane::Bulk,
+            Op::Read { .. } | Op::Append { .. } => Lane::Bulk,
+            Op::Scan(scan) if scan.limit > SMALL_LANE_KEYS => Lane::Bulk,
             Op::Open { background: true, .. } => Lane::Bulk,
             _ if length(op.blocks()) > SMALL_LANE_BYTES => Lane::Bulk,
             _ => Lane::Small,

@@ -66,6 +66,19 @@ impl Members {
 }
 
 impl Map {
+    /// When every partition was last fenced at once.
+    pub fn fenced_at(&self) -> Epoch {
+        self.fenced_at
+    }
+
+    /// The partitions that have been fenced after `epoch`, on their own account or by one of their
+    /// disks. Some come more than once. This is far cheaper than asking for the members of each.
+    pub fn fenced_since(&self, epoch: Epoch) -> impl Iterator<Item = PartitionId> {
+        let own = self.partitions().filter(move |(_, it)| it.fenced_at > epoch).map(|(id, _)| id);
+        let disks = self.disks().filter(move |disk| disk.fenced_at > epoch);
+        own.chain(disks.flat_map(|disk| disk.partitions.iter()))
+    }
+
     /// The standing of each disk of a partition.
     pub fn members(&self, id: PartitionId) -> Option<Members> {
         let partition = self.partition(id)?;

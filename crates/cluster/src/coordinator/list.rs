@@ -158,13 +158,12 @@ impl Node {
     ) -> Result<Key, Error> {
         let mut candidates = Vec::new();
         let mut surveyed_from = scope.range.start.clone();
-        for (key, sightings) in survey.sightings() {
+        for (key, seen_alive) in survey.sightings() {
             if key >= surveyed_from {
-                let seen_alive = sightings.iter().any(|(_, stat)| stat.object.is_some());
                 let witnessed = scope.common_prefix(&key).filter(|_| seen_alive).map(key::beyond);
                 let is_witness = witnessed.is_some();
                 surveyed_from = witnessed.unwrap_or(surveyed_from);
-                candidates.push((survey.settle(&key, &sightings), key, is_witness));
+                candidates.push((survey.settle(&key), key, is_witness));
             }
         }
         let mut resolved = futures::stream::iter(candidates)

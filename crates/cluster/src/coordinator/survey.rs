@@ -1,13 +1,12 @@
 //! One round of a listing: a page of the index from every disk that may have keys in its range.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Map, PartitionId, Presence, REPLICAS};
-use cairn_store::{Key, Stat};
+use cairn_map::{Disk, DiskId, Map, Member, PartitionId, Presence, REPLICAS};
+use cairn_store::Key;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use smallvec::SmallVec;
 
 use super::attempts::Verdict;
 use super::tally::{Holding, Tally};
@@ -17,14 +16,23 @@ use crate::replica::counts;
 use crate::route::Route;
 use crate::{Instant, Node, key};
 
-/// What some disks have under one key.
-pub(super) type Sightings = SmallVec<[(DiskId, Stat); REPLICAS]>;
-
 /// The pages of enough disks to make a quorum in every partition concerned.
+///
+/// Each quorum must come from one epoch, and in a large cluster some partition is always changing
+/// its own. So the disks of those that did are asked again, and no others.
 pub(super) struct Survey {
+    first: Pass,
+    /// The partitions that changed epoch during the first pass. The later passes show which keys
+    /// they have, and each of those is read singly.
+    disturbed: BTreeSet<PartitionId>,
+    later: Vec<Pass>,
+}
+
+/// The pages that were asked for under one map.
+struct Pass {
     map: Arc<Map>,
-    /// The only partition concerned, if the range lies in one.
-    only: Option<PartitionId>,
+    /// The only partitions concerned, if not all are.
+    only: Option<BTreeSet<PartitionId>>,
     pages: BTreeMap<DiskId, Page>,
 }
 
@@ -38,13 +46,100 @@ impl Survey {
         deadline: Instant,
     ) -> Result<Self, Refusal> {
         let map = node.map();
-        let only = group.and_then(|key| key::partition(&map, key));
-        let disks: Vec<&Disk> = match only.and_then(|id| map.partition(id)) {
-            Some(partition) => partition.disks().map(|disk| map.seated(disk)).collect(),
-            None => map.disks().filter(|disk| disk.partitions.iter().next().is_some()).collect(),
-        };
+        let only = group.and_then(|key| key::partition(&map, key)).map(|id| BTreeSet::from([id]));
+        let first = Pass::new(map, only);
         // Each disk has its share of the keys, give or take.
-        scan.limit = scan.limit.min(scan.limit * REPLICAS * 3 / 2 / disks.len().max(1) + 8);
+        let disks = first.disks().len().max(1);
+        scan.limit = scan.limit.min(scan.limit * REPLICAS * 3 / 2 / disks + 8);
+        let first = first.ask(node, &scan, deadline).await?;
+        let (mut map, mut left) = first.disturbed(node).await?;
+        let mut survey = Self { first, disturbed: left.clone(), later: Vec::new() };
+        while !left.is_empty() {
+            if survey.first.only.is_some() || node.now() >= deadline {
+                return Err(Refusal::Stale(map.epoch()));
+            }
+            let pass = Pass::new(map, Some(left)).ask(node, &scan, deadline).await?;
+            (map, left) = pass.disturbed(node).await?;
+            survey.later.push(pass);
+        }
+        Ok(survey)
+    }
+
+    fn passes(&self) -> impl Iterator<Item = &Pass> {
+        std::iter::once(&self.first).chain(&self.later)
+    }
+
+    /// Whether keys may be missing or stale because a partition lost two disks.
+    pub fn is_in_doubt(&self) -> bool {
+        self.passes().any(|pass| pass.map.doubted().any(|id| pass.concerns(id)))
+    }
+
+    /// Where the first disk stopped, if any stopped short. Only keys below it are fully surveyed.
+    pub fn horizon(&self) -> Option<Key> {
+        let pages = self.passes().flat_map(|pass| pass.pages.values());
+        pages.filter_map(|page| page.next.clone()).min()
+    }
+
+    /// Every key below the horizon that any disk has, and whether any has an object there.
+    pub fn sightings(&self) -> BTreeMap<Key, bool> {
+        let horizon = self.horizon();
+        let pages = self.passes().flat_map(|pass| pass.pages.values());
+        let mut keys = BTreeMap::new();
+        for (key, stat) in pages.flat_map(|page| &page.entries) {
+            if horizon.as_ref().is_none_or(|horizon| key < horizon) {
+                *keys.entry(key.clone()).or_default() |= stat.object.is_some();
+            }
+        }
+        keys
+    }
+
+    /// What `key` holds, if the pages of the first pass alone prove it as a get would.
+    pub fn settle(&self, key: &[u8]) -> Option<Holding> {
+        let route = Route::of(&self.first.map, key)?;
+        if !self.first.concerns(route.partition) {
+            return Some(None);
+        }
+        if self.disturbed.contains(&route.partition) {
+            return None;
+        }
+        let mut tally = Tally::default();
+        for seat in route.seats() {
+            if let Some(Page { entries, .. }) = self.first.pages.get(&route.disks[seat].disk) {
+                let at = entries.binary_search_by(|(listed, _)| listed[..].cmp(key)).ok();
+                tally.record(seat, at.map(|at| entries[at].1).filter(|it| counts(it, route.floor)));
+            }
+        }
+        tally.least(&route).filter(|least| tally.is_held(&route, least))
+    }
+}
+
+impl Pass {
+    fn new(map: Arc<Map>, only: Option<BTreeSet<PartitionId>>) -> Self {
+        Self { map, only, pages: BTreeMap::new() }
+    }
+
+    fn concerns(&self, id: PartitionId) -> bool {
+        self.only.as_ref().is_none_or(|only| only.contains(&id))
+    }
+
+    fn disks(&self) -> Vec<DiskId> {
+        let Some(only) = &self.only else {
+            let seated = self.map.disks().filter(|disk| !disk.partitions.is_empty());
+            return seated.map(|disk| disk.id).collect();
+        };
+        let partitions = only.iter().filter_map(|&id| self.map.partition(id));
+        Vec::from_iter(partitions.flat_map(|it| it.disks()).collect::<BTreeSet<_>>())
+    }
+
+    /// Gathers pages until every partition concerned has a quorum.
+    async fn ask(
+        mut self,
+        node: &Arc<Node>,
+        scan: &Scan,
+        deadline: Instant,
+    ) -> Result<Self, Refusal> {
+        let map = self.map.clone();
+        let disks: Vec<&Disk> = self.disks().into_iter().map(|disk| map.seated(disk)).collect();
         let mut calls = FuturesUnordered::new();
         let mut awaited = 0;
         for disk in disks.iter().filter(|disk| !disk.is_lost()) {
@@ -59,18 +154,17 @@ impl Survey {
             let call = node.call(disk.node, request);
             calls.push(async move { (id, well, call.await) });
         }
-        let mut survey = Self { map: map.clone(), only, pages: BTreeMap::new() };
         let (mut verdict, patience) = (Verdict::default(), node.now() + node.config.behind_after);
         let mut unproven = &disks[..];
         // With every page in hand, no key needs a second look merely because one replica lags.
-        while (awaited > 0 && node.now() < patience) || !survey.is_quorate(&mut unproven) {
+        while (awaited > 0 && node.now() < patience) || !self.is_quorate(&mut unproven) {
             let now = node.now();
             let until = if awaited > 0 && now < patience { patience } else { deadline };
             match node.env.runtime.within(until - now, calls.next()).await {
                 Some(Some((disk, well, response))) => {
                     awaited = awaited.saturating_sub(usize::from(well));
                     match response {
-                        Ok(Reply::Page(page)) => drop(survey.pages.insert(disk, page)),
+                        Ok(Reply::Page(page)) => drop(self.pages.insert(disk, page)),
                         other => verdict.note(other.err().unwrap_or(Refusal::Unreachable)),
                     }
                 }
@@ -78,8 +172,7 @@ impl Survey {
                 None | Some(None) => return Err(verdict.refusal()),
             }
         }
-        survey.check_epochs(node).await?;
-        Ok(survey)
+        Ok(self)
     }
 
     /// Only partitions with a member that is silent or may not vote can lack a quorum.
@@ -88,12 +181,9 @@ impl Survey {
     /// partitions all have one are dropped from `unproven`, and never looked at again.
     fn is_quorate(&self, unproven: &mut &[&Disk]) -> bool {
         let quorate = |id| {
-            let members = self.map.members(id);
-            members.is_some_and(|m| m.is_quorum(|m| m.votes && self.pages.contains_key(&m.disk)))
+            let voted = |member: &Member| member.votes && self.pages.contains_key(&member.disk);
+            !self.concerns(id) || self.map.members(id).is_some_and(|it| it.is_quorum(voted))
         };
-        if let Some(id) = self.only {
-            return quorate(id);
-        }
         let proven = unproven.iter().take_while(|disk| match self.pages.contains_key(&disk.id) {
             true => disk.voteless.iter().all(quorate),
             false => disk.partitions.iter().all(quorate),
@@ -102,62 +192,32 @@ impl Survey {
         unproven.is_empty()
     }
 
-    /// Every page was begun under our map or a later one. If no partition concerned has changed
-    /// epoch up to the latest map under which one ended, each quorum is from a single epoch.
-    async fn check_epochs(&self, node: &Arc<Node>) -> Result<(), Refusal> {
+    /// The partitions concerned whose quorums may be from more than one epoch, and a map to ask
+    /// them again under.
+    ///
+    /// Every page was begun under our map or a later one. So a partition's quorum is from a single
+    /// epoch if that has not changed up to the latest map under which a page ended.
+    async fn disturbed(
+        &self,
+        node: &Arc<Node>,
+    ) -> Result<(Arc<Map>, BTreeSet<PartitionId>), Refusal> {
         let ours = self.map.epoch();
         let latest = self.pages.values().map(|page| page.map_epoch).fold(ours, Ord::max);
         if latest == ours {
-            return Ok(());
+            return Ok((self.map.clone(), BTreeSet::new()));
         }
-        let caught_up = node.catch_up(latest).await;
-        let map = node.map();
-        let unchanged = |id| map.members(id).is_some_and(|members| members.epoch <= ours);
-        let steady = match self.only {
-            Some(id) => unchanged(id),
-            None => map.partitions().all(|(id, _)| unchanged(id)),
+        let stale = Refusal::Stale(latest);
+        let map = node.catch_up(latest).await.then(|| node.map()).ok_or(stale)?;
+        // After a split the keys are in other partitions, and after a fence of all the bucket may
+        // be gone.
+        if map.partition_count() != self.map.partition_count() || map.fenced_at() > ours {
+            return Err(stale);
+        }
+        let changed = |&id: &PartitionId| map.members(id).is_none_or(|it| it.epoch > ours);
+        let disturbed = match &self.only {
+            Some(only) => only.iter().copied().filter(changed).collect(),
+            None => map.fenced_since(ours).collect(),
         };
-        (caught_up && steady).then_some(()).ok_or(Refusal::Stale(latest))
-    }
-
-    /// Whether keys may be missing or stale because a partition lost two disks.
-    pub fn is_in_doubt(&self) -> bool {
-        self.map.doubted().any(|id| self.only.is_none_or(|only| only == id))
-    }
-
-    /// Where the first disk stopped, if any stopped short. Only keys below it are fully surveyed.
-    pub fn horizon(&self) -> Option<Key> {
-        self.pages.values().filter_map(|page| page.next.clone()).min()
-    }
-
-    /// Every key below the horizon that any disk has.
-    pub fn sightings(&self) -> BTreeMap<Key, Sightings> {
-        let horizon = self.horizon();
-        let mut keys = BTreeMap::<Key, Sightings>::new();
-        for (&disk, page) in &self.pages {
-            for (key, stat) in &page.entries {
-                if horizon.as_ref().is_none_or(|horizon| key < horizon) {
-                    keys.entry(key.clone()).or_default().push((disk, *stat));
-                }
-            }
-        }
-        keys
-    }
-
-    /// What `key` holds, if the pages alone prove it as a get would.
-    pub fn settle(&self, key: &[u8], sightings: &Sightings) -> Option<Holding> {
-        let route = Route::of(&self.map, key)?;
-        if self.only.is_some_and(|only| only != route.partition) {
-            return Some(None);
-        }
-        let mut tally = Tally::default();
-        for seat in route.seats() {
-            let disk = route.disks[seat].disk;
-            if self.pages.contains_key(&disk) {
-                let seen = sightings.iter().find(|(by, _)| *by == disk).map(|(_, stat)| *stat);
-                tally.record(seat, seen.filter(|stat| counts(stat, route.floor)));
-            }
-        }
-        tally.least(&route).filter(|least| tally.is_held(&route, least))
+        Ok((map, disturbed))
     }
 }
