@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessKey, BucketAccess, BucketId, DiskId, Epoch, Grant, Loss, NodeId, PartitionId, Presence,
-    REPLICAS, Synced,
+    AccessKey, BucketAccess, BucketId, DiskId, Epoch, Grant, Loss, NodeId, PartitionId,
+    PartitionSet, Presence, REPLICAS, Synced,
 };
 
 /// One step from a map to the next. Several may share an epoch.
@@ -42,6 +42,17 @@ pub enum Change {
     BeginRound { disk: DiskId, opened_at: Epoch },
     /// Records what a round proved. Partitions that have since been overtaken are passed over.
     FinishRound { disk: DiskId, opened_at: Epoch, stamp: u64, synced: Vec<Synced> },
+    /// The same in a few bytes, for a round with both peers in every partition in which the disk
+    /// had a seat at `began`, but for those in `except`. See [`Map::record_round`].
+    ///
+    /// [`Map::record_round`]: crate::Map::record_round
+    FinishRoundOfAll {
+        disk: DiskId,
+        opened_at: Epoch,
+        stamp: u64,
+        began: Epoch,
+        except: PartitionSet,
+    },
     /// A disk has no keys left of partitions that it had left by `began`.
     Forgot {
         disk: DiskId,
@@ -98,6 +109,7 @@ impl Change {
                 | Self::MarkBehind { .. }
                 | Self::BeginRound { .. }
                 | Self::FinishRound { .. }
+                | Self::FinishRoundOfAll { .. }
                 | Self::Forgot { .. }
                 | Self::Seal { .. }
         )

@@ -14,6 +14,7 @@ mod apply;
 mod change;
 mod codec;
 mod disk;
+mod disk_table;
 mod ids;
 mod map;
 mod members;

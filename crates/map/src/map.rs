@@ -5,6 +5,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+use crate::disk_table::DiskTable;
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
@@ -28,7 +29,7 @@ pub struct Map {
     pub(crate) last_disk: DiskId,
     pub(crate) last_bucket: BucketId,
     pub(crate) nodes: OrdMap<NodeId, Arc<Node>>,
-    pub(crate) disks: OrdMap<DiskId, Arc<Disk>>,
+    pub(crate) disks: DiskTable,
     /// None at first, and then a power of two.
     pub(crate) partitions: PartitionTable,
     /// Those with a move under way.
@@ -54,7 +55,7 @@ impl Map {
             last_disk: DiskId(0),
             last_bucket: BucketId(0),
             nodes: OrdMap::new(),
-            disks: OrdMap::new(),
+            disks: DiskTable::default(),
             partitions: PartitionTable::default(),
             moving: OrdSet::new(),
             doubted: OrdSet::new(),
@@ -100,14 +101,19 @@ impl Map {
         self.nodes.values().map(Arc::as_ref)
     }
 
+    /// How many nodes there are.
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
     /// One disk.
     pub fn disk(&self, id: DiskId) -> Option<&Disk> {
-        self.disks.get(&id).map(Arc::as_ref)
+        self.disks.get(id)
     }
 
     /// In order of id.
     pub fn disks(&self) -> impl Iterator<Item = &Disk> {
-        self.disks.values().map(Arc::as_ref)
+        self.disks.iter()
     }
 
     /// The disks of one node.

@@ -1,5 +1,7 @@
 //! A few hundred partitions, kept compactly.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::PartitionId;
@@ -46,6 +48,10 @@ impl PartitionSet {
     pub(crate) fn remove(&mut self, partition: PartitionId) {
         if let Ok(at) = self.0.binary_search(&partition) {
             self.0.remove(at);
+            // Or every node would keep room for all the marks that any disk ever had.
+            if self.0.is_empty() {
+                self.0 = Vec::new();
+            }
         }
     }
 
@@ -53,5 +59,11 @@ impl PartitionSet {
     pub(crate) fn double(&mut self, count: u32) {
         let twins: Vec<_> = self.iter().map(|partition| PartitionId(partition.0 + count)).collect();
         self.0.extend(twins);
+    }
+}
+
+impl FromIterator<PartitionId> for PartitionSet {
+    fn from_iter<I: IntoIterator<Item = PartitionId>>(partitions: I) -> Self {
+        Self(Vec::from_iter(partitions.into_iter().collect::<BTreeSet<_>>()))
     }
 }

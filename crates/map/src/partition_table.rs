@@ -74,9 +74,13 @@ impl PartitionTable {
 
     /// Changes a partition that exists.
     pub fn update<T>(&mut self, id: PartitionId, change: impl FnOnce(&mut Partition) -> T) -> T {
-        let mut partition = self.get(id).expect("checked before anything is changed");
+        let before = self.get(id).expect("checked before anything is changed");
+        let mut partition = before.clone();
         let outcome = change(&mut partition);
-        self.rows[id.0 as usize] = self.write(id, partition);
+        // Writing a row copies all those near it, as earlier maps share them.
+        if partition != before {
+            self.rows[id.0 as usize] = self.write(id, partition);
+        }
         outcome
     }
 

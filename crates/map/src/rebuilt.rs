@@ -1,7 +1,5 @@
 //! Going on from a node's copy of the map, when the registry has lost its own.
 
-use std::sync::Arc;
-
 use crate::{Epoch, Map};
 
 /// More epochs than any copy can lag by. Disks may hold versions from all of those.
@@ -33,7 +31,7 @@ impl Map {
             disk.voteless = disk.partitions.clone();
             disk.behind = disk.partitions.clone();
             disk.catching_up_since = Some(now);
-            map.disks.insert(disk.id, Arc::new(disk));
+            map.disks.insert(disk);
         }
         map
     }

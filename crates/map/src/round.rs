@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{DiskId, Epoch, Map, PartitionId, REPLICAS};
+use crate::{Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, PartitionSet, REPLICAS};
 
 /// What a round proves about the disk that ran it, from least to most.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +71,53 @@ impl Map {
                 (alone && self.seated(disk).is_unmarked(id)).then_some(Grade::Promoted)
             }
         }
+    }
+
+    /// The changes that record what `disk` proved in a round that began in this map.
+    ///
+    /// Every node is sent every change. Naming each partition of each disk after a crash of a
+    /// thousand nodes would have the registry send 19 GB, so the usual outcome has a short form.
+    pub fn record_round(
+        &self,
+        disk: &Disk,
+        opened_at: Epoch,
+        stamp: u64,
+        mut synced: Vec<Synced>,
+    ) -> Vec<Change> {
+        let seated = |id| self.placed(id).seat_of(disk.id).is_some();
+        let is_usual = |it: &Synced| it.grade == Grade::Synced && seated(it.partition);
+        let usual: PartitionSet =
+            synced.iter().filter(|it| is_usual(it)).map(|it| it.partition).collect();
+        let except: PartitionSet =
+            disk.partitions.iter().filter(|&id| seated(id) && !usual.contains(id)).collect();
+        let (disk, began, mut changes) = (disk.id, self.epoch, Vec::new());
+        // An exception takes a quarter of the bytes that a partition's own record does.
+        if except.len() < 4 * usual.len() {
+            synced.retain(|it| !is_usual(it));
+            changes.push(Change::FinishRoundOfAll { disk, opened_at, stamp, began, except });
+        }
+        if !synced.is_empty() {
+            changes.push(Change::FinishRound { disk, opened_at, stamp, synced });
+        }
+        changes
+    }
+
+    /// What a [`Change::FinishRoundOfAll`] stands for. A partition whose seats have changed since
+    /// `began` may not have been part of that round, and is passed over as it always is.
+    pub(crate) fn synced_in_all(
+        &self,
+        disk: &Disk,
+        began: Epoch,
+        except: &PartitionSet,
+    ) -> Vec<Synced> {
+        let synced = |(id, partition): (PartitionId, Partition)| {
+            partition.seat_of(disk.id).filter(|_| !except.contains(id))?;
+            let sources = partition.seats.into_iter().filter(|&seat| seat != disk.id).collect();
+            // Sealing fences, so only without a later fence is the seal known to be the round's.
+            let seal = if partition.fenced_at <= began { partition.seal } else { Epoch(0) };
+            Some(Synced { partition: id, began, sources, grade: Grade::Synced, seal })
+        };
+        self.partitions_of(disk).filter_map(synced).collect()
     }
 
     /// How many members of a partition are lost.

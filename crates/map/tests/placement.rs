@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use cairn_map::placement::{self, PARTITIONS_PER_DISK, Plan, Reason, Shortfall};
+use cairn_map::placement::{self, PARTITIONS_PER_DISK, Plan, Reason, Severed, Shortfall};
 use cairn_map::*;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -81,7 +81,7 @@ impl Cluster {
     /// Starts every step of a fresh plan.
     fn start(&mut self, joins_per_disk: usize) -> Plan {
         let start = Instant::now();
-        let plan = placement::plan(&self.map, self.stored_bytes, joins_per_disk);
+        let plan = placement::plan(&self.map, self.stored_bytes, joins_per_disk, &Severed::new());
         self.slowest_plan = self.slowest_plan.max(start.elapsed());
         let changes: Vec<_> = plan.steps.iter().map(|step| step.change.clone()).collect();
         self.map.apply(&changes).expect("every step applies");
@@ -397,7 +397,7 @@ proptest! {
             if let Some(split) = placement::split(&cluster.map, PARTITIONS_PER_DISK) {
                 cluster.change(split);
             }
-            let plan = placement::plan(&cluster.map, 0, joins_per_disk);
+            let plan = placement::plan(&cluster.map, 0, joins_per_disk, &Severed::new());
             prop_assert_eq!(cluster.start(joins_per_disk), plan);
         }
         cluster.settle(20);

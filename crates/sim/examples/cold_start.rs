@@ -4,7 +4,7 @@
 
 use cairn_cluster::Upkeep;
 use cairn_sim::Run;
-use cairn_sim::cluster::machinery::{executor, trace};
+use cairn_sim::cluster::machinery::{DELTA_BYTES, executor, trace};
 use cairn_sim::cluster::{Crash, Layout, ms, script};
 
 fn main() {
@@ -19,15 +19,20 @@ fn main() {
     };
     let tell = |what| {
         let (deltas, conflicts) = (trace::counted("delta"), trace::counted("conflict"));
+        let bytes = trace::counted(DELTA_BYTES);
         println!(
-            "{:.2?}: {what}, after {deltas} deltas and {conflicts} conflicts",
+            "{:.2?}: {what}, after {deltas} deltas of {bytes} bytes and {conflicts} conflicts",
             executor::now()
         );
     };
     let outcome = script(Run::quiet(0), layout, async move |world| {
         tell("whole");
         world.machines().iter().for_each(|machine| machine.crash(Crash::Power));
-        world.machines().iter().for_each(|machine| machine.start());
+        // Machines come back one by one, as real ones do.
+        for machine in world.machines() {
+            machine.start();
+            executor::sleep(ms(10)).await;
+        }
         world.until_whole().await?;
         tell("whole again after a blackout");
         Ok(())

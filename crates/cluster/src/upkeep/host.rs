@@ -14,12 +14,15 @@ use tokio::sync::Semaphore;
 
 use super::disk::{Bay, ServingDisk};
 use super::latch::Latch;
+use super::reach::Reach;
 use super::{Archive, DiskReport, DiskSpec, FlushCounts, Upkeep};
 use crate::follower::{Follower, ProposeError};
 use crate::{Config, Env, Node};
 
 /// Memory for the bodies that rounds are copying to this node's disks, in KiB.
 const COPY_KIB: usize = 64 * 1024;
+/// See [`Host::lull`].
+const LULL_PER_NODE: Duration = Duration::from_millis(1);
 
 /// What a node is made of.
 pub struct Setup {
@@ -62,6 +65,7 @@ pub struct Host {
     /// Why this node, as the controller, cannot place all partitions as it should.
     pub(super) shortfall: Mutex<Option<String>>,
     pub(super) copy_kib: Semaphore,
+    pub(super) reach: Reach,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,6 +114,7 @@ impl Host {
             ledger: Mutex::default(),
             shortfall: Mutex::default(),
             copy_kib: Semaphore::new(COPY_KIB),
+            reach: Reach::new(),
         });
         host.note_archived(archived.as_deref());
         host.node.host.set(Arc::downgrade(&host)).ok();
@@ -153,6 +158,7 @@ impl Host {
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
             futures::join!(
                 self.keep_reporting(),
+                self.keep_probing(),
                 self.keep_archive(),
                 self.keep_flush_counts(),
                 self.stand_for_controller()
@@ -185,6 +191,12 @@ impl Host {
 
     pub(super) async fn sleep(&self, duration: Duration) {
         self.node.env.runtime.sleep(duration).await;
+    }
+
+    /// How long to let changes to the map pile up before looking at them. They come more often in
+    /// a larger cluster, and this keeps what they cost each node the same.
+    pub(super) fn lull(&self) -> Duration {
+        LULL_PER_NODE * self.node.peek_map().node_count() as u32
     }
 
     /// Makes a change, unless it is already so.

@@ -17,8 +17,8 @@ const FEW_ROOTS: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// Whether a disk serves. Gives [`Answer::Done`].
-    Probe { disk: DiskId },
+    /// Which disks serve. Gives [`Answer::Serving`].
+    Probe,
     /// Reach `epoch` of the map, finish what was accepted before, and say where the disk differs
     /// from these digests of whole partitions. Gives [`Answer::Differing`].
     Compare { disk: DiskId, epoch: Epoch, partition_count: u32, roots: Vec<(PartitionId, Digest)> },
@@ -39,6 +39,7 @@ pub(crate) enum Question {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Done,
+    Serving(Vec<DiskId>),
     /// The digest of each slice, for the partitions that differ.
     Differing(Vec<(PartitionId, Vec<Digest>)>),
     /// In key order; and where to go on from, if short of the end.
@@ -65,7 +66,7 @@ impl Host {
     pub(crate) async fn answer(self: Arc<Self>, question: Question) -> Result<Answer, Refusal> {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
         match question {
-            Question::Probe { disk } => serving(disk).map(|_| Answer::Done),
+            Question::Probe => Ok(Answer::Serving(self.serving.lock().keys().copied().collect())),
             Question::Compare { disk, epoch, partition_count, roots } => {
                 if !self.node.catch_up(epoch).await {
                     return Err(Refusal::Unreachable);

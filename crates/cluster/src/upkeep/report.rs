@@ -20,6 +20,8 @@ pub struct NodeReport {
     pub disks: Vec<DiskReport>,
     /// What an operator should know, in words.
     pub problems: Vec<String>,
+    /// The peers that are up, and that it has been unable to reach for some time.
+    pub severed: Vec<NodeId>,
 }
 
 /// The last that a node knows of one disk.
@@ -122,13 +124,17 @@ impl Host {
         problems.extend(stuck.map(|(path, state)| format!("{path}: {state}")));
 
         let map = self.node.map();
+        let severed = self.severed();
+        let names = severed.iter().filter_map(|&peer| Some(&map.node(peer)?.name));
+        problems.extend(names.map(|name| format!("cannot reach {name}; check the network")));
+
         let mut ledger = self.ledger.lock();
         ledger.retain(|&id, _| map.disk(id).is_some_and(|disk| !disk.is_lost()));
         let is_serving = |id| serving.iter().any(|disk| disk.id() == id);
         let disks = ledger.values().map(|it| DiskReport { serving: is_serving(it.disk), ..*it });
         let disks = disks.collect();
         drop(ledger);
-        NodeReport { started: self.has_started(), disks, problems }
+        NodeReport { started: self.has_started(), disks, problems, severed }
     }
 
     pub(super) fn note(&self, report: DiskReport) {

@@ -36,7 +36,7 @@ pub struct Upkeep {
     pub scrub_every: Duration,
     /// How fast a disk is scrubbed.
     pub scrub_bytes_per_second: u64,
-    /// How many deltas the registry gathers between snapshots.
+    /// How many deltas the registry gathers between snapshots; more if the map is large.
     pub compact_every: u64,
 }
 

@@ -34,7 +34,7 @@ impl Map {
         self.last_disk.0 += 1;
         let id = self.last_disk;
         Arc::make_mut(owner).disks.push(id);
-        self.disks.insert(id, Arc::new(Disk::new(id, node, path.into(), capacity_bytes)));
+        self.disks.insert(Disk::new(id, node, path.into(), capacity_bytes));
         Ok(())
     }
 
@@ -44,7 +44,7 @@ impl Map {
         let node = disk.node;
         let owner = self.nodes.get_mut(&node).ok_or(Refusal::NoSuchNode(node))?;
         Arc::make_mut(owner).disks.retain(|&disk| disk != id);
-        self.disks.remove(&id);
+        self.disks.remove(id);
         Ok(())
     }
 

@@ -53,6 +53,10 @@ impl Map {
             Change::FinishRound { disk, opened_at, stamp, ref synced } => {
                 self.finish_round(disk, opened_at, stamp, synced)
             }
+            Change::FinishRoundOfAll { disk, opened_at, stamp, began, ref except } => {
+                let synced = self.synced_in_all(self.live_disk(disk)?, began, except);
+                self.finish_round(disk, opened_at, stamp, &synced)
+            }
             Change::Forgot { disk, opened_at, stamp, began, ref partitions } => {
                 self.forgot(disk, opened_at, stamp, began, partitions)
             }
@@ -100,7 +104,7 @@ impl Map {
     }
 
     fn disk_mut(&mut self, id: DiskId) -> &mut Disk {
-        Arc::make_mut(self.disks.get_mut(&id).expect("checked before anything is changed"))
+        self.disks.get_mut(id).expect("checked before anything is changed")
     }
 }
 

@@ -44,7 +44,7 @@ impl Map {
             partition
         });
         self.partitions = halves.collect();
-        for id in self.disks.keys().copied().collect::<Vec<_>>() {
+        for id in self.disks().map(|disk| disk.id).collect::<Vec<_>>() {
             self.disk_mut(id).sets_mut().into_iter().for_each(|set| set.double(count));
         }
         for set in [&mut self.moving, &mut self.doubted] {

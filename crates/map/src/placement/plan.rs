@@ -1,18 +1,21 @@
 //! The moves that a map calls for: to rebuild, to drain, to spread over zones and to balance.
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use rand::Rng;
 
 use super::fleet::DiskIndex;
 use super::layout::{Claim, Layout};
 use super::room::{REBUILD_FILL_PERCENT, Shortfall};
-use crate::{Change, Map, Partition, PartitionId, Presence, REPLICAS};
+use crate::{Change, Map, NodeId, Partition, PartitionId, Presence, REPLICAS};
+
+/// Pairs of nodes that are both up, and of which the first cannot reach the second.
+pub type Severed = BTreeSet<(NodeId, NodeId)>;
 
 /// Why a step is taken, most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
-    /// The disk that was joining is no longer in service.
+    /// The disk that was joining is no longer in service, or cannot reach a member that stays.
     Cancel,
     /// Two members are lost, or all three.
     Reseat,
@@ -53,10 +56,11 @@ pub struct Plan {
 ///
 /// Rebuilds all start at once. Other moves start only onto a disk that is joining fewer than
 /// `joins_per_disk` partitions, so plan again as they end.
-pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize) -> Plan {
+pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, severed: &Severed) -> Plan {
     let layout = Layout::new(map);
     let mut planner = Planner {
         map,
+        severed,
         partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
         joins_left: vec![joins_per_disk; layout.fleet.disks.len()],
         busy: vec![false; map.partition_count() as usize],
@@ -83,6 +87,7 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize) -> Plan {
 /// Looking past the first move of each partition is what keeps it from moving a seat twice.
 struct Planner<'a> {
     map: &'a Map,
+    severed: &'a Severed,
     partition_bytes: u64,
     layout: Layout<'a>,
     joins_left: Vec<usize>,
@@ -102,12 +107,28 @@ impl<'a> Planner<'a> {
             let [from, to] = [moving.from, moving.to].map(|disk| self.layout.fleet.index(disk));
             self.busy[id.0 as usize] = true;
             self.joins_left[to] = self.joins_left[to].saturating_sub(1);
-            if !self.layout.fleet.in_service[to] {
+            if !self.layout.fleet.in_service[to] || self.is_stranded(id, from, to) {
                 self.layout.hand_over(id, to, from);
                 let change = Change::CancelMove { partition: id };
                 self.plan.steps.push(Step { reason: Reason::Cancel, change });
             }
         }
+    }
+
+    /// Whether a move cannot end, and had better be given up: it can wait, or another disk could
+    /// make it.
+    fn is_stranded(&self, id: PartitionId, from: DiskIndex, to: DiskIndex) -> bool {
+        let (fleet, sources) = (&self.layout.fleet, beside(self.layout.row(id), to));
+        let able =
+            |disk: DiskIndex| fleet.disks[disk].takes(id) && self.reaches(disk, sources.clone());
+        let another = || self.layout.best_claim(sources.clone(), able);
+        !self.reaches(to, sources.clone())
+            && (fleet.in_service[from] || another().is_some_and(|(_, disk)| self.has_room(disk)))
+    }
+
+    fn reaches(&self, disk: DiskIndex, mut sources: impl Iterator<Item = DiskIndex>) -> bool {
+        let node = |disk: DiskIndex| self.layout.fleet.disks[disk].node;
+        sources.all(|source| !self.severed.contains(&(node(disk), node(source))))
     }
 
     /// Moves the seats that cannot stay where they are. The most urgent get the room first.
@@ -185,8 +206,11 @@ impl<'a> Planner<'a> {
     ) -> Option<DiskIndex> {
         let (layout, disks) = (&self.layout, &self.layout.fleet.disks);
         // A rebuild cannot wait for a disk to forget what it once had of the partition.
-        let willing = |disk: DiskIndex| reason > Reason::Rebuild || disks[disk].takes(id);
-        let best = layout.best_claim(neighbours, willing).map(|(_, disk)| disk);
+        let willing = |disk: DiskIndex| {
+            (reason > Reason::Rebuild || disks[disk].takes(id))
+                && self.reaches(disk, neighbours.clone())
+        };
+        let best = layout.best_claim(neighbours.clone(), willing).map(|(_, disk)| disk);
         let roomy = best.filter(|&disk| self.has_room(disk));
         if roomy.is_none() && reason != Reason::Spread {
             *(if best.is_some() { &mut self.without_room } else { &mut self.without_disk }) += 1;
@@ -266,6 +290,7 @@ impl<'a> Planner<'a> {
             && (urgent || self.joins_left[to] > 0)
             && beside(self.layout.row(id), from).all(fit)
             && disks[to].takes(id)
+            && self.reaches(to, beside(self.layout.row(id), from))
     }
 
     fn is_sound(&self, id: PartitionId, disk: DiskIndex) -> bool {

@@ -10,4 +10,5 @@ mod regressions;
 mod rules;
 mod scale;
 mod seeds;
+mod severed;
 mod stage;

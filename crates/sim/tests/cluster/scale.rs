@@ -1,20 +1,26 @@
 //! A cluster far larger than random runs draw.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
+use cairn_cluster::{Host, ListQuery};
+use cairn_map::Change;
 use cairn_sim::Run;
 use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{DELTA_BYTES, dice, trace};
 use cairn_sim::cluster::{Crash, Layout, Workload, ms, script};
+use futures::future::{join, join_all};
+
+fn layout() -> Layout {
+    let mut layout = Layout { drives: 12, zones: 3, ..Layout::plain(30) };
+    layout.upkeep.partitions_per_disk = 4;
+    layout.upkeep.rebuild_after = ms(2000);
+    layout.upkeep.compact_every = 500;
+    layout
+}
 
 #[test]
 fn thirty_nodes_of_twelve_disks_lose_a_node_under_load() {
-    let layout = || {
-        let mut layout = Layout { drives: 12, zones: 3, ..Layout::plain(30) };
-        layout.upkeep.partitions_per_disk = 4;
-        layout.upkeep.rebuild_after = ms(2000);
-        layout.upkeep.compact_every = 500;
-        layout
-    };
     let passed = script(Run::quiet(0), layout, async |world| {
         let (machine, busy) = (world.any_machine(), Cell::new(true));
         let outage = async {
@@ -26,7 +32,67 @@ fn thirty_nodes_of_twelve_disks_lose_a_node_under_load() {
         };
         let mut workload = Workload::draw();
         (workload.clients, workload.keys) = (20, 1000);
-        futures::future::join(outage, workload.run(&world, || busy.get())).await.0
+        join(outage, workload.run(&world, || busy.get())).await.0
+    });
+    passed.expect("no promise is broken");
+}
+
+#[test]
+fn every_listing_is_answered_though_some_partition_changes_epoch_during_each() {
+    let layout = || {
+        let mut layout = layout();
+        // Among hundreds of disks one always answers late.
+        (layout.weather.straggle_chance, layout.weather.longest_straggle) = (0.05, ms(40));
+        layout
+    };
+    let passed = script(Run::quiet(0), layout, async |world| {
+        let (client, busy) = (world.client(world.any_machine().id), Cell::new(true));
+        for key in 0..200 {
+            client.put(&Workload::name(key), 100).await.expect("nothing is wrong");
+        }
+        let churn = async |_| {
+            while busy.get() {
+                let disk = dice::pick(world.map().disks()).expect("there are disks").id;
+                let mark = async move |host: Arc<Host>| {
+                    host.node().propose(Change::MarkBehind { disk }).await.is_ok()
+                };
+                world.any_machine().perform(mark).await;
+            }
+        };
+        let listings = async {
+            sleep(ms(300)).await;
+            for _ in 0..5 {
+                let page = client.list(ListQuery { limit: 1000, ..ListQuery::default() }).await;
+                assert_eq!(page.map(|page| page.entries.len()), Ok(200));
+            }
+            busy.set(false);
+        };
+        join(listings, join_all((0..4).map(churn))).await;
+        Ok(())
+    });
+    passed.expect("no promise is broken");
+}
+
+/// Every node is sent every delta, so this is what limits the size of a cluster that can recover.
+#[test]
+fn recovering_from_a_crash_of_all_takes_the_registry_less_than_a_byte_for_each_seat() {
+    let layout = || {
+        let mut layout = Layout { drives: 2, ..layout() };
+        layout.upkeep.partitions_per_disk = 100;
+        layout
+    };
+    let passed = script(Run::quiet(0), layout, async |world| {
+        let before = trace::counted(DELTA_BYTES);
+        world.machines().iter().for_each(|machine| machine.crash(Crash::Power));
+        for machine in world.machines() {
+            machine.start();
+            sleep(ms(2)).await;
+        }
+        world.until_whole().await?;
+        let (bytes, seats) =
+            (trace::counted(DELTA_BYTES) - before, 3 * world.map().partition_count());
+        assert!(bytes < seats.into(), "{bytes} bytes for {seats} seats");
+        Ok(())
     });
     passed.expect("no promise is broken");
 }

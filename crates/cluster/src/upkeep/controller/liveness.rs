@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cairn_map::placement::Severed;
 use cairn_map::registry::Report;
 use cairn_map::{Change, Disk, DiskId, Epoch, Map, NodeId, Presence};
 
@@ -51,6 +52,14 @@ impl Liveness {
 
     pub fn reports(&self) -> impl Iterator<Item = &NodeReport> {
         self.nodes.values().map(|heard| &heard.report)
+    }
+
+    pub fn severed(&self) -> Severed {
+        let pairs = self
+            .nodes
+            .iter()
+            .flat_map(|(&node, heard)| heard.report.severed.iter().map(move |&peer| (node, peer)));
+        pairs.collect()
     }
 
     /// The changes that would make the map agree with what has been heard.

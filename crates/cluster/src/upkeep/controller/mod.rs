@@ -8,6 +8,7 @@ mod liveness;
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
+use cairn_map::placement::Severed;
 use cairn_map::{Change, Epoch, Map, Presence, placement, registry};
 use futures::future::select;
 
@@ -20,6 +21,12 @@ use crate::Instant;
 const IDLE_JOINS: usize = 32;
 /// A plan is made again after so many reporting periods, in case the room to rebuild has changed.
 const PLAN_PERIODS: u32 = 10;
+/// While a large cluster heals, every epoch calls for a new plan. The controller rests for so many
+/// times as long as the last one took, or it would have no time to renew its lease and to relay.
+const REST_AFTER_PLANNING: u32 = 8;
+/// A node that is further behind than the log goes back must fetch the whole map. So the log is
+/// kept `compact_every` deltas longer for each so many partitions.
+const PARTITIONS_PER_LOG: u32 = 32 * 1024;
 
 struct Controller<'a> {
     host: &'a Host,
@@ -27,8 +34,9 @@ struct Controller<'a> {
     /// What the last plan was made for, and until when it is good.
     planned: Option<(u64, Instant)>,
     lost_disks: usize,
-    /// A disk that was wiped rejoins within moments, and is the best place for what it held.
+    /// No plan is made before then.
     hold_until: Instant,
+    /// When it last compacted the log, or else was elected.
     compacted_at: Epoch,
 }
 
@@ -65,7 +73,7 @@ impl<'a> Controller<'a> {
             planned: None,
             lost_disks: 0,
             hold_until: Instant::default(),
-            compacted_at: Epoch(0),
+            compacted_at: host.node.map().epoch(),
         }
     }
 
@@ -86,7 +94,7 @@ impl<'a> Controller<'a> {
                 tracing::debug!("the controller will try again: {error}");
                 self.planned = None;
             }
-            self.host.sleep(upkeep.retry_after).await;
+            self.host.sleep(upkeep.retry_after.max(self.host.lull() / 2)).await;
             node.env.runtime.within(reports_due - node.now(), node.follower.after(epoch)).await;
         }
     }
@@ -103,7 +111,10 @@ impl<'a> Controller<'a> {
         let changes = if map.partition_count() == 0 { self.place(&map) } else { self.plan(&map) };
         node.follower.propose_each(changes).await?;
 
-        if map.epoch().0 >= self.compacted_at.0 + upkeep.compact_every {
+        // At fixed epochs, so that a change of controller neither hastens it nor puts it off.
+        let logs = map.partition_count().div_ceil(PARTITIONS_PER_LOG).max(1);
+        let period = |epoch: Epoch| epoch.0 / (upkeep.compact_every * u64::from(logs));
+        if period(map.epoch()) > period(self.compacted_at) {
             node.env.registry.compact(node.follower.snapshot()).await?;
             self.compacted_at = map.epoch();
         }
@@ -129,9 +140,11 @@ impl<'a> Controller<'a> {
         let (now, upkeep) = (self.host.node.now(), &self.host.upkeep);
         let lost_disks = map.disks().filter(|disk| disk.is_lost()).count();
         if lost_disks > std::mem::replace(&mut self.lost_disks, lost_disks) {
-            self.hold_until = now + upkeep.report_every / 2;
+            // A disk that was wiped rejoins within moments, and is the best place for what it held.
+            self.hold_until = self.hold_until.max(now + upkeep.report_every / 2);
         }
-        let shape = shape(map);
+        let severed = self.liveness.severed();
+        let shape = shape(map, &severed);
         let still_good =
             self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
         if still_good || now < self.hold_until {
@@ -144,7 +157,10 @@ impl<'a> Controller<'a> {
         {
             return vec![split];
         }
-        let plan = placement::plan(map, stored_bytes(map, self.liveness.reports()), IDLE_JOINS);
+        let stored_bytes = stored_bytes(map, self.liveness.reports());
+        let plan = placement::plan(map, stored_bytes, IDLE_JOINS, &severed);
+        let planned_at = self.host.node.now();
+        self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
         *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| shortfall.to_string());
         plan.steps.into_iter().map(|step| step.change).collect()
     }
@@ -152,8 +168,9 @@ impl<'a> Controller<'a> {
 
 /// A hash of all that a plan depends on. Planning costs in proportion to the cluster, and most
 /// epochs change nothing that bears on it.
-fn shape(map: &Map) -> u64 {
+fn shape(map: &Map, severed: &Severed) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+    severed.hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);

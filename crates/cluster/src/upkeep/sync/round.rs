@@ -1,6 +1,7 @@
 //! Deciding when a disk needs a round, and with whom; and recording it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cairn_map::{Change, DiskId, Epoch, Grade, Map, Partition, PartitionId, REPLICAS, Synced};
 use futures::StreamExt;
@@ -12,13 +13,15 @@ use super::pull::Pull;
 use crate::Instant;
 use crate::backoff::Backoff;
 use crate::message::Refusal;
+use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
-use crate::upkeep::{Host, Question};
 
 /// How many partitions one round of the bulk lane takes on. Each round costs its sources a pass
 /// over their indexes, but nothing counts until the round is recorded.
 const BULK_PARTITIONS: usize = 64;
 const SOURCES_AT_ONCE: usize = 12;
+/// The most lulls that a round waits for peers to stop opening.
+const LULLS_FOR_CALM: usize = 16;
 
 /// Each disk runs two rounds at a time, so that getting its vote back never waits for hours of
 /// rebuilding.
@@ -44,12 +47,15 @@ struct Rounds<'a> {
     /// the registry, so it tries ever less often.
     begin_backoff: Backoff,
     began_at: Option<Instant>,
+    /// The latest opening of a peer, when that was last looked at.
+    seen_opening: Option<Epoch>,
 }
 
 impl Host {
     pub(in crate::upkeep) async fn keep_syncing(&self, disk: &ServingDisk, lane: Lane) {
         let begin_backoff = self.upkeep.backoff();
-        let mut rounds = Rounds { host: self, disk, lane, begin_backoff, began_at: None };
+        let mut rounds =
+            Rounds { host: self, disk, lane, begin_backoff, began_at: None, seen_opening: None };
         let mut backoff = self.upkeep.backoff();
         loop {
             let map = self.node.map();
@@ -60,20 +66,49 @@ impl Host {
                 backoff = self.upkeep.backoff();
                 self.follower().after(epoch).await;
                 // Lets a burst of changes pass, and bounds what a busy map costs an idle disk.
-                self.sleep(self.upkeep.retry_after).await;
-            } else if rounds.run(&map).await.is_some() {
+                self.sleep(self.upkeep.retry_after.max(self.lull())).await;
+                continue;
+            }
+            drop(map);
+            let map = rounds.await_calm().await;
+            if rounds.run(&map).await.is_some() {
                 backoff = self.upkeep.backoff();
             } else {
-                let openings = rounds.latest_opening(&map);
-                let peer_opened =
-                    self.follower().until(|map| rounds.latest_opening(map) > openings);
-                self.node.env.runtime.within(backoff.next_delay(), peer_opened).await;
+                self.node.env.runtime.within(backoff.next_delay(), rounds.peer_opened(&map)).await;
             }
         }
     }
 }
 
 impl Rounds<'_> {
+    /// Waits a little while the disk's peers are still opening. A round proves nothing about one
+    /// that opens later, so after a crash of all each disk would need many.
+    async fn await_calm(&mut self) -> Arc<Map> {
+        let mut map = self.host.node.map();
+        for _ in 0..LULLS_FOR_CALM {
+            let opening = self.latest_opening(&map);
+            if std::mem::replace(&mut self.seen_opening, opening) == opening {
+                break;
+            }
+            self.host.sleep(self.host.lull()).await;
+            map = self.host.node.map();
+        }
+        map
+    }
+
+    /// Done when a peer has opened since `map`.
+    async fn peer_opened(&self, map: &Map) {
+        let (opening, mut epoch) = (self.latest_opening(map), map.epoch());
+        loop {
+            let map = self.host.follower().after(epoch).await;
+            if self.latest_opening(&map) > opening {
+                return;
+            }
+            epoch = map.epoch();
+            self.host.sleep(self.host.lull()).await;
+        }
+    }
+
     /// One round. `None` if it achieved nothing.
     async fn run(&mut self, map: &Map) -> Option<()> {
         let (host, id) = (self.host, self.disk.id());
@@ -107,7 +142,9 @@ impl Rounds<'_> {
         }
         synced.iter().for_each(|synced| trace(id, synced));
         let (stamp, opened_at) = (self.disk.vouch(&host.node).await.ok()?, self.disk.opened_at);
-        host.insist(Change::FinishRound { disk: id, opened_at, stamp, synced }).await.ok()
+        let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
+        let verdicts = host.persist(|| host.follower().propose_each(record.clone())).await;
+        verdicts.into_iter().find_map(Result::ok)
     }
 
     /// Copies from every source, and says which could not give all that they have of a partition.
@@ -180,14 +217,12 @@ impl Rounds<'_> {
     /// Which of the peers that could help are there.
     async fn probe(&self, map: &Map) -> BTreeSet<DiskId> {
         let errands = self.errands(map, |_| true);
-        let peers: BTreeSet<_> = errands.into_iter().flat_map(|errand| errand.sources).collect();
-        let answers = join_all(peers.into_iter().map(|disk| async move {
-            self.host
-                .ask_briefly(map.seated(disk).node, Question::Probe { disk })
-                .await
-                .map(|_| disk)
-        }));
-        answers.await.into_iter().flatten().collect()
+        let sources = errands.into_iter().flat_map(|errand| errand.sources);
+        let mut peers: BTreeSet<_> = sources.map(|disk| map.seated(disk).node).collect();
+        // Each node starts with those after itself, or all would dial the same few at once.
+        let later = peers.split_off(&self.host.id());
+        let serving = join_all(later.into_iter().chain(peers).map(|peer| self.host.probe(peer)));
+        serving.await.into_iter().flatten().collect()
     }
 
     /// A behind record goes on covering new writes until a round has fenced them off.

@@ -12,5 +12,5 @@ pub mod trace;
 
 pub use drive::{Drive, Timing};
 pub use network::{Hold, Message, Network, REGISTRY, Weather};
-pub use registry::SimRegistry;
+pub use registry::{DELTA_BYTES, SimRegistry};
 pub use runtime::SimRuntime;

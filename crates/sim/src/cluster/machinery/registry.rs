@@ -17,6 +17,9 @@ use super::{dice, trace};
 /// The longest that a call which is lost takes to say so.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Counts what has been appended to the log, all of which every node is sent.
+pub const DELTA_BYTES: &str = "bytes of deltas";
+
 /// A handle to the registry.
 #[derive(Clone)]
 pub struct SimRegistry(Arc<Shared>);
@@ -113,6 +116,9 @@ impl SimRegistry {
     pub fn execute(&self, call: Call) -> Result<Answer, Error> {
         let mut contents = self.0.contents.lock();
         let answer = contents.state.execute(call.clone(), executor::now())?;
+        if let Call::Append { delta, .. } = &call {
+            trace::add(DELTA_BYTES, delta.len() as u64);
+        }
         if matches!(call, Call::Found { .. } | Call::Append { .. }) {
             self.0.changed.notify_waiters();
         }

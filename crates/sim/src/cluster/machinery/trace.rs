@@ -53,7 +53,12 @@ pub fn absorb_bytes(bytes: &[u8]) {
 
 /// Counts `name` once.
 pub fn count(name: &'static str) {
-    COUNTERS.with_borrow_mut(|counters| counters.hit(name));
+    add(name, 1);
+}
+
+/// Counts `name` so many times.
+pub fn add(name: &'static str, times: u64) {
+    COUNTERS.with_borrow_mut(|counters| counters.add(name, times));
 }
 
 /// How often `name` has been counted in this run.
