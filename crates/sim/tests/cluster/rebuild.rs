@@ -21,6 +21,7 @@ const CLIENTS: usize = 8;
 const CRASHES: u64 = 6;
 
 const RACING_WRITES: &str = "writes to a partition that was being rebuilt";
+const OUTLASTED: &str = "rebuilds that were under way at every crash";
 const SERVED: &str = "requests served while the disk was gone";
 
 fn layout(nodes: u32, drives: usize) -> Layout {
@@ -116,12 +117,15 @@ fn a_full_disk_is_rebuilt_under_overwrites_deletes_and_crashes() {
             until("the rebuild starts", rebuilding).await?;
             for _ in 0..CRASHES {
                 sleep(dice::within(ms(0)..ms(300))).await;
-                assert!(rebuilding(), "the rebuild ended before the crashes did");
+                if !rebuilding() {
+                    return world.until_whole().await;
+                }
                 let machine = world.any_machine();
                 machine.crash(dice::one_of([Crash::Process, Crash::Power]));
                 sleep(dice::up_to(ms(1000))).await;
                 machine.start();
             }
+            trace::count(OUTLASTED);
             world.until_whole().await
         };
         under_load(&world, &names, rebuild).await?;
@@ -130,10 +134,11 @@ fn a_full_disk_is_rebuilt_under_overwrites_deletes_and_crashes() {
         repair(&world, &failed);
         Ok(())
     };
-    let counters = campaign(SEEDS)
+    // How long a rebuild lasts is chance, so there are seeds to spare.
+    let counters = campaign(3 * SEEDS)
         .run(|run| script(run, || layout(8, 2), scene).map(|passed| passed.counters))
         .expect_no_violation();
-    assert_eq!(counters.get(Counters::CRASHES), SEEDS * CRASHES);
+    assert!(counters.get(OUTLASTED) >= SEEDS && counters.get(Counters::CRASHES) >= SEEDS * CRASHES);
 }
 
 #[test]
