@@ -159,7 +159,7 @@ impl<H: Handler> Service<H> {
         let mut pulse = Pulse::new(Timing { idle: 2 * self.timing.idle, ..self.timing });
         let (answers, mut answered) = mpsc::unbounded_channel::<Answer>();
         let (mut batch, mut frames) = (Vec::new(), Vec::new());
-        let mut owed_bytes = 0;
+        let (mut owed_bytes, mut has_replied) = (0, false);
         loop {
             tokio::select! {
                 biased;
@@ -168,13 +168,16 @@ impl<H: Handler> Service<H> {
                         owed_bytes -= window_bytes;
                         link.push(frame);
                     }
+                    has_replied = true;
                 }
                 tick = pulse.tick() => {
                     let Tick::Beat = tick else { return Ok(()) };
                     if owed_bytes > 0 || link.backlog_bytes() > 0 {
                         pulse.stir();
                     }
-                    if link.backlog_bytes() == 0 {
+                    // A reply shows life as well. In a large cluster most connections carry few
+                    // calls in a beat, and a heartbeat after each would add half to their packets.
+                    if !std::mem::take(&mut has_replied) && link.backlog_bytes() == 0 {
                         link.push(Frame::heartbeat());
                     }
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, Sleep};
 
-/// A server that owes replies speaks at every beat, so this many silent ones mean trouble.
+/// A server that owes replies speaks in every beat, so this many silent ones mean trouble.
 pub(crate) const SILENT_BEATS: u32 = 8;
 
 /// How long connections wait. Every node of a cluster should use the same values.

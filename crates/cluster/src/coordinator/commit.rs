@@ -1,6 +1,7 @@
 //! Choosing a write's version, and making it durable.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_map::Epoch;
 use cairn_store::{Key, Version};
@@ -26,7 +27,9 @@ impl Node {
         content: Content,
         size_bytes: u64,
     ) -> Result<Version, Error> {
+        let began = self.now();
         let bound = self.bound(key).await?;
+        let round_trip = self.now() - began;
         // From here on the version never changes. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
         let version = Version {
@@ -44,6 +47,7 @@ impl Node {
                 version,
                 calls,
                 deadline: attempts.deadline,
+                round_trip,
                 progress: [Progress::Sent; MAX_SEATS],
                 verdict: Verdict::default(),
             };
@@ -98,6 +102,8 @@ struct Commit<'a> {
     version: Version,
     calls: Calls,
     deadline: Instant,
+    /// How long the members took over the question about their version.
+    round_trip: Duration,
     progress: [Progress; MAX_SEATS],
     verdict: Verdict,
 }
@@ -174,10 +180,11 @@ impl Commit<'_> {
 
     /// Gives the rest a short time to receive the commit. Their flush is not waited for: they are
     /// asked whether they have it, but not at once, since on fast disks the flush comes first.
+    /// Asking takes a round trip, so that is how long it is worth waiting to be spared it.
     async fn await_receipts(&mut self, sent: Instant) {
         let node = self.calls.node.clone();
         let mut limit = node.config.behind_after;
-        let mut pauses = Backoff::new(limit / 256, limit);
+        let mut pauses = Backoff::new(self.round_trip.clamp(limit / 256, limit / 16), limit);
         if self.absentees().any(|seat| self.calls.is_shunned(seat)) {
             limit /= 4;
         }
