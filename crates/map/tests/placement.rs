@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use cairn_map::placement::{self, PARTITIONS_PER_DISK, Plan, Reason, Severed, Shortfall};
+use cairn_map::placement::{self, Obstacles, PARTITIONS_PER_DISK, Plan, Reason, Shortfall};
 use cairn_map::*;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -81,7 +81,8 @@ impl Cluster {
     /// Starts every step of a fresh plan.
     fn start(&mut self, joins_per_disk: usize) -> Plan {
         let start = Instant::now();
-        let plan = placement::plan(&self.map, self.stored_bytes, joins_per_disk, &Severed::new());
+        let plan =
+            placement::plan(&self.map, self.stored_bytes, joins_per_disk, &Obstacles::default());
         self.slowest_plan = self.slowest_plan.max(start.elapsed());
         let changes: Vec<_> = plan.steps.iter().map(|step| step.change.clone()).collect();
         self.map.apply(&changes).expect("every step applies");
@@ -397,11 +398,26 @@ proptest! {
             if let Some(split) = placement::split(&cluster.map, PARTITIONS_PER_DISK) {
                 cluster.change(split);
             }
-            let plan = placement::plan(&cluster.map, 0, joins_per_disk, &Severed::new());
+            let plan = placement::plan(&cluster.map, 0, joins_per_disk, &Obstacles::default());
             prop_assert_eq!(cluster.start(joins_per_disk), plan);
         }
         cluster.settle(20);
         prop_assert_eq!(cluster.start(1), Plan::default());
         prop_assert!(cluster.audit() <= 3.0, "{}%", cluster.audit());
     }
+}
+
+#[test]
+fn a_disk_that_runs_out_of_room_keeps_only_the_moves_that_fit() {
+    let mut cluster = Cluster::even(4, 1, 1);
+    cluster.lose(&cluster.disks_of(4));
+    cluster.start(UNTHROTTLED);
+    let (disk, stored_bytes) = (cluster.disks_of(1)[0], 18 * TB);
+    assert!(placement::plan(&cluster.map, stored_bytes, 0, &Obstacles::default()).steps.is_empty());
+
+    let obstacles = Obstacles { full: [disk].into(), ..Obstacles::default() };
+    let plan = placement::plan(&cluster.map, stored_bytes, 0, &obstacles);
+    plan.steps.into_iter().for_each(|step| cluster.change(step.change));
+    let partition_bytes = stored_bytes / u64::from(cluster.map.partition_count());
+    assert_eq!(cluster.seats(&[disk]) as u64, 16 * TB / 100 * 95 / partition_bytes);
 }

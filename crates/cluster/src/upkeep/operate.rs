@@ -1,5 +1,7 @@
 //! What an operator can ask of a cluster.
 
+use std::collections::BTreeMap;
+
 use cairn_map::{Change, DiskId, Loss, Map, NodeId, Presence, Refusal, placement, registry};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -136,13 +138,17 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
 
 /// The size of one copy of everything, from how much the reported disks hold for each seat.
 pub(super) fn stored_bytes<'a>(map: &Map, reports: impl Iterator<Item = &'a NodeReport>) -> u64 {
+    let mut joins = BTreeMap::<DiskId, usize>::new();
+    for moving in map.moving().filter_map(|id| map.partition(id)?.moving) {
+        *joins.entry(moving.to).or_default() += 1;
+    }
     let (mut used_bytes, mut seats) = (0, 0);
     for report in reports.flat_map(|report| &report.disks) {
         let Some(disk) = map.disk(report.disk) else { continue };
         // The planner compares this with whole devices, of which a store keeps a part for itself.
         let share = report.used_bytes as f64 / report.capacity_bytes.max(1) as f64;
         used_bytes += (share * disk.capacity_bytes as f64) as u64;
-        seats += map.partitions_of(disk).filter(|(_, it)| it.seat_of(disk.id).is_some()).count();
+        seats += disk.partitions.len() - joins.get(&disk.id).unwrap_or(&0);
     }
     used_bytes / (seats as u64).max(1) * u64::from(map.partition_count())
 }

@@ -43,6 +43,8 @@ pub struct DiskReport {
     pub capacity_bytes: u64,
     /// How many objects are known to be damaged, and are not yet repaired.
     pub damaged: u64,
+    /// Whether its last round stopped for lack of room.
+    pub lacks_room: bool,
 }
 
 impl NodeReport {

@@ -16,5 +16,5 @@ mod plan;
 mod room;
 
 pub use first::{PARTITIONS_PER_DISK, first, split};
-pub use plan::{Plan, Reason, Severed, Step, plan};
+pub use plan::{Obstacles, Plan, Reason, Step, plan};
 pub use room::{Shortfall, check_removal, room_bytes};

@@ -7,15 +7,21 @@ use rand::Rng;
 use super::fleet::DiskIndex;
 use super::layout::{Claim, Layout};
 use super::room::{REBUILD_FILL_PERCENT, Shortfall};
-use crate::{Change, Map, NodeId, Partition, PartitionId, Presence, REPLICAS};
+use crate::{Change, DiskId, Map, NodeId, Partition, PartitionId, Presence, REPLICAS};
 
-/// Pairs of nodes that are both up, and of which the first cannot reach the second.
-pub type Severed = BTreeSet<(NodeId, NodeId)>;
+/// What the nodes have found to stand in the way of moves, and the map does not show.
+#[derive(Debug, Clone, Default, Hash)]
+pub struct Obstacles {
+    /// Pairs of nodes that are both up, and of which the first cannot reach the second.
+    pub severed: BTreeSet<(NodeId, NodeId)>,
+    /// The disks that have run out of room for what they are copying.
+    pub full: BTreeSet<DiskId>,
+}
 
 /// Why a step is taken, most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
-    /// The disk that was joining is no longer in service, or cannot reach a member that stays.
+    /// The disk that was joining is no longer in service, has no room, or cannot reach a member that stays.
     Cancel,
     /// Two members are lost, or all three.
     Reseat,
@@ -56,11 +62,11 @@ pub struct Plan {
 ///
 /// Rebuilds all start at once. Other moves start only onto a disk that is joining fewer than
 /// `joins_per_disk` partitions, so plan again as they end.
-pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, severed: &Severed) -> Plan {
+pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obstacles) -> Plan {
     let layout = Layout::new(map);
     let mut planner = Planner {
         map,
-        severed,
+        obstacles,
         partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
         joins_left: vec![joins_per_disk; layout.fleet.disks.len()],
         busy: vec![false; map.partition_count() as usize],
@@ -87,7 +93,7 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, severed: &Sever
 /// Looking past the first move of each partition is what keeps it from moving a seat twice.
 struct Planner<'a> {
     map: &'a Map,
-    severed: &'a Severed,
+    obstacles: &'a Obstacles,
     partition_bytes: u64,
     layout: Layout<'a>,
     joins_left: Vec<usize>,
@@ -107,7 +113,10 @@ impl<'a> Planner<'a> {
             let [from, to] = [moving.from, moving.to].map(|disk| self.layout.fleet.index(disk));
             self.busy[id.0 as usize] = true;
             self.joins_left[to] = self.joins_left[to].saturating_sub(1);
-            if !self.layout.fleet.in_service[to] || self.is_stranded(id, from, to) {
+            // Moves are started on an estimate. What a disk has copied of too many would keep it
+            // full, and refusing its clients, for ever.
+            let overfull = self.obstacles.full.contains(&moving.to) && !self.fits(to, 0);
+            if !self.layout.fleet.in_service[to] || overfull || self.is_stranded(id, from, to) {
                 self.layout.hand_over(id, to, from);
                 let change = Change::CancelMove { partition: id };
                 self.plan.steps.push(Step { reason: Reason::Cancel, change });
@@ -123,12 +132,12 @@ impl<'a> Planner<'a> {
             |disk: DiskIndex| fleet.disks[disk].takes(id) && self.reaches(disk, sources.clone());
         let another = || self.layout.best_claim(sources.clone(), able);
         !self.reaches(to, sources.clone())
-            && (fleet.in_service[from] || another().is_some_and(|(_, disk)| self.has_room(disk)))
+            && (fleet.in_service[from] || another().is_some_and(|(_, disk)| self.fits(disk, 1)))
     }
 
     fn reaches(&self, disk: DiskIndex, mut sources: impl Iterator<Item = DiskIndex>) -> bool {
         let node = |disk: DiskIndex| self.layout.fleet.disks[disk].node;
-        sources.all(|source| !self.severed.contains(&(node(disk), node(source))))
+        sources.all(|source| !self.obstacles.severed.contains(&(node(disk), node(source))))
     }
 
     /// Moves the seats that cannot stay where they are. The most urgent get the room first.
@@ -211,16 +220,17 @@ impl<'a> Planner<'a> {
                 && self.reaches(disk, neighbours.clone())
         };
         let best = layout.best_claim(neighbours.clone(), willing).map(|(_, disk)| disk);
-        let roomy = best.filter(|&disk| self.has_room(disk));
+        let roomy = best.filter(|&disk| self.fits(disk, 1));
         if roomy.is_none() && reason != Reason::Spread {
             *(if best.is_some() { &mut self.without_room } else { &mut self.without_disk }) += 1;
         }
         roomy
     }
 
-    fn has_room(&self, disk: DiskIndex) -> bool {
+    /// Whether `disk` has room for its seats and so many `more`.
+    fn fits(&self, disk: DiskIndex, more: u64) -> bool {
         let limit_bytes = self.layout.fleet.disks[disk].capacity_bytes / 100 * REBUILD_FILL_PERCENT;
-        (self.layout.seats(disk) as u64 + 1).saturating_mul(self.partition_bytes) <= limit_bytes
+        (self.layout.seats(disk) as u64 + more).saturating_mul(self.partition_bytes) <= limit_bytes
     }
 
     /// Takes seats from the fullest disk, until no disk has one that another claims more strongly.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cairn_map::placement::Severed;
+use cairn_map::placement::Obstacles;
 use cairn_map::registry::Report;
 use cairn_map::{Change, Disk, DiskId, Epoch, Map, NodeId, Presence};
 
@@ -54,12 +54,13 @@ impl Liveness {
         self.nodes.values().map(|heard| &heard.report)
     }
 
-    pub fn severed(&self) -> Severed {
-        let pairs = self
-            .nodes
-            .iter()
-            .flat_map(|(&node, heard)| heard.report.severed.iter().map(move |&peer| (node, peer)));
-        pairs.collect()
+    pub fn obstacles(&self) -> Obstacles {
+        let mut obstacles = Obstacles::default();
+        for (&node, Heard { report, .. }) in &self.nodes {
+            obstacles.severed.extend(report.severed.iter().map(|&peer| (node, peer)));
+            obstacles.full.extend(report.disks.iter().filter(|it| it.lacks_room).map(|it| it.disk));
+        }
+        obstacles
     }
 
     /// The changes that would make the map agree with what has been heard.

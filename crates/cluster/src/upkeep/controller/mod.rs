@@ -8,7 +8,7 @@ mod liveness;
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
-use cairn_map::placement::Severed;
+use cairn_map::placement::Obstacles;
 use cairn_map::{Change, Epoch, Map, Presence, placement, registry};
 use futures::future::select;
 
@@ -143,8 +143,8 @@ impl<'a> Controller<'a> {
             // A disk that was wiped rejoins within moments, and is the best place for what it held.
             self.hold_until = self.hold_until.max(now + upkeep.report_every / 2);
         }
-        let severed = self.liveness.severed();
-        let shape = shape(map, &severed);
+        let obstacles = self.liveness.obstacles();
+        let shape = shape(map, &obstacles);
         let still_good =
             self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
         if still_good || now < self.hold_until {
@@ -158,7 +158,7 @@ impl<'a> Controller<'a> {
             return vec![split];
         }
         let stored_bytes = stored_bytes(map, self.liveness.reports());
-        let plan = placement::plan(map, stored_bytes, IDLE_JOINS, &severed);
+        let plan = placement::plan(map, stored_bytes, IDLE_JOINS, &obstacles);
         let planned_at = self.host.node.now();
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
         *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| shortfall.to_string());
@@ -168,9 +168,9 @@ impl<'a> Controller<'a> {
 
 /// A hash of all that a plan depends on. Planning costs in proportion to the cluster, and most
 /// epochs change nothing that bears on it.
-fn shape(map: &Map, severed: &Severed) -> u64 {
+fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    severed.hash(&mut hasher);
+    obstacles.hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);

@@ -59,6 +59,7 @@ impl ServingDisk {
             used_bytes: stats.used_bytes,
             capacity_bytes: stats.capacity_bytes,
             damaged: self.replica.damaged_count() as u64,
+            lacks_room: self.lacks_room.lock().contains(&true),
         }
     }
 
