@@ -15,6 +15,9 @@ pub struct Config {
     /// Memory for the bodies that this node is passing to or from its clients. Requests beyond it
     /// are refused as overload.
     pub transfer_bytes: u64,
+    /// Memory that all puts share for running ahead of their replicas. That speeds up a few; many
+    /// keep the disks busy without it.
+    pub lead_bytes: u64,
     /// How much may wait for one disk before its replica refuses more. A call counts as 16 KiB
     /// and its payload.
     pub disk_queue_bytes: u64,
@@ -49,6 +52,7 @@ impl Default for Config {
         Self {
             cache_bytes: 256 * MIB,
             transfer_bytes: 1024 * MIB,
+            lead_bytes: 12 * Self::LEAD_BYTES_PER_DISK,
             disk_queue_bytes: 128 * MIB,
             window_bytes: MIB,
             min_part_bytes: 5 * MIB,
@@ -66,6 +70,9 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The `lead_bytes` that each of a node's disks is worth.
+    pub const LEAD_BYTES_PER_DISK: u64 = 4 * MIB;
+
     /// How long one call may take. A busy disk gives background reads a small share of its time,
     /// and goes on with those whose caller has given up: a caller who gave up as soon as a client
     /// would, and asked again, could keep the disk busy for ever and get nothing.

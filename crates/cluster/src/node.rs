@@ -31,6 +31,8 @@ pub struct Node {
     pub(crate) health: Health,
     pub(crate) counters: Counters,
     pub(crate) transfers: Budget,
+    /// For the windows by which puts are ahead of their replicas.
+    pub(crate) lead: Budget,
     pub(crate) admission: Admission,
     pub(crate) absentees: Absentees,
     pub(crate) follower: Arc<Follower>,
@@ -51,6 +53,7 @@ impl Node {
             health: Health::new(),
             counters: Counters::default(),
             transfers: Budget::new(config.transfer_bytes),
+            lead: Budget::new(config.lead_bytes),
             admission: Admission::new(),
             absentees: Absentees::default(),
             follower,

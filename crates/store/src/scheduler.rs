@@ -22,6 +22,9 @@ use self::elevator::Elevator;
 use crate::Edge;
 use crate::extent::ExtentId;
 
+/// So much keeps flash busy. More would only wait, in memory and in front of small puts.
+const FLASH_QUEUE_BYTES: u64 = 4 << 20;
+
 /// Something that will become durable. Later ones compare greater.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Dependency(u64);
@@ -137,6 +140,8 @@ pub struct Scheduler<A, R> {
     /// Bytes given to `write` that are not yet durable.
     pending_bytes: u64,
     window_bytes: u64,
+    /// Bytes of clients' writes that have been issued and have not completed.
+    writing_bytes: u64,
 
     omit: Option<Edge>,
     elevator: Elevator,
@@ -158,6 +163,7 @@ impl<A, R> Scheduler<A, R> {
             awaited_writes: BTreeSet::new(),
             pending_bytes: 0,
             window_bytes,
+            writing_bytes: 0,
             omit,
             elevator: Elevator::default(),
             notices: VecDeque::new(),
@@ -220,7 +226,10 @@ impl<A, R> Scheduler<A, R> {
     /// Whether more writes would make the next commit slow. The log is one chain, so a small put
     /// waits for every byte that was appended before it.
     pub fn is_turn_full(&self) -> bool {
-        self.elevator.is_turn_full()
+        match self.seeks() {
+            true => self.elevator.is_turn_full(),
+            false => self.writing_bytes >= FLASH_QUEUE_BYTES,
+        }
     }
 
     /// A reader waits for `dependency`, and has less time than a writer.
@@ -350,8 +359,12 @@ impl<A, R> Scheduler<A, R> {
                 self.unflushed.writes.push(write);
                 self.unflushed.bytes += bytes;
                 let node = self.node(write);
-                node.progress = Progress::Written;
-                if node.wanted || self.unflushed.bytes * 2 >= self.window_bytes {
+                let (wanted, was) =
+                    (node.wanted, std::mem::replace(&mut node.progress, Progress::Written));
+                if !matches!(was, Progress::Writing(_, Priority::Background)) {
+                    self.writing_bytes -= bytes;
+                }
+                if wanted || self.unflushed.bytes * 2 >= self.window_bytes {
                     self.flush_soon();
                 }
             }
@@ -470,6 +483,9 @@ impl<A, R> Scheduler<A, R> {
         let bytes = data.len() as u64;
         self.stats.writes += 1;
         self.stats.written_bytes += bytes;
+        if priority != Priority::Background {
+            self.writing_bytes += bytes;
+        }
         let io =
             self.issue(Command::Write { offset, data }, priority, InFlight::Write(write, bytes));
         let node = self.node(write);

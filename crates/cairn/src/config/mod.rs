@@ -158,6 +158,8 @@ impl Config {
         let mut config = cairn_cluster::Config::default();
         set(&mut config.cache_bytes, self.storage.cache_size.map(|size| size.0));
         set(&mut config.transfer_bytes, self.storage.transfer_memory.map(|size| size.0));
+        config.lead_bytes =
+            self.disks.len().max(1) as u64 * cairn_cluster::Config::LEAD_BYTES_PER_DISK;
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
         config.sweep_every = config.sweep_every.min(config.upload_lifetime);
         config

@@ -12,14 +12,18 @@ use cairn_store::{Block, Key};
 
 use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
+use crate::budget::Share;
 use crate::counters::Event;
 use crate::health::Cost;
 use crate::message::{LeaseId, Op, Refusal, length};
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Error, Instant, Node};
 
-/// How many windows a member may lack before the client has to wait.
-pub(super) const WINDOWS_AHEAD: u64 = 3;
+/// How many windows a member may lack before the client has to wait, if the node has the memory.
+const MOST_LEAD: usize = 3;
+
+/// A client that takes longer over a window gains little by a lead, and would keep it from others.
+const BRISK_WINDOW: Duration = Duration::from_millis(100);
 
 /// A laggard may cause this share of a put's time. Healthy hard disks under uneven load differ in
 /// speed several times over, and leaving one behind costs far more than waiting for it.
@@ -31,6 +35,8 @@ pub(super) struct Feed {
     size_bytes: u64,
     /// Those that some member still lacks, each with its offset.
     windows: VecDeque<(u64, Vec<Block>)>,
+    /// The memory for each of `windows` that the client has not had to wait for.
+    lead: Vec<Share>,
     /// How many windows, and how many bytes, there have been.
     pushed: u64,
     pushed_bytes: u64,
@@ -68,6 +74,7 @@ impl Feed {
             lease: LeaseId(node.env.runtime.random()),
             size_bytes,
             windows: VecDeque::new(),
+            lead: Vec::new(),
             pushed: 0,
             pushed_bytes: 0,
             taken,
@@ -84,13 +91,24 @@ impl Feed {
         self.calls.node.now() - self.last_push > self.calls.node.config.lease / 4
     }
 
-    pub async fn push(&mut self, blocks: Vec<Block>) -> Result<(), Error> {
+    /// Takes the next window, which the client took `filled_in` to send.
+    pub async fn push(&mut self, blocks: Vec<Block>, filled_in: Duration) -> Result<(), Error> {
         let offset = self.pushed_bytes;
         self.pushed_bytes += length(&blocks);
         self.pushed += 1;
         self.windows.push_back((offset, blocks));
         self.last_push = self.calls.node.now();
-        self.pump(WINDOWS_AHEAD).await
+        if self.lead.len() < MOST_LEAD && filled_in < BRISK_WINDOW {
+            self.lead.extend(self.calls.node.lead.take(self.calls.node.config.window_bytes));
+        }
+        self.catch_up().await
+    }
+
+    /// Sends what can be sent, and waits while a member lacks more than the lead.
+    pub async fn catch_up(&mut self) -> Result<(), Error> {
+        self.pump(self.lead.len() as u64).await?;
+        self.lead.truncate(self.windows.len());
+        Ok(())
     }
 
     /// Done when every member that is still in has the whole body.

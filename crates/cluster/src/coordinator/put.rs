@@ -6,12 +6,15 @@ use bytes::{Bytes, BytesMut};
 use cairn_map::Bucket;
 use cairn_store::{Attributes, BLOCK_BYTES, Block, Key};
 
-use super::feed::{Feed, WINDOWS_AHEAD};
+use super::feed::Feed;
 use crate::budget::Share;
 use crate::counters::Event;
 use crate::key::{self, Kind, Parsed};
 use crate::message::{Content, Source};
-use crate::{Error, Node, ObjectInfo};
+use crate::{Error, Instant, Node, ObjectInfo};
+
+/// What a put is charged: a window here, and one more for its copies on their way to the disks.
+const WINDOWS_HELD: u64 = 2;
 
 /// An object on its way in. Nothing of it is visible before [`commit`](Self::commit), and dropping
 /// it gives its space back.
@@ -26,6 +29,7 @@ pub struct Put {
     partial: BytesMut,
     /// Blocks not yet given to `feed`.
     window: Vec<Block>,
+    window_began: Instant,
     /// An object of one window needs none: it travels with its commit.
     feed: Option<Box<Feed>>,
     _share: Option<Share>,
@@ -78,7 +82,7 @@ impl Node {
 
 impl Put {
     pub(super) fn new(node: &Arc<Node>, key: Result<Key, Error>, size_bytes: u64) -> Self {
-        let share = node.reserve(size_bytes.min((WINDOWS_AHEAD + 2) * node.config.window_bytes));
+        let share = node.reserve(size_bytes.min(WINDOWS_HELD * node.config.window_bytes));
         Self {
             node: node.clone(),
             key: share.as_ref().map_err(|error| *error).and(key),
@@ -86,6 +90,7 @@ impl Put {
             cut_bytes: 0,
             partial: BytesMut::new(),
             window: Vec::new(),
+            window_began: node.now(),
             feed: None,
             _share: share.ok(),
         }
@@ -114,11 +119,12 @@ impl Put {
                 self.send(key).await?;
             }
         }
-        // A client may be too slow to fill a window within a lease.
-        if self.feed.as_ref().is_some_and(|feed| feed.needs_renewal()) {
-            self.send(key).await?;
+        match &mut self.feed {
+            // A client may be too slow to fill a window within a lease.
+            Some(feed) if feed.needs_renewal() => self.send(key).await,
+            Some(feed) => Box::pin(feed.catch_up()).await,
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// The next whole block, copied only if it does not lie within `bytes`.
@@ -139,13 +145,16 @@ impl Put {
     }
 
     async fn send(&mut self, key: &Key) -> Result<(), Error> {
+        let filled_in = self.node.now() - self.window_began;
         let feed = match &mut self.feed {
             Some(feed) => feed,
             unset => {
                 unset.insert(Box::new(Box::pin(Feed::new(&self.node, key, self.size_bytes)).await?))
             }
         };
-        Box::pin(feed.push(std::mem::take(&mut self.window))).await
+        Box::pin(feed.push(std::mem::take(&mut self.window), filled_in)).await?;
+        self.window_began = self.node.now();
+        Ok(())
     }
 
     /// Makes the object visible. Done once two replicas have flushed it.

@@ -125,12 +125,41 @@ async fn a_stalled_disk_soon_refuses_work_rather_than_hold_up_its_connections() 
 async fn a_client_is_held_back_while_the_quorum_is_slow() {
     let stage = Stage::new().await;
     stage.obstruct(&[(1, "Append", Fate::Ignored), (2, "Append", Fate::Ignored)]);
+    assert_eq!(windows_taken(&stage).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_held_back_clients_share_one_lead() {
+    let config = Config { lead_bytes: 4 * WINDOW as u64, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    stage.obstruct(&[(1, "Append", Fate::Ignored), (2, "Append", Fate::Ignored)]);
+    let taken = futures::future::join_all((0..20).map(|_| windows_taken(&stage))).await;
+    assert_eq!(taken.iter().sum::<u64>(), 4);
+    assert_eq!(windows_taken(&stage).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_client_gets_no_lead() {
+    let stage = Stage::new().await;
+    let mut put = stage.client.put(&stage.bucket, "k", 40 * WINDOW as u64);
+    put.write(body(1, WINDOW)).await.unwrap();
+    assert_eq!(stage.client.lead.used(), WINDOW as u64);
+    sleep(Duration::from_secs(1)).await;
+    put.write(body(2, WINDOW)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    put.write(body(3, WINDOW / 2)).await.unwrap();
+    put.write(body(3, WINDOW / 2)).await.unwrap();
+    assert_eq!(stage.client.lead.used(), 0);
+}
+
+/// How far a long put gets before it fails.
+async fn windows_taken(stage: &Stage) -> u64 {
     let mut put = stage.client.put(&stage.bucket, "k", 40 * WINDOW as u64);
     let mut taken = 0;
     while put.write(body(taken, WINDOW)).await.is_ok() {
         taken += 1;
     }
-    assert_eq!(taken, 3);
+    taken
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
@@ -26,7 +26,7 @@ use crate::checksum::Algorithm;
 const INLINE_BYTES: u64 = 128 * 1024;
 
 /// How much is gathered for one trip to a hashing thread, and for how long at most.
-const BATCH_BYTES: usize = 512 * 1024;
+const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_TIME: Duration = Duration::from_secs(1);
 
 /// Less than this is no progress, or a byte now and then would hold an upload open for ever.
@@ -40,6 +40,10 @@ static HASHING_THREADS: LazyLock<Semaphore> =
 pub struct Payload {
     source: BoxStream<'static, S3Result<Bytes>>,
     is_read: bool,
+    /// What has come and is not yet in `batch`.
+    piece: Bytes,
+    batch: BytesMut,
+    copied_bytes: u64,
     size_bytes: u64,
     stall_timeout: Duration,
     /// The verifier is here, or else away with `hashing`.
@@ -61,6 +65,9 @@ impl Payload {
         Self {
             source,
             is_read: false,
+            piece: Bytes::new(),
+            batch: BytesMut::new(),
+            copied_bytes: 0,
             size_bytes: verifier.size_bytes(),
             stall_timeout,
             verifier: Some(verifier),
@@ -139,26 +146,42 @@ impl Payload {
         self.finish().map(|_| whole.into())
     }
 
-    async fn gather(&mut self) -> S3Result<Vec<Bytes>> {
+    /// Copies what comes, since a piece keeps alive all of the buffer that it was read into, however
+    /// little of that it is. The connection can then read into the same one again.
+    async fn gather(&mut self) -> S3Result<Bytes> {
         let began = Instant::now();
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         let (mut progressed, mut progress_bytes) = (began, 0);
-        while !self.is_read && batch_bytes < BATCH_BYTES && progressed < began + BATCH_TIME {
+        while !self.is_read && progressed < began + BATCH_TIME {
+            if !self.piece.is_empty() {
+                if self.copy_piece() {
+                    break;
+                }
+                continue;
+            }
             let next = timeout_at(progressed + self.stall_timeout, self.source.try_next());
             let stalled = |_| s3_error!(RequestTimeout, "the body stopped coming; send it again");
-            let Some(piece) = next.await.map_err(stalled)?? else {
-                self.is_read = true;
-                break;
-            };
-            // A scrap would keep the whole buffer that it was read into alive.
-            let is_scrap = piece.len() < PROGRESS_BYTES;
-            batch_bytes += piece.len().max(size_of::<Bytes>());
-            progress_bytes += piece.len();
-            batch.push(if is_scrap { Bytes::copy_from_slice(&piece) } else { piece });
+            let piece = next.await.map_err(stalled)??;
+            (self.is_read, self.piece) = (piece.is_none(), piece.unwrap_or_default());
+            progress_bytes += self.piece.len();
             if progress_bytes >= PROGRESS_BYTES {
                 (progressed, progress_bytes) = (Instant::now(), 0);
             }
         }
-        Ok(batch)
+        Ok(self.batch.split().freeze())
+    }
+
+    /// Moves as much of the piece as fits into the batch, and says whether that is now full.
+    fn copy_piece(&mut self) -> bool {
+        if self.batch.capacity() == 0 {
+            let expected_bytes = self.size_bytes.saturating_sub(self.copied_bytes) as usize;
+            let room_bytes = expected_bytes.max(self.piece.len()).min(BATCH_BYTES);
+            self.batch = BytesMut::with_capacity(room_bytes);
+        }
+        let bytes = self.piece.len().min(self.batch.capacity() - self.batch.len());
+        self.batch.extend_from_slice(&self.piece[..bytes]);
+        self.piece =
+            if bytes < self.piece.len() { self.piece.slice(bytes..) } else { Bytes::new() };
+        self.copied_bytes += bytes as u64;
+        self.batch.len() == self.batch.capacity()
     }
 }

@@ -133,12 +133,12 @@ impl Verifier {
     }
 
     /// Takes the next bytes off the wire, and returns the data in them.
-    pub fn feed(&mut self, input: Vec<Bytes>) -> S3Result<Vec<Bytes>> {
+    pub fn feed(&mut self, input: Bytes) -> S3Result<Vec<Bytes>> {
         let data = match &mut self.decoder {
-            None => input,
+            None => vec![input],
             Some(decoder) => {
                 let mut data = Vec::new();
-                input.into_iter().try_for_each(|piece| decoder.feed(piece, &mut data))?;
+                decoder.feed(input, &mut data)?;
                 data
             }
         };
@@ -204,7 +204,9 @@ mod tests {
         ) {
             let whole = pieces.concat();
             let mut verifier = Verifier::new(whole.len() as u64);
-            verifier.feed(pieces.into_iter().map(Bytes::from).collect()).unwrap();
+            for piece in pieces {
+                verifier.feed(piece.into()).unwrap();
+            }
             prop_assert_eq!(verifier.finish().unwrap().md5, s3s::crypto::Md5::checksum(&whole));
         }
     }

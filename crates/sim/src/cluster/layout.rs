@@ -65,6 +65,7 @@ impl Layout {
             config: Config {
                 cache_bytes: 1 << 16,
                 window_bytes: WINDOW_BYTES,
+                lead_bytes: 3 * WINDOW_BYTES,
                 min_part_bytes: 1,
                 quorum_timeout: ms(1000),
                 behind_after: ms(50),

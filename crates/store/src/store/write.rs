@@ -48,9 +48,15 @@ impl Store {
             if state.received_bytes > state.size_bytes {
                 return Err(Error::WrongLength.into());
             }
-            gathered |= state.buffer_bytes > gather_bytes.into();
+            gathered |= state.buffer_bytes >= gather_bytes.into();
+            let has_more = state.received_bytes < state.size_bytes;
             if gathered {
                 store.write_all_but_last_chunk(upload)?;
+                // Kept back, it would keep its whole message in memory, and lie apart from the
+                // rest of its window.
+                if has_more && store.next_chunk(upload)?.1 == store.medium.geometry.chunk_bytes() {
+                    store.write_chunk(upload, None)?;
+                }
             }
             Ok(((), Dependency::NONE))
         })
