@@ -5,6 +5,7 @@
 //! upload   bucket (8) | depth (1) | 1 | name | 0 | upload id (16)
 //! part     bucket (8) | depth (1) | 2 | name | 0 | upload id (16) | number (2)
 //! salvage  bucket (8) | depth (1) | 3 | name
+//! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's time (8) and version (28)
 //! local    zeros  (8) | anything
 //! ```
 //!
@@ -14,16 +15,17 @@
 
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use cairn_map::{Bucket, BucketId, Map, PartitionId};
-use cairn_store::Key;
+use cairn_store::{Key, Version};
 
-use crate::{Error, MAX_KEY_BYTES, UploadId};
+use crate::{Error, MAX_KEY_BYTES, ObjectInfo, UploadId};
 
 /// The length of what precedes the name.
 pub(crate) const HEAD_BYTES: usize = 10;
 const UPLOAD_TAIL_BYTES: usize = 17;
 const PART_TAIL_BYTES: usize = UPLOAD_TAIL_BYTES + 2;
+const TAGS_TAIL_BYTES: usize = 37;
 
 /// What a key holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,6 +38,21 @@ pub enum Kind {
     Part = 2,
     /// The last good value of an object whose newer version has no good copy.
     Salvage = 3,
+    /// The tags that one version of an object was given after its put.
+    Tags = 4,
+}
+
+/// Which of a key's objects some tags were set on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Tagged {
+    pub modified_ms: u64,
+    pub version: Version,
+}
+
+impl Tagged {
+    pub fn of(object: &ObjectInfo) -> Self {
+        Self { modified_ms: object.attributes.modified_ms, version: object.version }
+    }
 }
 
 /// A replicated key, taken apart.
@@ -62,6 +79,7 @@ impl<'a> Parsed<'a> {
             1 => (Kind::Upload, UPLOAD_TAIL_BYTES),
             2 => (Kind::Part, PART_TAIL_BYTES),
             3 => (Kind::Salvage, 0),
+            4 => (Kind::Tags, TAGS_TAIL_BYTES),
             _ => return None,
         };
         let (name, tail) = rest.split_at(rest.len().checked_sub(tail_bytes)?);
@@ -122,6 +140,25 @@ pub(crate) fn part(upload: &[u8], number: u16) -> Key {
 /// Where the upload is recorded that `part` belongs to.
 pub(crate) fn upload_of(part: &[u8]) -> Key {
     as_kind(&part[..part.len() - 2], Kind::Upload)
+}
+
+/// Where the tags are kept of one of the objects that `object` has held.
+pub(crate) fn tags(object: &[u8], Tagged { modified_ms, version }: Tagged) -> Key {
+    let mut key = [object, &[0]].concat();
+    for field in [modified_ms, version.epoch, version.counter, version.writer] {
+        key.put_u64(field);
+    }
+    key.put_u32(version.step);
+    as_kind(&key, Kind::Tags)
+}
+
+/// The reverse of [`tags`].
+pub(crate) fn tagged_by(tags: &[u8]) -> Option<(Key, Tagged)> {
+    let (object, tail) = tags.split_last_chunk::<TAGS_TAIL_BYTES>()?;
+    let mut fields = &tail[1..];
+    let [modified_ms, epoch, counter, writer] = std::array::from_fn(|_| fields.get_u64());
+    let version = Version { epoch, counter, writer, step: fields.get_u32() };
+    Some((as_kind(object, Kind::Object), Tagged { modified_ms, version }))
 }
 
 /// `key`, but of another kind.
@@ -191,6 +228,7 @@ mod tests {
                 created_ms,
                 grouping_depth,
                 closing: None,
+                cors: Bytes::new(),
                 access: Default::default(),
             };
             let upload = upload(&bucket, name, UploadId(u128::MAX)).unwrap();

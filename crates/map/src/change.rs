@@ -1,5 +1,6 @@
 //! Everything that can happen to the map, and why it may be refused.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -82,6 +83,8 @@ pub enum Change {
     CreateBucket { name: String, created_ms: u64, grouping_depth: u8, access: BucketAccess },
     /// Lets anybody read a bucket, or stops that.
     SetPublicRead { bucket: BucketId, public_read: bool },
+    /// Replaces a bucket's rules for browsers.
+    SetCors { bucket: BucketId, cors: Bytes },
     /// Stops a bucket's writes, and fences every partition, so that it can be seen to be empty.
     CloseBucket { bucket: BucketId },
     /// Undoes the closing at that epoch.

@@ -1,5 +1,6 @@
 //! Buckets.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{BucketAccess, BucketId, Epoch};
@@ -19,4 +20,6 @@ pub struct Bucket {
     pub closing: Option<Epoch>,
     /// Who may use it.
     pub access: BucketAccess,
+    /// Its rules for browsers, as the front door encodes them. Empty if it has none.
+    pub cors: Bytes,
 }

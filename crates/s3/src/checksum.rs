@@ -196,9 +196,21 @@ impl Checksum {
         })
     }
 
+    /// The same, but written with no number of parts.
+    pub fn without_count(self) -> Self {
+        Self { parts: 0, ..self }
+    }
+
     /// What it covers.
     pub fn coverage(&self) -> Coverage {
         if self.parts == 0 { Coverage::FullObject } else { Coverage::Composite }
+    }
+
+    /// Takes any out of a response.
+    pub fn remove_from(headers: &mut HeaderMap) {
+        for name in Algorithm::ALL.map(Algorithm::header).into_iter().chain([X_AMZ_CHECKSUM_TYPE]) {
+            headers.remove(name);
+        }
     }
 
     /// Adds it to a response.

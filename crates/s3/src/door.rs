@@ -4,20 +4,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use bytes::Bytes;
 use cairn_cluster::Node;
 use hyper::body::{Body as _, Incoming};
-use hyper::header::{CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT, HeaderName, HeaderValue};
-use hyper::{Request, StatusCode};
+use hyper::header::{
+    CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT, HeaderName, HeaderValue, ORIGIN,
+};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method, Request, StatusCode};
 use s3s::header::X_AMZ_BUCKET_REGION;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse, S3Error};
 
 use crate::budget::Budget;
+use crate::cors::Rules;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
 use crate::overload::{self, Turnstile};
-use crate::{Config, Handler, text};
+use crate::{Config, Handler, patience, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
@@ -74,10 +79,19 @@ impl Door {
         let head = self.guard.read_head(parts);
         let operation = head.as_ref().ok().and_then(|head| head.operation);
 
+        let browser = head.as_ref().ok().and_then(|head| self.headers_for_browser(head));
+
         let (mut response, read_all) = match head {
-            Ok(head) => self.pass(head, body).await,
+            Ok(head) if head.parts.method == Method::OPTIONS => {
+                let rules = Rules::of(&self.node, head.bucket());
+                (rules.preflight(&head.parts.headers).unwrap_or_else(refusal), false)
+            }
+            Ok(head) => self.pass(head, body, &id).await,
             Err(error) => (refusal(error), false),
         };
+        if let Some(headers) = browser {
+            response.headers_mut().extend(*headers);
+        }
 
         let status = response.status();
         if status.is_client_error() || status.is_server_error() {
@@ -105,8 +119,14 @@ impl Door {
         response
     }
 
+    fn headers_for_browser(&self, head: &Head) -> Option<Box<HeaderMap>> {
+        let Parts { method, headers, .. } = &head.parts;
+        let rules = headers.contains_key(ORIGIN).then(|| Rules::of(&self.node, head.bucket()))?;
+        rules.headers_for(method, headers).map(Box::new)
+    }
+
     /// The answer, and whether the request's body was read to its end.
-    async fn pass(&self, head: Head, body: Incoming) -> (HttpResponse, bool) {
+    async fn pass(&self, head: Head, body: Incoming, id: &str) -> (HttpResponse, bool) {
         let (operation, permit, request) = match self.guard.admit(head, body).await {
             Ok(admitted) => admitted,
             Err(error) => return (refusal(error), false),
@@ -117,10 +137,18 @@ impl Door {
             Ok(Some(response)) => response,
             Ok(None) => {
                 parts.extensions.insert(permit);
-                let call = Box::pin(self.service.call(Request::from_parts(parts, body)));
-                call.await.unwrap_or_else(|error| {
-                    refusal(s3s::s3_error!(InternalError, "cannot write the answer: {error:?}"))
-                })
+                let (service, request) = (self.service.clone(), Request::from_parts(parts, body));
+                let call = Box::pin(async move {
+                    service.call(request).await.unwrap_or_else(|error| {
+                        refusal(s3s::s3_error!(InternalError, "cannot write the answer: {error:?}"))
+                    })
+                });
+                if operation.is_copy() {
+                    let (id, pause) = (id.to_owned(), self.operations.config.stall_timeout() / 2);
+                    let late = move |response| late_xml(response, &id);
+                    return (Box::pin(patience::keep_waiting(call, pause, late)).await, true);
+                }
+                call.await
             }
             Err(error) => refusal(error),
         };
@@ -138,6 +166,15 @@ impl Handler for Door {
 
 fn refusal(error: S3Error) -> HttpResponse {
     error.to_http_response().expect("an error can be written into memory")
+}
+
+/// What is left to send of an answer whose head has gone ahead.
+fn late_xml(mut response: HttpResponse, request_id: &str) -> Bytes {
+    if !response.status().is_success() {
+        let xml = annotate_error(&mut response, request_id);
+        tracing::warn!(request_id, xml, "a long copy failed");
+    }
+    response.body_mut().take_bytes().unwrap_or_default()
 }
 
 /// `s3s` writes them into XML as they are, and a parser then reads a line feed: another key.

@@ -17,6 +17,7 @@
 mod budget;
 mod checksum;
 mod config;
+mod cors;
 mod door;
 mod error;
 mod guard;
@@ -25,8 +26,11 @@ mod metadata;
 mod metrics;
 mod operations;
 mod overload;
+mod parts;
+mod patience;
 mod payload;
 mod server;
+mod tags;
 mod text;
 
 pub use config::{Config, ConfigError};

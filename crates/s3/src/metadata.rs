@@ -1,7 +1,8 @@
 //! What the front door stores beside a body. To the cluster it is opaque.
 //!
 //! A record is one byte that names its format, then a `postcard` struct. An empty record means
-//! the default, so an object that has no headers and no checksum pays nothing.
+//! the default, so an object that has no headers and no checksum pays nothing. An [`Annex`] may
+//! follow, which a plain get does not decode.
 
 use std::borrow::Cow;
 
@@ -13,6 +14,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Checksum, Scheme};
+use crate::parts::Layout;
+use crate::tags::Tags;
 
 const FORMAT: u8 = 1;
 
@@ -65,7 +68,22 @@ pub struct PartRecord {
     pub checksum: Option<Checksum>,
 }
 
-/// The encoding that the three records share.
+/// What few objects and uploads have, and few requests need.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Annex {
+    /// Those that it came with.
+    pub tags: Tags,
+    pub layout: Layout,
+}
+
+impl Annex {
+    /// Of something that has no parts.
+    pub fn of(tags: Tags) -> Self {
+        Self { tags, layout: Layout::default() }
+    }
+}
+
+/// The encoding that all records share.
 pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
     /// The bytes to store.
     fn encode(&self) -> Bytes {
@@ -75,13 +93,34 @@ pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
         postcard::to_extend(self, vec![FORMAT]).expect("a vector has room").into()
     }
 
+    /// The same, followed by `annex`.
+    fn encode_with_annex(&self, annex: &Annex) -> Bytes {
+        if *annex == Annex::default() {
+            return self.encode();
+        }
+        postcard::to_extend(&(self, annex), vec![FORMAT]).expect("a vector has room").into()
+    }
+
     /// Reads stored bytes.
     fn decode(bytes: &[u8]) -> S3Result<Self> {
-        match bytes {
-            [] => Ok(Self::default()),
-            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map_err(|_| unreadable()),
-            _ => Err(unreadable()),
-        }
+        Ok(split(bytes)?.0)
+    }
+
+    /// The same, and the annex.
+    fn decode_with_annex(bytes: &[u8]) -> S3Result<(Self, Annex)> {
+        Ok(match split(bytes)? {
+            (record, []) => (record, Annex::default()),
+            (record, annex) => (record, postcard::from_bytes(annex).map_err(|_| unreadable())?),
+        })
+    }
+}
+
+/// A record, and the bytes after it.
+fn split<R: Record>(bytes: &[u8]) -> S3Result<(R, &[u8])> {
+    match bytes {
+        [] => Ok((R::default(), bytes)),
+        [FORMAT, rest @ ..] => postcard::take_from_bytes(rest).map_err(|_| unreadable()),
+        _ => Err(unreadable()),
     }
 }
 

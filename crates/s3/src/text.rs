@@ -69,6 +69,11 @@ pub fn whole_seconds(time_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(time_ms / 1000)
 }
 
+/// A stored time for a header.
+pub fn http_date(time_ms: u64) -> HeaderValue {
+    header_value(httpdate::fmt_http_date(whole_seconds(time_ms)))
+}
+
 /// A stored time for an XML answer.
 pub fn timestamp(time_ms: u64) -> Timestamp {
     whole_seconds(time_ms).into()

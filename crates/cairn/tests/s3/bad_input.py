@@ -318,7 +318,7 @@ class Requests(WithEarlierValue):
         self.assert_refused(Signed("DELETE", f"/{self.bucket}%2Fkey"), 400, "InvalidBucketName")
         form = {"Content-Type": "multipart/form-data; boundary=b"}
         self.assert_refused(
-            Signed("POST", f"/{self.bucket}", b"--b--", form), 501, "NotImplemented"
+            Signed("POST", f"/{self.bucket}", b"--b--", form), 400, "InvalidArgument"
         )
 
     def test_a_possibly_stale_read_of_a_healthy_cluster_is_fresh(self):
@@ -355,11 +355,13 @@ class Nonsense(WithEarlierValue):
     PARAMETERS = """uploads uploadId partNumber delete location list-type prefix delimiter marker
         max-keys max-parts max-uploads max-buckets part-number-marker key-marker upload-id-marker
         continuation-token start-after encoding-type versionId tagging response-expires
+        attributes cors versions versioning version-id-marker
         response-content-type x-id x-amz-copy-source x-amz-content-sha256 x-amz-meta-""".split()
     HEADERS = """range if-range if-match if-modified-since content-type content-md5 expires
         x-amz-copy-source x-amz-copy-source-range x-amz-metadata-directive x-amz-trailer
         x-amz-decoded-content-length x-amz-checksum-algorithm x-amz-checksum-type
-        x-amz-checksum-crc32 x-amz-mp-object-size x-amz-meta-a x-cairn-grouping-depth""".split()
+        x-amz-checksum-crc32 x-amz-mp-object-size x-amz-meta-a x-cairn-grouping-depth
+        x-amz-tagging x-amz-tagging-directive x-amz-object-attributes x-amz-max-parts origin""".split()
 
     def test_no_mixture_of_requests_makes_a_node_fail(self):
         upload_id = self.s3.create_multipart_upload(**self.at("key"))["UploadId"]

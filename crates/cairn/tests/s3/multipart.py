@@ -180,3 +180,70 @@ class Multipart(BucketTest):
         )
         self.assert_fails("InvalidRange", copy, "bytes=5-10")
         self.assertEqual(copy("bytes=5-9")["CopyPartResult"]["ETag"], etag(b"56789"))
+
+    def test_each_part_can_be_read_by_its_place_in_the_object(self):
+        upload = self.begin(ChecksumAlgorithm="CRC32")
+        self.complete(upload, self.send(upload, numbers=(1, 2, 7), ChecksumAlgorithm="CRC32"))
+        start = 0
+        for number, body in enumerate(BODIES, 1):
+            expected = {
+                "PartsCount": 3,
+                "ContentLength": len(body),
+                "ContentRange": f"bytes {start}-{start + len(body) - 1}/{len(WHOLE)}",
+                "ChecksumCRC32": crc32(body),
+            }
+            part = {"PartNumber": number, "ChecksumMode": "ENABLED"}
+            self.assert_has(self.third.head_object(**self.at("key"), **part), expected)
+            self.assertTrue(self.read("key", **part) == body)
+            start += len(body)
+        self.assert_fails("InvalidPartNumber", self.read, "key", PartNumber=4)
+        self.assert_fails("InvalidArgument", self.read, "key", PartNumber=0)
+        self.assert_fails("InvalidRequest", self.read, "key", PartNumber=1, Range="bytes=0-1")
+
+    def test_a_last_part_may_be_empty_and_a_plain_object_is_its_own_first(self):
+        upload = self.begin(ChecksumAlgorithm="CRC32", ChecksumType="FULL_OBJECT")
+        self.complete(upload, self.send(upload, [BODIES[0], b""], ChecksumAlgorithm="CRC32"))
+        self.assertEqual(self.read("key", PartNumber=2), b"")
+        for body in b"", b"value":
+            self.put("key", body)
+            self.assertEqual(self.read("key", PartNumber=1), body)
+            self.assertNotIn("PartsCount", self.s3.head_object(**self.at("key"), PartNumber=1))
+            self.assert_fails("InvalidPartNumber", self.read, "key", PartNumber=2)
+
+    def test_the_attributes_that_are_asked_for_are_given(self):
+        def attributes(*names, **options):
+            answer = self.second.get_object_attributes(
+                **self.at("key"), ObjectAttributes=names, **options
+            )
+            del answer["ResponseMetadata"], answer["LastModified"]
+            return answer
+
+        self.assert_fails("NoSuchKey", attributes, "ETag")
+        self.put("key")
+        plain = {"ETag": etag(b"value").strip('"'), "ObjectSize": 5, "StorageClass": "STANDARD"}
+        self.assertEqual(attributes(*plain, "ObjectParts"), plain)
+        self.assert_fails("InvalidArgument", attributes, "Colour")
+
+        upload = self.begin(ChecksumAlgorithm="SHA256")
+        self.complete(upload, self.send(upload, ChecksumAlgorithm="SHA256"))
+        checksum = {
+            "ChecksumSHA256": b64(of_digests("sha256", BODIES).digest()),
+            "ChecksumType": "COMPOSITE",
+        }
+        second = {
+            "PartNumber": 2,
+            "Size": len(BODIES[1]),
+            "ChecksumSHA256": b64(hashlib.sha256(BODIES[1]).digest()),
+        }
+        page = {
+            "TotalPartsCount": 3,
+            "PartNumberMarker": 1,
+            "NextPartNumberMarker": 2,
+            "MaxParts": 1,
+            "IsTruncated": True,
+            "Parts": [second],
+        }
+        self.assertEqual(
+            attributes("Checksum", "ObjectParts", PartNumberMarker=1, MaxParts=1),
+            {"Checksum": checksum, "ObjectParts": page},
+        )

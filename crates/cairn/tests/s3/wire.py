@@ -69,6 +69,26 @@ class Request:
             return Answer(connection, self.method)
 
 
+class Form(Request):
+    """What a browser sends for the result of `generate_presigned_post`."""
+
+    def __init__(self, presigned, file=b"file", filename="file", extra=None, after=None):
+        def part(name, value, more=""):
+            head = f'--edge\r\nContent-Disposition: form-data; name="{name}"{more}\r\n\r\n'
+            return head.encode() + value + b"\r\n"
+
+        def parts(fields):
+            return b"".join(part(name, value.encode()) for name, value in fields.items())
+
+        body = parts(presigned["fields"] | (extra or {})) + part(
+            "file", file, f'; filename="{filename}"'
+        )
+        body += parts(after or {}) + b"--edge--\r\n"
+        super().__init__(
+            "POST", presigned["url"], body, {"Content-Type": "multipart/form-data; boundary=edge"}
+        )
+
+
 class Signer(SigV4Auth):
     def _normalize_url_path(self, path):
         return path

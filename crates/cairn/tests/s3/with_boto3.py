@@ -88,6 +88,20 @@ class Buckets(BucketTest):
         }
         self.assert_fails("InvalidLocationConstraint", self.s3.create_bucket, **elsewhere)
 
+    def test_a_name_that_s3_reserves_or_that_no_host_can_have_is_refused(self):
+        for name in (
+            "ab",
+            "a" * 64,
+            "10.0.0.1",
+            "a..b",
+            "a.-b",
+            "-ab",
+            "xn--ab",
+            "sthree-a",
+            "a-s3alias",
+        ):
+            self.assert_fails("InvalidBucketName", self.s3.create_bucket, Bucket=name)
+
     def test_a_client_set_up_for_another_region_finds_the_right_one(self):
         self.put("key")
         self.assertEqual(
@@ -310,7 +324,7 @@ class Listings(BucketTest):
         )
         names = []
         for page in pages:
-            found = [entry["Key"] for entry in page.get("Contents", [])]
+            found = [entry["Key"] for entry in page.get("Contents", page.get("Versions", []))]
             found += [entry["Prefix"] for entry in page.get("CommonPrefixes", [])]
             self.assertLessEqual(len(found), page_size)
             self.assertEqual(page.get("KeyCount", len(found)), len(found))
@@ -341,7 +355,11 @@ class Listings(BucketTest):
             end = key.find(delimiter, len(prefix)) if delimiter else -1
             return key if end < 0 else key[: end + len(delimiter)]
 
-        for version, start in ("list_objects", "Marker"), ("list_objects_v2", "StartAfter"):
+        for version, start in (
+            ("list_objects", "Marker"),
+            ("list_objects_v2", "StartAfter"),
+            ("list_object_versions", "KeyMarker"),
+        ):
             for prefix in "", "a", "a/", "a/b", "none":
                 for delimiter in "", "/", "--":
                     expected = sorted(
@@ -354,6 +372,28 @@ class Listings(BucketTest):
                                 expected,
                             )
             self.assertEqual(self.listed(version, 2, **{start: "b/x"}), ["b/y", "z", "é/1"])
+
+    def test_a_bucket_is_emptied_by_deleting_the_null_version_of_each_object(self):
+        for key in "a", "b +", "c":
+            self.put(key)
+        listed = self.second.list_object_versions(Bucket=self.bucket)["Versions"]
+        self.assert_has(
+            listed[1], {"Key": "b +", "VersionId": "null", "IsLatest": True, "ETag": etag(b"value")}
+        )
+        first, *rest = [{"Key": it["Key"], "VersionId": it["VersionId"]} for it in listed]
+        self.assertEqual(self.s3.delete_object(Bucket=self.bucket, **first)["VersionId"], "null")
+        self.assertEqual(
+            self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": rest})["Deleted"], rest
+        )
+        self.assertFalse(
+            {"Versions", "DeleteMarkers"} & set(self.third.list_object_versions(Bucket=self.bucket))
+        )
+        self.assert_fails(
+            "InvalidArgument",
+            self.s3.list_object_versions,
+            Bucket=self.bucket,
+            VersionIdMarker="null",
+        )
 
     def test_an_entry_says_what_a_head_says(self):
         self.put("key")
@@ -406,7 +446,6 @@ class NotBuilt(BucketTest):
             (s3.put_object, new | {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32}),
             (s3.put_object, new | {"ACL": "public-read"}),
             (s3.put_object, new | {"GrantRead": "id=somebody"}),
-            (s3.put_object, new | {"Tagging": "a=b"}),
             (s3.put_object, new | {"StorageClass": "GLACIER"}),
             (s3.put_object, new | {"ObjectLockLegalHoldStatus": "ON"}),
             (s3.put_object, new | {"WriteOffsetBytes": 5}),
@@ -423,17 +462,12 @@ class NotBuilt(BucketTest):
             (s3.delete_object, key | {"IfMatch": etag(b"other")}),
             (s3.delete_object, key | {"VersionId": "1"}),
             (s3.get_object, key | {"VersionId": "1"}),
-            (s3.get_object, key | {"PartNumber": 1}),
             (s3.get_object, key | {"Range": "bytes=0-1,3-4"}),
             (s3.rename_object, key | {"RenameSource": "other"}),
-            (s3.put_object_tagging, key | {"Tagging": {"TagSet": []}}),
-            (s3.delete_object_tagging, key),
             (s3.put_object_acl, key | {"ACL": "private"}),
             (s3.get_object_acl, key),
             (s3.put_bucket_versioning, bucket | {"VersioningConfiguration": {"Status": "Enabled"}}),
-            (s3.list_object_versions, bucket),
             (s3.put_bucket_policy, bucket | {"Policy": "{}"}),
-            (s3.delete_bucket_cors, bucket),
             (s3.delete_bucket_metadata_configuration, bucket),
             (s3.create_bucket, {"Bucket": "locked", "ObjectLockEnabledForBucket": True}),
         ]:
@@ -444,4 +478,4 @@ class NotBuilt(BucketTest):
     def test_asking_for_what_always_holds_is_allowed(self):
         self.put("key", ACL="private", StorageClass="STANDARD")
         self.assertEqual(self.read("key", VersionId="null"), b"value")
-        self.assertEqual(self.s3.get_object_tagging(**self.at("key"))["TagSet"], [])
+        self.assertNotIn("Status", self.s3.get_bucket_versioning(Bucket=self.bucket))

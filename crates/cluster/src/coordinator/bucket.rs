@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cairn_map::{Bucket, BucketAccess, BucketId, Change, Epoch, Map, Refusal};
 
 use super::attempts::Access;
@@ -55,6 +56,11 @@ impl Node {
         public_read: bool,
     ) -> Result<(), Error> {
         self.change(Change::SetPublicRead { bucket, public_read }).await.map(drop)
+    }
+
+    /// Replaces a bucket's rules for browsers.
+    pub async fn set_cors(self: &Arc<Self>, bucket: BucketId, cors: Bytes) -> Result<(), Error> {
+        self.change(Change::SetCors { bucket, cors }).await.map(drop)
     }
 
     /// Removes a bucket that has no objects. Its open uploads go with it.

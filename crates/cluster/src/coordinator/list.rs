@@ -113,6 +113,19 @@ impl Node {
         Ok(listing)
     }
 
+    /// The first `limit` objects in `range`, which were all written after `anchor`, and in its
+    /// partition. If that is newer than the partition's doubt, so are they.
+    pub(super) async fn enumerate_beside(
+        self: &Arc<Self>,
+        anchor: &Key,
+        range: Range<Key>,
+        limit: usize,
+    ) -> Result<Vec<Item>, Error> {
+        let anchor = anchor.clone();
+        let scope = Scope { range, folding: None, anchor, grouped: true, possibly_stale: true };
+        self.enumerate(scope, limit).await
+    }
+
     /// The first `limit` objects and common prefixes in `scope`.
     pub(super) async fn enumerate(
         self: &Arc<Self>,

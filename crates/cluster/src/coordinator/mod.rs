@@ -16,6 +16,7 @@ mod list;
 mod multipart;
 mod put;
 mod survey;
+mod tags;
 mod tally;
 
 pub(crate) use behind::Absentees;

@@ -92,6 +92,7 @@ impl Node {
     }
 
     /// Makes the object from these parts, each given by number and ETag, and ends the upload.
+    /// `metadata` is told their sizes.
     pub async fn complete_upload(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -99,7 +100,7 @@ impl Node {
         id: UploadId,
         parts: &[(u16, [u8; 16])],
         etag: [u8; 16],
-        metadata: Bytes,
+        metadata: impl FnOnce(Vec<u64>) -> Bytes,
     ) -> Result<ObjectInfo, Error> {
         if parts.is_empty() || !parts.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(Error::InvalidPartOrder);
@@ -107,7 +108,7 @@ impl Node {
         let count = u16::try_from(parts.len()).map_err(|_| Error::TooLarge)?;
         let upload = self.open_upload(bucket, name, id).await?;
         let uploaded = self.parts(&upload, 0, usize::from(u16::MAX)).await?;
-        let (mut versions, mut size_bytes) = (Vec::with_capacity(parts.len()), 0);
+        let (mut versions, mut sizes) = (Vec::new(), Vec::new());
         for (index, &(number, etag)) in parts.iter().enumerate() {
             let found = uploaded.binary_search_by_key(&number, |(number, _)| *number).ok();
             let part = found.map(|at| uploaded[at].1).filter(|part| part.attributes.etag == etag);
@@ -116,8 +117,9 @@ impl Node {
                 return Err(Error::PartTooSmall(number));
             }
             versions.push((number, part.version));
-            size_bytes += part.size_bytes;
+            sizes.push(part.size_bytes);
         }
+        let (size_bytes, metadata) = (sizes.iter().sum(), metadata(sizes));
         let (object, body) = (key::object(bucket, name)?, Source::Parts(upload.clone(), versions));
         let info = self.write_object(&object, (etag, count), metadata, body, size_bytes).await?;
         // The object is there whatever happens now. An upload that stays open expires.
@@ -167,19 +169,16 @@ impl Node {
         limit: usize,
     ) -> Result<Vec<(u16, ObjectInfo)>, Error> {
         let range = key::parts_after(upload, after);
-        // If the upload's record is newer than a partition's doubt, so are all its parts.
-        let scope = Scope {
-            range,
-            folding: None,
-            anchor: upload.clone(),
-            grouped: true,
-            possibly_stale: true,
-        };
         let part = |item| match item {
             Item::Entry(key, info) => Some((Parsed::of(&key)?.part_number()?, info)),
             Item::Prefix(_) => None,
         };
-        Ok(self.enumerate(scope, limit).await?.into_iter().filter_map(part).collect())
+        Ok(self
+            .enumerate_beside(upload, range, limit)
+            .await?
+            .into_iter()
+            .filter_map(part)
+            .collect())
     }
 
     /// The record goes first, so that a sweep can tell any part that is left for an orphan.

@@ -1,5 +1,6 @@
 //! Removing what nobody will ask for again: idle leases, the keys of deleted buckets, abandoned
-//! uploads, parts that outlived their upload, and salvaged values that have been replaced.
+//! uploads, parts that outlived their upload, tags that outlived their object, and salvaged values
+//! that have been replaced.
 
 use std::sync::Arc;
 
@@ -58,6 +59,10 @@ impl Node {
                 } else if parsed.kind == Kind::Salvage {
                     if stat.object.is_some() {
                         self.review_salvage(replica, &key, stat.version).await;
+                    }
+                } else if parsed.kind == Kind::Tags {
+                    if stat.object.is_some() {
+                        self.remove_tags_if_orphaned(&replica.store, &key).await;
                     }
                 } else if last_upload != parsed.upload() && stat.object.is_some() {
                     last_upload = parsed.upload();

@@ -8,7 +8,7 @@ use crate::message::SMALL_LANE_BYTES;
 use crate::{ByteRange, Config, Error, key};
 
 /// Leaves an unacknowledged put of `bytes` on disk 1 alone.
-async fn strand(stage: &Stage, bytes: &bytes::Bytes) {
+pub async fn strand(stage: &Stage, bytes: &bytes::Bytes) {
     stage.obstruct(&[(2, "Commit", Fate::Ignored), (3, "Commit", Fate::Ignored)]);
     assert_eq!(stage.put("k", bytes).await, Err(Error::Unavailable));
 }

@@ -10,4 +10,5 @@ mod listings;
 mod multipart;
 mod puts;
 mod stage;
+mod tags;
 mod world;

@@ -20,7 +20,7 @@ impl Stage {
     async fn complete(&self, id: UploadId, numbers: &[u16]) -> Result<ObjectInfo, Error> {
         let parts: Vec<_> = numbers.iter().map(|&number| (number, [number as u8; 16])).collect();
         let metadata = self.client.upload_metadata(&self.bucket, "k", id).await?;
-        self.client.complete_upload(&self.bucket, "k", id, &parts, [0; 16], metadata).await
+        self.client.complete_upload(&self.bucket, "k", id, &parts, [0; 16], |_| metadata).await
     }
 }
 

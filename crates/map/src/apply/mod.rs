@@ -73,6 +73,7 @@ impl Map {
             Change::SetPublicRead { bucket, public_read } => {
                 self.access_to(bucket).map(|access| access.public_read = public_read)
             }
+            Change::SetCors { bucket, ref cors } => self.set_cors(bucket, cors),
             Change::CloseBucket { bucket } => self.close_bucket(bucket),
             Change::ReopenBucket { bucket, closing } => self.reopen_bucket(bucket, closing),
             Change::RemoveBucket { bucket, closing } => self.remove_bucket(bucket, closing),

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::{Applied, require};
 use crate::{Bucket, BucketAccess, BucketId, Epoch, Map, Refusal};
 
@@ -17,10 +19,22 @@ impl Map {
         self.last_bucket.0 += 1;
         let id = self.last_bucket;
         let access = access.clone();
-        let bucket =
-            Bucket { id, name: name.into(), created_ms, grouping_depth, closing: None, access };
+        let bucket = Bucket {
+            id,
+            name: name.into(),
+            created_ms,
+            grouping_depth,
+            closing: None,
+            access,
+            cors: Bytes::new(),
+        };
         self.buckets.insert(id, Arc::new(bucket));
         self.bucket_names.insert(name.into(), id);
+        Ok(())
+    }
+
+    pub(super) fn set_cors(&mut self, id: BucketId, cors: &Bytes) -> Applied {
+        Arc::make_mut(self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?).cors = cors.clone();
         Ok(())
     }
 

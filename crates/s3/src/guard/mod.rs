@@ -7,6 +7,7 @@
 
 mod operation;
 mod permit;
+mod post;
 mod query;
 mod sigv2;
 mod sigv4;
@@ -30,6 +31,7 @@ use self::operation::{Input, Target};
 pub use self::operation::{OPERATIONS, Operation};
 use self::permit::Application;
 pub use self::permit::{Permit, key_in};
+pub use self::post::Success;
 use self::query::Query;
 pub use self::sigv4::Chain;
 use crate::budget::Budget;
@@ -57,7 +59,7 @@ pub struct Guard {
 
 /// The head of a request that has not been admitted yet.
 pub struct Head {
-    parts: Parts,
+    pub parts: Parts,
     query: Query,
     /// The bucket, if it is the host that names it.
     host_bucket: Option<String>,
@@ -67,6 +69,12 @@ pub struct Head {
 }
 
 impl Head {
+    /// The name of its bucket, which is empty if it has none.
+    pub fn bucket(&self) -> &str {
+        let in_path = || self.parts.uri.path()[1..].split('/').next().unwrap_or_default();
+        self.host_bucket.as_deref().unwrap_or_else(in_path)
+    }
+
     /// The path with the bucket in it, still percent-encoded.
     fn full_path(&self) -> Cow<'_, str> {
         let path = self.parts.uri.path();
@@ -92,6 +100,10 @@ impl Contents {
 }
 
 impl Submission {
+    fn new(headers: StoredHeaders, payload: Option<Payload>) -> Self {
+        Self(Arc::new(Mutex::new(Contents { headers, payload })))
+    }
+
     /// For the operation, which is the only one to use it while it runs.
     pub fn open(&self) -> MutexGuard<'_, Contents> {
         self.0.try_lock().expect("a request has one operation")
@@ -142,6 +154,9 @@ impl Guard {
         mut head: Head,
         body: Incoming,
     ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
+        if let Some(operation) = head.operation.filter(|it| it.input == Input::Form) {
+            return Box::pin(self.admit_form(head, operation, body)).await;
+        }
         let (key, chain) = self.authenticate(&mut head).await?;
         if head.query.changed || head.host_bucket.is_some() {
             let uri = format!("{}?{}", head.full_path(), head.query.canonical());
@@ -177,8 +192,7 @@ impl Guard {
             permit.confirm(&self.node)?;
         }
         if stored.is_some() || payload.is_some() {
-            let contents = Contents { headers: stored.unwrap_or_default(), payload };
-            parts.extensions.insert(Submission(Arc::new(Mutex::new(contents))));
+            parts.extensions.insert(Submission::new(stored.unwrap_or_default(), payload));
         }
         Ok((operation, permit, Request::from_parts(parts, body)))
     }
@@ -255,6 +269,7 @@ impl Guard {
                 Err(s3_error!(UnexpectedContent, "this operation takes no body"))
             }
             Input::Nothing | Input::Source => Ok((Body::empty(), None)),
+            Input::Form => Err(s3_error!(InvalidArgument, "a form is signed in its fields")),
             Input::Payload => {
                 let length =
                     body.size_hint().exact().filter(|_| headers.contains_key(CONTENT_LENGTH));
@@ -277,13 +292,7 @@ impl Guard {
                 let memory = self.budget.reserve(verifier.size_bytes())?;
                 let xml =
                     Payload::of_request(body, verifier, memory, stall_timeout).collect().await?;
-                // `s3s` skips these, and so would delete `a` for the key `a<![CDATA[b]]>`.
-                if xml.windows(9).any(|window| window == b"<![CDATA[") {
-                    return Err(s3_error!(
-                        NotImplemented,
-                        "CDATA is not implemented; escape instead"
-                    ));
-                }
+                refuse_cdata(&xml)?;
                 headers.remove(X_AMZ_DECODED_CONTENT_LENGTH);
                 Ok((xml.into(), None))
             }
@@ -297,6 +306,14 @@ fn source_in(headers: &HeaderMap) -> S3Result<Box<str>> {
         Some(Ok(CopySource::Bucket { bucket, .. })) => Ok(bucket),
         Some(Ok(_)) => Err(s3_error!(NotImplemented, "access points are not implemented")),
         _ => Err(s3_error!(InvalidArgument, "write x-amz-copy-source like bucket/key")),
+    }
+}
+
+/// `s3s` skips these, and so would delete `a` for the key `a<![CDATA[b]]>`.
+fn refuse_cdata(xml: &[u8]) -> S3Result<()> {
+    match memchr::memmem::find(xml, b"<![CDATA[") {
+        Some(_) => Err(s3_error!(NotImplemented, "CDATA is not implemented; escape instead")),
+        None => Ok(()),
     }
 }
 

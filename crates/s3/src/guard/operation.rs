@@ -34,6 +34,8 @@ pub enum Input {
     Xml,
     /// A body of XML, whose checksum headers are not its own but those of the object it makes.
     PartList,
+    /// A browser's form, which brings its own signature.
+    Form,
 }
 
 /// One of S3's operations.
@@ -77,6 +79,7 @@ const fn on(target: Target, method: &'static str, name: &'static str, need: Need
 
 const READ: Operation = Operation {
     parameters: &[
+        "partNumber",
         "response-cache-control",
         "response-content-disposition",
         "response-content-encoding",
@@ -94,6 +97,14 @@ const READ: Operation = Operation {
     ..on(Target::Object, "GET", "GetObject", READER)
 };
 
+/// PutObject, whose rules a form must obey too.
+pub const PUT: Operation = Operation {
+    input: Input::Payload,
+    stores_headers: true,
+    headers: &["x-amz-tagging"],
+    ..on(Target::Object, "PUT", "PutObject", WRITER)
+};
+
 /// Headers that both kinds of copy understand.
 const SOURCE_HEADERS: Names = &[
     "x-amz-copy-source",
@@ -105,10 +116,33 @@ const SOURCE_HEADERS: Names = &[
 ];
 
 /// A request is for the first of these that it matches.
-pub static OPERATIONS: [Operation; 23] = {
+pub static OPERATIONS: [Operation; 32] = {
     use Target::{Bucket, Object, Service};
     [
-        Operation { selectors: &["tagging"], ..on(Object, "GET", "GetObjectTagging", READER) },
+        Operation {
+            selectors: &["tagging"],
+            headers: &["x-cairn-read"],
+            ..on(Object, "GET", "GetObjectTagging", READER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["tagging"],
+            ..on(Object, "PUT", "PutObjectTagging", WRITER)
+        },
+        Operation {
+            selectors: &["tagging"],
+            ..on(Object, "DELETE", "DeleteObjectTagging", WRITER)
+        },
+        Operation {
+            selectors: &["attributes"],
+            headers: &[
+                "x-amz-max-parts",
+                "x-amz-object-attributes",
+                "x-amz-part-number-marker",
+                "x-cairn-read",
+            ],
+            ..on(Object, "GET", "GetObjectAttributes", READER)
+        },
         Operation {
             selectors: &["uploadId"],
             parameters: &["max-parts", "part-number-marker"],
@@ -130,20 +164,17 @@ pub static OPERATIONS: [Operation; 23] = {
         Operation {
             input: Input::Source,
             stores_headers: true,
-            // No object has tags or annotations, so whatever is asked for them holds.
+            // No object has annotations, so whatever is asked for them holds.
             headers: &[
                 "x-amz-checksum-algorithm",
                 "x-amz-metadata-directive",
                 "x-amz-object-annotation-directive",
+                "x-amz-tagging",
                 "x-amz-tagging-directive",
             ],
             ..on(Object, "PUT", "CopyObject", WRITER)
         },
-        Operation {
-            input: Input::Payload,
-            stores_headers: true,
-            ..on(Object, "PUT", "PutObject", WRITER)
-        },
+        PUT,
         Operation {
             selectors: &["uploadId"],
             ..on(Object, "DELETE", "AbortMultipartUpload", WRITER)
@@ -152,7 +183,7 @@ pub static OPERATIONS: [Operation; 23] = {
         Operation {
             stores_headers: true,
             selectors: &["uploads"],
-            headers: &["x-amz-checksum-algorithm", "x-amz-checksum-type"],
+            headers: &["x-amz-checksum-algorithm", "x-amz-checksum-type", "x-amz-tagging"],
             ..on(Object, "POST", "CreateMultipartUpload", WRITER)
         },
         Operation {
@@ -165,6 +196,31 @@ pub static OPERATIONS: [Operation; 23] = {
             input: Input::Xml,
             selectors: &["delete"],
             ..on(Bucket, "POST", "DeleteObjects", WRITER)
+        },
+        Operation { input: Input::Form, ..on(Bucket, "POST", "PostObject", WRITER) },
+        Operation { selectors: &["cors"], ..on(Bucket, "GET", "GetBucketCors", OWNER) },
+        Operation {
+            input: Input::Xml,
+            selectors: &["cors"],
+            ..on(Bucket, "PUT", "PutBucketCors", OWNER)
+        },
+        Operation { selectors: &["cors"], ..on(Bucket, "DELETE", "DeleteBucketCors", OWNER) },
+        Operation {
+            selectors: &["versioning"],
+            ..on(Bucket, "GET", "GetBucketVersioning", READER)
+        },
+        Operation {
+            selectors: &["versions"],
+            parameters: &[
+                "delimiter",
+                "encoding-type",
+                "key-marker",
+                "max-keys",
+                "prefix",
+                "version-id-marker",
+            ],
+            headers: &["x-cairn-read"],
+            ..on(Bucket, "GET", "ListObjectVersions", READER)
         },
         Operation { selectors: &["acl"], ..on(Bucket, "GET", "GetBucketAcl", OWNER) },
         Operation {
@@ -241,6 +297,11 @@ impl Operation {
         self.name == READ.name
     }
 
+    /// Whether it moves an object's bytes while its client has nothing to do.
+    pub fn is_copy(&self) -> bool {
+        self.input == Input::Source
+    }
+
     /// Refuses a request that asks for anything which this operation would not do.
     pub fn check(&self, query: &Query, headers: &HeaderMap) -> S3Result<()> {
         let parameter = query.iter().find(|(name, value)| !self.knows_parameter(name, value));
@@ -277,7 +338,7 @@ impl Operation {
         if !(is_extension(name) || name.starts_with("if-") || name == "content-range") {
             return true;
         }
-        let has_body = !matches!(self.input, Input::Nothing | Input::Source);
+        let has_body = matches!(self.input, Input::Payload | Input::Xml | Input::PartList);
         match name {
             "x-amz-date" | "x-amz-content-sha256" => true,
             // These only describe the client, and what it would like in an answer.

@@ -1,4 +1,4 @@
-//! Signature Version 2, for presigned URLs to objects only.
+//! Signature Version 2, for presigned URLs to objects and for forms only.
 //!
 //! It is obsolete, but it is what the AWS CLI 1 and boto3 presign with unless told otherwise.
 
@@ -72,11 +72,15 @@ impl Claim {
             resource.extend([separator, name, if value.is_empty() { "" } else { "=" }, value]);
         }
         lines.push(resource.into_bytes());
-
-        let mac = Hmac::<Sha1>::new_from_slice(secret.as_bytes()).expect("HMAC takes any key");
-        let claimed = base64_simd::STANDARD.decode_to_vec(&self.signature).unwrap_or_default();
-        mac.chain_update(lines.join(&b'\n')).verify_slice(&claimed).map_err(|_| wrong_signature())
+        verify(&lines.join(&b'\n'), &self.signature, secret)
     }
+}
+
+/// Checks that `signature` is that of `text`, in constant time.
+pub fn verify(text: &[u8], signature: &str, secret: &str) -> S3Result<()> {
+    let mac = Hmac::<Sha1>::new_from_slice(secret.as_bytes()).expect("HMAC takes any key");
+    let claimed = base64_simd::STANDARD.decode_to_vec(signature).unwrap_or_default();
+    mac.chain_update(text).verify_slice(&claimed).map_err(|_| wrong_signature())
 }
 
 fn is_signable(parameter: &str) -> bool {

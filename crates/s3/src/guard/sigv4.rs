@@ -1,4 +1,4 @@
-//! Signature Version 4, in a header or in a presigned URL.
+//! Signature Version 4, in a header, a presigned URL or a form.
 
 use std::sync::Arc;
 
@@ -118,7 +118,7 @@ impl<'a> Claim<'a> {
         let signed_s = parse_timestamp(self.timestamp)
             .ok_or_else(|| s3_error!(AccessDenied, "write x-amz-date like 20300131T235959Z"))?;
         let day = &self.timestamp[..8];
-        if !self.scope().split('/').eq([day, region, "s3", "aws4_request"]) {
+        if !is_scope(self.scope(), day, region) {
             return Err(self.wrong_scope(day, region));
         }
         match (self.validity_s, now_s - signed_s) {
@@ -187,11 +187,7 @@ impl<'a> Claim<'a> {
         if let Some(cached) = keys.0.get(self.credential).filter(|cached| cached.0 == secret) {
             return cached.1.clone();
         }
-        let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
-        let first = keyed(format!("AWS4{secret}").as_bytes());
-        let steps = self.scope().split('/');
-        let key =
-            steps.fold(first, |key, step| keyed(&key.chain_update(step).finalize().into_bytes()));
+        let key = derive_key(secret, self.scope());
         keys.0.insert(self.credential.into(), Arc::new((secret.into(), key.clone())));
         key
     }
@@ -217,6 +213,45 @@ impl<'a> Claim<'a> {
         }
         hash.finalize().into()
     }
+}
+
+/// What a form says about the signature of its policy.
+pub struct PolicyClaim<'a> {
+    pub access_key: &'a str,
+    scope: &'a str,
+}
+
+impl<'a> PolicyClaim<'a> {
+    /// From `x-amz-algorithm`, `x-amz-credential` and `x-amz-date`.
+    pub fn new([algorithm, credential, timestamp]: [&'a str; 3], region: &str) -> S3Result<Self> {
+        let (access_key, scope) = credential.split_once('/').unwrap_or_default();
+        let day = parse_timestamp(timestamp).and(timestamp.get(..8)).unwrap_or("DAY");
+        if algorithm != ALGORITHM || !is_scope(scope, day, region) {
+            return Err(s3_error!(
+                InvalidArgument,
+                "sign with {ALGORITHM} for {day}/{region}/s3/aws4_request"
+            ));
+        }
+        Ok(Self { access_key, scope })
+    }
+
+    /// Checks that `signature` is that of `policy`.
+    pub fn verify(&self, policy: &str, signature: &str, secret: &str) -> S3Result<()> {
+        let key = derive_key(secret, self.scope);
+        signs(&key, &[policy.as_bytes()], &[], signature.as_bytes())
+            .map(drop)
+            .ok_or_else(wrong_signature)
+    }
+}
+
+fn is_scope(scope: &str, day: &str, region: &str) -> bool {
+    scope.split('/').eq([day, region, "s3", "aws4_request"])
+}
+
+fn derive_key(secret: &str, scope: &str) -> SigningKey {
+    let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
+    let first = keyed(format!("AWS4{secret}").as_bytes());
+    scope.split('/').fold(first, |key, step| keyed(&key.chain_update(step).finalize().into_bytes()))
 }
 
 /// A header's value is signed with each run of blanks as one space.

@@ -13,6 +13,10 @@ use crate::text;
 /// The region that S3 names by leaving the name out.
 const UNNAMED_REGION: &str = "us-east-1";
 
+/// Amazon gives these to other things than buckets, and its SDKs treat some of them so.
+const RESERVED_PREFIXES: [&str; 2] = ["sthree-", "amzn-s3-demo-"];
+const RESERVED_SUFFIXES: [&str; 5] = ["-s3alias", "--ol-s3", ".mrap", "--x-s3", "--table-s3"];
+
 const MAX_BUCKETS_A_PAGE: i32 = 10_000;
 
 impl Operations {
@@ -21,6 +25,12 @@ impl Operations {
         request: S3Request<CreateBucketInput>,
     ) -> Answer<CreateBucketOutput> {
         let CreateBucketInput { acl, bucket, create_bucket_configuration, .. } = request.input;
+        if !is_free_to_take(&bucket) {
+            return Err(s3_error!(
+                InvalidBucketName,
+                "the name is reserved, or cannot be a host's"
+            ));
+        }
         let mut configuration = create_bucket_configuration.unwrap_or_default();
         let (wanted, region) = (configuration.location_constraint.take(), &self.config.region);
         if wanted.is_some_and(|wanted| ![region, ""].contains(&wanted.as_str())) {
@@ -65,6 +75,15 @@ impl Operations {
         let region = &self.config.region;
         let location_constraint = (region != UNNAMED_REGION).then(|| region.clone().into());
         Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
+    }
+
+    /// No status means that versioning was never turned on.
+    pub(super) async fn get_bucket_versioning(
+        &self,
+        request: S3Request<GetBucketVersioningInput>,
+    ) -> Answer<GetBucketVersioningOutput> {
+        self.confirm_bucket(&request.input.bucket).await?;
+        Ok(S3Response::new(GetBucketVersioningOutput::default()))
     }
 
     /// Asks the registry. Requests for objects need not: the replicas notice a deleted bucket.
@@ -114,4 +133,12 @@ impl Operations {
         self.node.delete_bucket(permit(&request.extensions).bucket().id).await.or_s3_error()?;
         Ok(S3Response::new(DeleteBucketOutput::default()))
     }
+}
+
+/// The rules for names that `s3s` does not know.
+fn is_free_to_take(name: &str) -> bool {
+    !(RESERVED_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+        || RESERVED_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+        || name.contains(".-")
+        || name.contains("-."))
 }

@@ -13,7 +13,8 @@ use super::uploads::{Upload, part_number};
 use super::{Answer, Operations};
 use crate::checksum::{self, Checksum, Scheme, checksum_fields};
 use crate::error::{OrS3Error, from_cluster};
-use crate::metadata::{ObjectRecord, PartRecord, Record};
+use crate::metadata::{Annex, ObjectRecord, PartRecord, Record};
+use crate::parts::Layout;
 use crate::text;
 
 /// What the client says of the object that it wants made.
@@ -68,18 +69,22 @@ impl Operations {
         upload: &Upload<'_>,
         manifest: &Manifest,
     ) -> S3Result<(ObjectInfo, Option<Checksum>)> {
-        let begun = upload.record().await?;
+        let (begun, Annex { tags, .. }) = upload.record().await?;
         let scheme = manifest.scheme(begun.scheme)?;
-        let mut checksum = None;
+        let (mut checksum, mut checksums) = (None, Vec::new());
         if scheme.is_some() || manifest.says_more_than_etags() {
             let numbers = manifest.parts.iter().map(|part| part.number).collect();
-            checksum = manifest.check(&upload.part_records(numbers).await?, scheme)?;
+            let stored = upload.part_records(numbers).await?;
+            checksum = manifest.check(&stored, scheme)?;
+            checksums.extend(stored.into_iter().filter_map(|part| scheme.and(part.checksum)));
         }
         let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(upload.id.0) };
         let parts: Vec<_> = manifest.parts.iter().map(|part| (part.number, part.etag)).collect();
+        let metadata = |sizes| {
+            record.encode_with_annex(&Annex { tags, layout: Layout::new(sizes, checksums) })
+        };
         let (bucket, etag) = (&upload.bucket, manifest.etag());
-        let info =
-            self.node.complete_upload(bucket, upload.key, upload.id, &parts, etag, record.encode());
+        let info = self.node.complete_upload(bucket, upload.key, upload.id, &parts, etag, metadata);
         Ok((info.await.or_s3_error()?, record.checksum))
     }
 

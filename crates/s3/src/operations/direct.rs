@@ -1,18 +1,23 @@
 //! The operations that nearly all requests are for, which go round `s3s`.
 //!
 //! They have no XML. All that `s3s` would do is fill in a struct with dozens of fields that the
-//! guard has already refused.
+//! guard has already refused. Two rare ones come this way too, because `s3s` gets them wrong.
 
 use std::borrow::Cow;
 
 use hyper::StatusCode;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
+use s3s::header::X_AMZ_VERSION_ID;
 use s3s::path::check_key;
+use s3s::xml::{SerResult, Serializer};
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 
 use super::Operations;
 use crate::guard::{Operation, Permit};
+
+const XML_NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
 
 /// An admitted request for one object.
 pub struct ObjectRequest<'a> {
@@ -29,6 +34,12 @@ impl<'a> ObjectRequest<'a> {
         check_key(&key)
             .then_some(Self { permit, key, parts })
             .ok_or_else(|| s3_error!(KeyTooLongError))
+    }
+
+    /// The value of `name` in its query.
+    pub fn parameter(&self, name: &str) -> Option<Cow<'a, str>> {
+        let mut all = form_urlencoded::parse(self.parts.uri.query()?.as_bytes());
+        all.find_map(|(found, value)| (found == name).then_some(value))
     }
 }
 
@@ -50,11 +61,35 @@ impl Operations {
             "HeadObject" => *response.headers_mut() = self.head_object(request()?).await?,
             "PutObject" => *response.headers_mut() = self.put_object(request()?).await?,
             "DeleteObject" => {
-                self.delete_object(request()?).await?;
+                let request = request()?;
+                if request.parameter("versionId").is_some() {
+                    response
+                        .headers_mut()
+                        .insert(X_AMZ_VERSION_ID, HeaderValue::from_static("null"));
+                }
+                self.delete_object(request).await?;
                 *response.status_mut() = StatusCode::NO_CONTENT;
+            }
+            "PostObject" => response = Box::pin(self.post_object(request()?)).await?,
+            "GetObjectAttributes" => {
+                response = Box::pin(self.get_object_attributes(request()?)).await?;
             }
             _ => return Ok(None),
         }
         Ok(Some(response))
     }
+}
+
+/// An answer of one element, which `write` fills.
+pub fn xml_answer(
+    name: &str,
+    write: impl FnOnce(&mut Serializer<&mut Vec<u8>>) -> SerResult,
+) -> HttpResponse {
+    let mut bytes = Vec::new();
+    let mut xml = Serializer::new(&mut bytes);
+    let written = xml.decl().and_then(|()| xml.element_with_ns(name, XML_NAMESPACE, write));
+    written.expect("XML can be written into memory");
+    let mut response = HttpResponse::new(bytes.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    response
 }

@@ -1,4 +1,4 @@
-//! Listings of objects and of uploads.
+//! Listings of objects, of their one version each, and of uploads.
 
 use base64_simd::URL_SAFE_NO_PAD;
 use cairn_cluster::{ListQuery, Listing, ObjectInfo, UploadId};
@@ -11,6 +11,9 @@ use crate::error::OrS3Error;
 use crate::text;
 
 const MAX_ENTRIES_A_PAGE: i32 = 1000;
+
+/// The id of an object's version where there is no versioning.
+const NULL_VERSION: &str = "null";
 
 /// How many entries to give a client that asked for `wanted`.
 pub fn page_size(wanted: Option<i32>) -> S3Result<usize> {
@@ -140,6 +143,55 @@ impl Operations {
             common_prefixes: page.prefixes(&listing),
             is_truncated: Some(listing.next.is_some()),
             next_continuation_token: listing.next.map(|key| URL_SAFE_NO_PAD.encode_to_string(key)),
+            encoding_type: page.encoding,
+            ..Default::default()
+        }))
+    }
+
+    pub(super) async fn list_object_versions(
+        &self,
+        request: S3Request<ListObjectVersionsInput>,
+    ) -> Answer<ListObjectVersionsOutput> {
+        let ListObjectVersionsInput {
+            prefix, delimiter, key_marker, max_keys, encoding_type, ..
+        } = request.input;
+        let page =
+            Page::new(prefix, delimiter, key_marker, max_keys, encoding_type, &request.headers)?;
+        let marker = request.input.version_id_marker.unwrap_or_default();
+        if !(marker.is_empty() || (marker == NULL_VERSION && page.query.after.is_some())) {
+            return Err(s3_error!(
+                InvalidArgument,
+                "a version-id-marker is null, with a key-marker"
+            ));
+        }
+        let bucket = permit(&request.extensions).bucket();
+        let listing = self.node.list(bucket, &page.query).await.or_s3_error()?;
+        let versions = page.objects(&listing, true).into_iter().flatten().map(|object| {
+            let Object { key, size, e_tag, last_modified, owner, .. } = object;
+            ObjectVersion {
+                key,
+                size,
+                e_tag,
+                last_modified,
+                owner,
+                version_id: Some(NULL_VERSION.into()),
+                is_latest: Some(true),
+                storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
+                ..Default::default()
+            }
+        });
+        Ok(S3Response::new(ListObjectVersionsOutput {
+            versions: Some(versions.collect()),
+            common_prefixes: page.prefixes(&listing),
+            key_marker: page.write(page.query.after.as_deref().unwrap_or_default()),
+            version_id_marker: Some(marker),
+            next_key_marker: page.write_if_any(&listing.next),
+            next_version_id_marker: listing.next.is_some().then(|| NULL_VERSION.into()),
+            is_truncated: Some(listing.next.is_some()),
+            name: Some(request.input.bucket),
+            max_keys: Some(page.query.limit as i32),
+            delimiter: page.write_if_any(&page.query.delimiter),
+            prefix: page.write(&page.query.prefix),
             encoding_type: page.encoding,
             ..Default::default()
         }))

@@ -1,13 +1,17 @@
 //! S3's operations, carried out on the coordinator.
 
 mod acl;
+mod attributes;
 mod buckets;
 mod complete;
 mod conditions;
+mod cors;
 mod delete;
 mod direct;
 mod list;
+mod post;
 mod read;
+mod tagging;
 mod uploads;
 mod write;
 
@@ -80,12 +84,19 @@ forward! {
     delete_bucket(DeleteBucketInput) -> DeleteBucketOutput;
     get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput;
     put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput;
+    get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput;
+    put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput;
+    delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput;
+    get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
 
     get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
+    put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput;
+    delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput;
     copy_object(CopyObjectInput) -> CopyObjectOutput;
     delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
     list_objects(ListObjectsInput) -> ListObjectsOutput;
     list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output;
+    list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput;
 
     create_multipart_upload(CreateMultipartUploadInput) -> CreateMultipartUploadOutput;
     upload_part(UploadPartInput) -> UploadPartOutput;

@@ -8,26 +8,36 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Uri};
-use s3s::dto::{GetObjectTaggingInput, GetObjectTaggingOutput, Range};
-use s3s::header::X_AMZ_CHECKSUM_MODE;
-use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
+use hyper::{HeaderMap, Method, StatusCode, Uri};
+use s3s::dto::Range;
+use s3s::header::{X_AMZ_CHECKSUM_MODE, X_AMZ_MP_PARTS_COUNT};
+use s3s::{S3Error, S3Result, s3_error};
 
 use super::conditions::{self, Verdict};
 use super::direct::ObjectRequest;
-use super::{Answer, Operations, allows_stale, permit};
-use crate::error::OrS3Error;
+use super::uploads::part_number;
+use super::{Operations, allows_stale};
+use crate::checksum::Checksum;
+use crate::error::{OrS3Error, unlisted};
 use crate::metadata::{ObjectRecord, Record, STANDARD_HEADERS};
+use crate::parts::Part;
 use crate::text;
 
 /// What S3 gives an object that was put without a content type.
 const DEFAULT_CONTENT_TYPE: HeaderValue = HeaderValue::from_static("binary/octet-stream");
+
+/// It takes two, unless the object is replaced between them by one with other parts.
+const MAX_PART_OPENINGS: usize = 8;
 
 impl Operations {
     pub(super) async fn get_object(
         &self,
         request: ObjectRequest<'_>,
     ) -> S3Result<(HeaderMap, s3s::Body)> {
+        if let Some(number) = request.parameter("partNumber") {
+            let (headers, object) = Box::pin(self.read_part(&request, &number)).await?;
+            return Ok((headers, self.send(object).await?));
+        }
         let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
         let bucket = permit.bucket();
         let mut range = range_in(headers);
@@ -40,6 +50,9 @@ impl Operations {
     }
 
     pub(super) async fn head_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
+        if let Some(number) = request.parameter("partNumber") {
+            return Ok(Box::pin(self.read_part(&request, &number)).await?.0);
+        }
         let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
         let bucket = permit.bucket();
         let object = self.open(bucket, &key, ByteRange::Nothing, headers).await?;
@@ -48,14 +61,47 @@ impl Operations {
         describe(&object, range, headers, uri)
     }
 
-    /// Tags cannot be set, so there are none. The AWS CLI 2 asks before it copies a large object.
-    pub(super) async fn get_object_tagging(
+    /// A get or a head of one part. Where it lies is known only once the object has been opened.
+    async fn read_part(
         &self,
-        request: S3Request<GetObjectTaggingInput>,
-    ) -> Answer<GetObjectTaggingOutput> {
-        let bucket = permit(&request.extensions).bucket();
-        self.open(bucket, &request.input.key, ByteRange::Nothing, &request.headers).await?;
-        Ok(S3Response::new(GetObjectTaggingOutput::default()))
+        request: &ObjectRequest<'_>,
+        number: &str,
+    ) -> S3Result<(HeaderMap, Object)> {
+        let ObjectRequest { permit, key, parts: Parts { method, headers, uri, .. } } = request;
+        let number = part_number(number.parse().unwrap_or(0))?;
+        if headers.contains_key(header::RANGE) {
+            return Err(s3_error!(InvalidRequest, "ask for a range or a part, not both"));
+        }
+        let mut opened = ByteRange::Nothing;
+        for _ in 0..MAX_PART_OPENINGS {
+            let object = self.open(permit.bucket(), key, opened, headers).await?;
+            let Part { span, checksum } = find_part(&object, number)?;
+            // HTTP has no way to write a range of no bytes.
+            let range = span
+                .clone()
+                .next_back()
+                .map(|last| Range::Int { first: span.start, last: Some(last) });
+            let wanted = if range.is_some() && method == Method::GET {
+                to_read(range)
+            } else {
+                ByteRange::Nothing
+            };
+            if wanted != opened {
+                opened = wanted;
+                continue;
+            }
+            let mut answer = describe(&object, range, headers, uri)?;
+            answer.insert(header::CONTENT_LENGTH, (span.end - span.start).into());
+            Checksum::remove_from(&mut answer);
+            if let Some(checksum) = checksum.filter(|_| wants_checksum(headers)) {
+                checksum.add_to(&mut answer);
+            }
+            if let count @ 1.. = object.info.attributes.parts {
+                answer.insert(X_AMZ_MP_PARTS_COUNT, count.into());
+            }
+            return Ok((answer, object));
+        }
+        Err(s3_error!(SlowDown, "the object keeps changing; try again"))
     }
 
     /// Reads an object, as freshly as `headers` ask.
@@ -96,6 +142,22 @@ pub fn pieces(body: Body) -> impl Stream<Item = S3Result<Bytes>> {
     })
 }
 
+/// An object that was put in one piece is its own first part.
+fn find_part(object: &Object, number: u16) -> S3Result<Part> {
+    let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
+    let found = match object.info.attributes.parts {
+        0 => (number == 1)
+            .then_some(Part { span: 0..object.info.size_bytes, checksum: record.checksum }),
+        count => annex.layout.parts(count)?.nth(usize::from(number) - 1),
+    };
+    let message = "the object has fewer parts";
+    found.ok_or_else(|| unlisted(StatusCode::RANGE_NOT_SATISFIABLE, "InvalidPartNumber", message))
+}
+
+fn wants_checksum(request: &HeaderMap) -> bool {
+    request.get(X_AMZ_CHECKSUM_MODE).is_some_and(|mode| mode == "ENABLED")
+}
+
 /// The guard has refused one that is malformed.
 fn range_in(headers: &HeaderMap) -> Option<Range> {
     Range::parse(text::header(headers, header::RANGE)?).ok()
@@ -120,9 +182,8 @@ fn describe(
     let (size_bytes, attributes) = (object.info.size_bytes, &object.info.attributes);
     let record = ObjectRecord::decode(&object.metadata)?;
     let mut headers = HeaderMap::with_capacity(12);
-    let modified = httpdate::fmt_http_date(text::whole_seconds(attributes.modified_ms));
     headers.insert(header::ETAG, text::etag_header(attributes));
-    headers.insert(header::LAST_MODIFIED, text::header_value(modified));
+    headers.insert(header::LAST_MODIFIED, text::http_date(attributes.modified_ms));
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.insert(header::CONTENT_TYPE, DEFAULT_CONTENT_TYPE);
     record.headers.add_to(&mut headers)?;
@@ -136,8 +197,7 @@ fn describe(
     let span = to_read(range).clip(size_bytes);
     headers.insert(header::CONTENT_LENGTH, (span.end - span.start).into());
     if range.is_none() {
-        let is_wanted = request.get(X_AMZ_CHECKSUM_MODE).is_some_and(|mode| mode == "ENABLED");
-        if let Some(checksum) = record.checksum.filter(|_| is_wanted) {
+        if let Some(checksum) = record.checksum.filter(|_| wants_checksum(request)) {
             checksum.add_to(&mut headers);
         }
     } else if span.is_empty() {

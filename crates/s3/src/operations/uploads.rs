@@ -18,7 +18,8 @@ use super::list::page_size;
 use super::{Answer, Operations, owner, permit, submission};
 use crate::checksum::{self, Algorithm, Scheme, checksum_fields};
 use crate::error::OrS3Error;
-use crate::metadata::{PartRecord, Record, UploadRecord};
+use crate::metadata::{Annex, PartRecord, Record, UploadRecord};
+use crate::tags::Tags;
 use crate::text;
 
 const MAX_PARTS: u16 = 10_000;
@@ -44,9 +45,9 @@ pub struct Upload<'a> {
 
 impl Upload<'_> {
     /// What it was begun with.
-    pub async fn record(&self) -> S3Result<UploadRecord> {
+    pub async fn record(&self) -> S3Result<(UploadRecord, Annex)> {
         let stored = self.node.upload_metadata(&self.bucket, self.key, self.id).await;
-        UploadRecord::decode(&stored.or_s3_error()?)
+        UploadRecord::decode_with_annex(&stored.or_s3_error()?)
     }
 
     /// What is stored with these parts. Each costs a read of a disk.
@@ -84,7 +85,8 @@ impl Operations {
             (None, None) => None,
         };
         let headers = mem::take(&mut submission(&request.extensions).open().headers);
-        let record = UploadRecord { headers, scheme }.encode();
+        let annex = Annex::of(Tags::in_headers(&request.headers)?);
+        let record = UploadRecord { headers, scheme }.encode_with_annex(&annex);
         let bucket = permit(&request.extensions).bucket();
         let id = self.node.create_upload(bucket, &input.key, record).await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
@@ -114,7 +116,7 @@ impl Operations {
     ) -> Answer<ListPartsOutput> {
         let input = request.input;
         let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
-        let scheme = upload.record().await?.scheme;
+        let scheme = upload.record().await?.0.scheme;
         let limit = page_size(input.max_parts)?;
         let after = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PARTS.into()) as u16;
         let found = self.node.list_parts(&upload.bucket, upload.key, upload.id, after, limit + 1);

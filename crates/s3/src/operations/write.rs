@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use cairn_cluster::{ByteRange, ObjectInfo, Put};
+use cairn_cluster::{ByteRange, Object, ObjectInfo, Put};
 use futures::StreamExt;
 use hyper::HeaderMap;
 use hyper::header::ETAG;
@@ -17,8 +17,9 @@ use super::{Answer, Operations, permit, read, submission};
 use crate::checksum::{self, Algorithm, Checksum, checksum_fields};
 use crate::error::OrS3Error;
 use crate::guard::Permit;
-use crate::metadata::{ObjectRecord, PartRecord, Record, StoredHeaders};
+use crate::metadata::{Annex, ObjectRecord, PartRecord, Record, StoredHeaders};
 use crate::payload::{Digests, Payload, Verifier};
+use crate::tags::Tags;
 use crate::text;
 
 /// S3's limit on one put or part.
@@ -53,7 +54,8 @@ impl Operations {
         let ObjectRequest { permit, key, parts } = request;
         let mut contents = submission(&parts.extensions).open();
         let headers = mem::take(&mut contents.headers);
-        let stored = self.store_object(permit, &key, contents.payload(), headers).await?;
+        let tags = Tags::in_headers(&parts.headers)?;
+        let stored = self.store_object(permit, &key, contents.payload(), headers, tags).await?;
         let mut headers = stored.answer(()).headers;
         headers.insert(ETAG, text::etag_header(&stored.info.attributes));
         Ok(headers)
@@ -77,11 +79,8 @@ impl Operations {
         request: S3Request<CopyObjectInput>,
     ) -> Answer<CopyObjectOutput> {
         let input = &request.input;
-        let replaces_headers = match input.metadata_directive.as_ref().map(|it| it.as_str()) {
-            None | Some(MetadataDirective::COPY) => false,
-            Some(MetadataDirective::REPLACE) => true,
-            Some(_) => return Err(s3_error!(InvalidArgument, "the directive is COPY or REPLACE")),
-        };
+        let replaces_headers = replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))?;
+        let replaces_tags = replaces(input.tagging_directive.as_ref().map(|it| it.as_str()))?;
         let algorithm = input.checksum_algorithm.as_ref().map(|it| Algorithm::named(it.as_str()));
         let algorithm = algorithm.transpose()?;
         let is_onto_itself = locate(&input.copy_source)? == (&input.bucket, &input.key);
@@ -90,14 +89,21 @@ impl Operations {
         }
 
         let permit = permit(&request.extensions);
-        let (mut payload, source) =
-            self.source(permit, &input.copy_source, None, &request.headers).await?;
+        let (bucket, (_, key)) = (permit.source(), locate(&input.copy_source)?);
+        let (object, tags) = if replaces_tags {
+            let tags = Tags::in_headers(&request.headers)?;
+            (self.open(bucket, key, ByteRange::ALL, &request.headers).await?, tags)
+        } else {
+            self.open_with_tags(bucket, key, ByteRange::ALL, &request.headers).await?
+        };
+        let source = ObjectRecord::decode(&object.metadata)?;
+        let mut payload = self.copy_of(object, &request.headers)?;
         if let Some(algorithm) = algorithm.or(source.checksum.map(|it| it.algorithm)) {
             payload.compute(algorithm)?;
         }
         let sent = mem::take(&mut submission(&request.extensions).open().headers);
         let headers = if replaces_headers { sent } else { source.headers };
-        let stored = self.store_object(permit, &input.key, &mut payload, headers).await?;
+        let stored = self.store_object(permit, &input.key, &mut payload, headers, tags).await?;
 
         let (e_tag, last_modified) = (stored.etag(), stored.modified());
         let mut result = CopyObjectResult { e_tag, last_modified, ..Default::default() };
@@ -120,8 +126,14 @@ impl Operations {
             Some(_) => return Err(s3_error!(InvalidArgument, "write the range like bytes=0-99")),
         };
         let permit = permit(&request.extensions);
-        let (mut payload, _) =
-            self.source(permit, &input.copy_source, range, &request.headers).await?;
+        let (_, key) = locate(&input.copy_source)?;
+        let wanted = range.map_or(ByteRange::ALL, |(first, last)| ByteRange::Between(first, last));
+        let object = self.open(permit.source(), key, wanted, &request.headers).await?;
+        let size_bytes = object.info.size_bytes;
+        let mut payload = self.copy_of(object, &request.headers)?;
+        if range.is_some_and(|(_, last)| last >= size_bytes) {
+            return Err(s3_error!(InvalidRange, "the source has {size_bytes} bytes"));
+        }
         let stored = self.store_part(permit, &upload, input.part_number, &mut payload).await?;
 
         let (e_tag, last_modified) = (stored.etag(), stored.modified());
@@ -133,31 +145,18 @@ impl Operations {
         }))
     }
 
-    /// Opens what a copy reads: all of it, or from one offset to another, which is included.
-    async fn source(
-        &self,
-        permit: &Permit,
-        source: &CopySource,
-        range: Option<(u64, u64)>,
-        headers: &HeaderMap,
-    ) -> S3Result<(Payload, ObjectRecord)> {
-        let (_, key) = locate(source)?;
-        let wanted = range.map_or(ByteRange::ALL, |(first, last)| ByteRange::Between(first, last));
-        let object = self.open(permit.source(), key, wanted, headers).await?;
+    /// What was opened of a copy's source, if that meets the conditions in `headers`.
+    fn copy_of(&self, object: Object, headers: &HeaderMap) -> S3Result<Payload> {
         if conditions::ON_SOURCE.judge(headers, &object.info.attributes) != Verdict::Met {
             return Err(s3_error!(PreconditionFailed, "the source does not meet the conditions"));
         }
-        if range.is_some_and(|(_, last)| last >= object.info.size_bytes) {
-            return Err(s3_error!(InvalidRange, "the source has {} bytes", object.info.size_bytes));
-        }
         let size_bytes = object.range.end - object.range.start;
-        let payload = Payload::new(
+        Ok(Payload::new(
             read::pieces(object.body).boxed(),
             Verifier::new(size_bytes),
             self.budget.reserve_window(size_bytes)?,
             self.config.stall_timeout(),
-        );
-        Ok((payload, ObjectRecord::decode(&object.metadata)?))
+        ))
     }
 
     async fn store_object(
@@ -166,10 +165,12 @@ impl Operations {
         key: &str,
         payload: &mut Payload,
         headers: StoredHeaders,
+        tags: Tags,
     ) -> S3Result<Stored> {
         let put = self.node.put(permit.bucket(), key, allowed_size(payload)?);
         self.store(permit, put, payload, |digests| {
-            ObjectRecord { headers, checksum: digests.checksum.clone(), upload: None }.encode()
+            ObjectRecord { headers, checksum: digests.checksum.clone(), upload: None }
+                .encode_with_annex(&Annex::of(tags))
         })
         .await
     }
@@ -182,7 +183,7 @@ impl Operations {
         payload: &mut Payload,
     ) -> S3Result<Stored> {
         let (number, size_bytes) = (part_number(number)?, allowed_size(payload)?);
-        if let Some(scheme) = upload.record().await?.scheme {
+        if let Some(scheme) = upload.record().await?.0.scheme {
             payload.compute(scheme.algorithm)?;
         }
         let put = self.node.put_part(&upload.bucket, upload.key, upload.id, number, size_bytes);
@@ -211,6 +212,15 @@ impl Operations {
         let info = put.commit(digests.md5, record(&digests)).await.or_s3_error()?;
         self.metrics.received_bytes.inc_by(info.size_bytes);
         Ok(Stored { info, checksum: digests.checksum })
+    }
+}
+
+/// Whether a copy's directive asks for what was sent, rather than for what the source has.
+fn replaces(directive: Option<&str>) -> S3Result<bool> {
+    match directive {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(_) => Err(s3_error!(InvalidArgument, "a directive is COPY or REPLACE")),
     }
 }
 

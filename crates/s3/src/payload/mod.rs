@@ -1,6 +1,7 @@
 //! A body on its way in: read with a deadline, and hashed where that delays nobody else.
 
 mod chunked;
+pub mod form;
 mod verifier;
 
 use std::num::NonZero;
@@ -38,7 +39,7 @@ static HASHING_THREADS: LazyLock<Semaphore> =
 
 /// The bytes of an object or a part, which must not be committed unless [`Self::finish`] succeeds.
 pub struct Payload {
-    source: BoxStream<'static, S3Result<Bytes>>,
+    source: Source,
     is_read: bool,
     /// What has come and is not yet in `batch`.
     piece: Bytes,
@@ -52,12 +53,26 @@ pub struct Payload {
     _memory: Reservation,
 }
 
+/// Bytes as they come.
+pub type Source = BoxStream<'static, S3Result<Bytes>>;
+
+/// Those of a request's body.
+pub fn source_of(body: Incoming) -> Source {
+    let cut_short = |_| s3_error!(IncompleteBody, "the connection ended before the body did");
+    body.into_data_stream().map_err(cut_short).boxed()
+}
+
+/// The answer to a client that stopped sending.
+pub fn stalled() -> S3Error {
+    s3_error!(RequestTimeout, "the body stopped coming; send it again")
+}
+
 type Hashed = (Box<Verifier>, S3Result<Vec<Bytes>>);
 
 impl Payload {
     /// Of the bytes that `source` brings.
     pub fn new(
-        source: BoxStream<'static, S3Result<Bytes>>,
+        source: Source,
         verifier: Box<Verifier>,
         memory: Reservation,
         stall_timeout: Duration,
@@ -83,9 +98,7 @@ impl Payload {
         memory: Reservation,
         stall_timeout: Duration,
     ) -> Self {
-        let cut_short = |_| s3_error!(IncompleteBody, "the connection ended before the body did");
-        let source = body.into_data_stream().map_err(cut_short).boxed();
-        Self::new(source, verifier, memory, stall_timeout)
+        Self::new(source_of(body), verifier, memory, stall_timeout)
     }
 
     /// The declared length.
@@ -159,8 +172,7 @@ impl Payload {
                 continue;
             }
             let next = timeout_at(progressed + self.stall_timeout, self.source.try_next());
-            let stalled = |_| s3_error!(RequestTimeout, "the body stopped coming; send it again");
-            let piece = next.await.map_err(stalled)??;
+            let piece = next.await.map_err(|_| stalled())??;
             (self.is_read, self.piece) = (piece.is_none(), piece.unwrap_or_default());
             progress_bytes += self.piece.len();
             if progress_bytes >= PROGRESS_BYTES {

@@ -97,7 +97,8 @@ impl Client {
         let Upload { name, id, value, parts, .. } = upload;
         let complete = self.ask(async move |client, node| {
             let (bucket, etag) = (&client.world.bucket, value.etag());
-            let commit = node.complete_upload(bucket, &name, id, &parts, etag, value.metadata());
+            let commit =
+                node.complete_upload(bucket, &name, id, &parts, etag, |_| value.metadata());
             client.write(&name, value, commit).await
         });
         complete.await.inspect(|_| trace::count("acknowledged multipart uploads"))

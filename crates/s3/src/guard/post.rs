@@ -1,0 +1,221 @@
+//! Admitting a browser's upload. Its signature is of a policy, and the policy limits its fields.
+//!
+//! What is admitted is turned into a put, and is then held to all that a put is.
+
+use std::sync::Arc;
+
+use cairn_map::AccessKey;
+use futures::{StreamExt, stream};
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::{HeaderMap, Request};
+use s3s::dto::Tagging;
+use s3s::header::{X_AMZ_ACL, X_AMZ_TAGGING};
+use s3s::post_policy::{PostPolicy, PostPolicyCondition as Condition};
+use s3s::xml::{Deserialize, Deserializer};
+use s3s::{Body, HttpRequest, S3Result, s3_error};
+use time::OffsetDateTime;
+
+use super::operation::{PUT, is_extension};
+use super::permit::{self, Application};
+use super::query::Query;
+use super::{Guard, Head, MAX_SKEW_S, MAX_VALIDITY_S, Operation, Permit, Submission, sigv2, sigv4};
+use crate::metadata::{STANDARD_HEADERS, StoredHeaders};
+use crate::payload::form::{Boundary, Fields, Form, Rest};
+use crate::payload::{self, Payload, Verifier};
+use crate::tags::Tags;
+use crate::text;
+
+/// A form up to this long is read whole, and so may have fields after its file.
+const MAX_SHORT_BYTES: u64 = 16 << 20;
+
+/// The fields that a policy cannot or need not mention.
+const UNLIMITED: [&str; 4] = ["policy", "x-amz-signature", "signature", "awsaccesskeyid"];
+
+/// What a form wants for an answer. It goes in the request's extensions.
+#[derive(Clone)]
+pub struct Success {
+    pub redirect: Option<HeaderValue>,
+    pub status: Option<String>,
+}
+
+impl Guard {
+    /// Reads a form as far as its file, and gives a put of that file.
+    pub(super) async fn admit_form(
+        &self,
+        head: Head,
+        operation: &'static Operation,
+        body: Incoming,
+    ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
+        let bucket = &head.bucket().to_owned();
+        let Head { mut parts, query, .. } = head;
+        operation.check(&query, &parts.headers)?;
+        if parts.headers.contains_key(AUTHORIZATION) {
+            return Err(s3_error!(InvalidArgument, "a form is signed in its fields"));
+        }
+        let boundary = Boundary::in_content_type(
+            text::header(&parts.headers, CONTENT_TYPE).unwrap_or_default(),
+        )?;
+        let size_bytes = body.size_hint().exact().ok_or_else(|| s3_error!(MissingContentLength))?;
+        let form = Form::read(payload::source_of(body), size_bytes, boundary);
+        let form = tokio::time::timeout(self.config.stall_timeout(), form).await;
+        let Form { mut fields, filename, rest } = form.map_err(|_| payload::stalled())??;
+
+        let (signer, policy) = self.authenticate_form(&fields).await?;
+        fields.retain(|name, _| {
+            !UNLIMITED.contains(&name.as_str()) && !name.starts_with("x-ignore-")
+        });
+        if let Some(key) = fields.get_mut("key") {
+            *key = key.replace("${filename}", &filename);
+        }
+        if fields.insert("bucket".into(), bucket.into()).is_some_and(|named| named != *bucket) {
+            return Err(s3_error!(InvalidArgument, "the form and the URL name different buckets"));
+        }
+        check_fields(&policy, &fields)?;
+        let application =
+            Application { key: Some(signer), need: operation.need, bucket, source: None };
+        let permit = application.decide(&self.node).await?;
+
+        let key = fields.remove("key").filter(|key| !key.is_empty());
+        let key = key.ok_or_else(|| s3_error!(InvalidArgument, "the form needs a key"))?;
+        let uri = format!("/{bucket}/{}", text::encode_path(key.as_bytes()));
+        parts.uri = uri.parse().map_err(|_| s3_error!(KeyTooLongError))?;
+        parts.extensions.insert(Success::take(&mut fields));
+        parts.headers = into_headers(fields)?;
+        PUT.check(&Query::default(), &parts.headers)?;
+        let stored = StoredHeaders::take(&mut parts.headers)?;
+        let payload = self.read_file(rest, &parts.headers).await?;
+        check_size(&policy, payload.size_bytes())?;
+        parts.extensions.insert(Submission::new(stored, Some(payload)));
+        Ok((operation, permit, Request::from_parts(parts, Body::empty())))
+    }
+
+    async fn authenticate_form(&self, fields: &Fields) -> S3Result<(Arc<AccessKey>, PostPolicy)> {
+        let field = |name| fields.get(name).map(String::as_str).ok_or_else(permit::unsigned);
+        let policy = field("policy")?;
+        let key = if let Ok(signature) = field("x-amz-signature") {
+            let claim = sigv4::PolicyClaim::new(
+                [field("x-amz-algorithm")?, field("x-amz-credential")?, field("x-amz-date")?],
+                &self.config.region,
+            )?;
+            let key = self.key(claim.access_key).await?;
+            claim.verify(policy, signature, &key.secret).map(|()| key)?
+        } else if self.config.presigned_v2 {
+            let key = self.key(field("awsaccesskeyid")?).await?;
+            sigv2::verify(policy.as_bytes(), field("signature")?, &key.secret).map(|()| key)?
+        } else {
+            return Err(s3_error!(InvalidRequest, "sign the form with Signature Version 4"));
+        };
+        let policy = PostPolicy::from_base64(policy)
+            .map_err(|error| s3_error!(InvalidPolicyDocument, "{error}"))?;
+        let left = OffsetDateTime::from(policy.expiration.clone()) - OffsetDateTime::now_utc();
+        if left.is_negative() {
+            return Err(s3_error!(AccessDenied, "the policy has expired"));
+        } else if left.whole_seconds() > MAX_VALIDITY_S + MAX_SKEW_S {
+            return Err(s3_error!(InvalidPolicyDocument, "a policy may last a week at most"));
+        }
+        Ok((key, policy))
+    }
+
+    async fn read_file(&self, rest: Rest, headers: &HeaderMap) -> S3Result<Payload> {
+        let (stall_timeout, rest_bytes) = (self.config.stall_timeout(), rest.size_bytes);
+        let ((source, size_bytes), memory) = if rest_bytes <= MAX_SHORT_BYTES {
+            let (verifier, memory) = (Verifier::new(rest_bytes), self.budget.reserve(rest_bytes)?);
+            let whole =
+                Payload::new(rest.source, verifier, memory, stall_timeout).collect().await?;
+            let file = rest.boundary.file_in(&whole)?;
+            let size_bytes = file.len() as u64;
+            ((stream::iter([Ok(file)]).boxed(), size_bytes), self.budget.reserve(rest_bytes)?)
+        } else {
+            (rest.into_last_file()?, self.budget.reserve_window(rest_bytes)?)
+        };
+        let verifier =
+            Verifier::for_request(headers, Some(size_bytes), None)?.with_checksum(headers)?;
+        Ok(Payload::new(source, verifier, memory, stall_timeout))
+    }
+}
+
+impl Success {
+    /// As in S3, a place that cannot be redirected to is passed over.
+    fn take(fields: &mut Fields) -> Self {
+        let places = ["success_action_redirect", "redirect"].map(|name| fields.remove(name));
+        let is_url =
+            |place: &String| ["http://", "https://"].iter().any(|it| place.starts_with(it));
+        let redirect = places.into_iter().flatten().find(is_url).and_then(|it| it.try_into().ok());
+        Self { redirect, status: fields.remove("success_action_status") }
+    }
+}
+
+/// Every condition must hold, and every field must have one: the bucket too.
+fn check_fields(policy: &PostPolicy, fields: &Fields) -> S3Result<()> {
+    let sent = |name: &str| fields.get(name).map_or("", String::as_str);
+    let mut limited = Vec::new();
+    for condition in &policy.conditions {
+        let (field, holds) = match condition {
+            Condition::Eq { field, value } => (field, sent(field) == value),
+            // A browser goes by the last of several, so `image/png, text/html` must not pass.
+            Condition::StartsWith { field, prefix } if field == "content-type" => (
+                field,
+                sent(field).starts_with(prefix)
+                    && (prefix.contains(',')
+                        || sent(field).split(',').all(|it| it.trim().starts_with(prefix))),
+            ),
+            Condition::StartsWith { field, prefix } => (field, sent(field).starts_with(prefix)),
+            Condition::ContentLengthRange { .. } => continue,
+        };
+        if !holds {
+            return Err(s3_error!(
+                AccessDenied,
+                "the field {field:?} is not as the policy demands"
+            ));
+        }
+        limited.push(field);
+    }
+    match fields.keys().find(|name| !limited.contains(name)) {
+        Some(name) => {
+            Err(s3_error!(AccessDenied, "the policy does not mention the field {name:?}"))
+        }
+        None => Ok(()),
+    }
+}
+
+fn check_size(policy: &PostPolicy, size_bytes: u64) -> S3Result<()> {
+    policy.conditions.iter().try_for_each(|condition| match *condition {
+        Condition::ContentLengthRange { min, .. } if size_bytes < min => {
+            Err(s3_error!(EntityTooSmall, "the policy demands at least {min} bytes"))
+        }
+        Condition::ContentLengthRange { max, .. } if size_bytes > max => {
+            Err(s3_error!(EntityTooLarge, "the policy allows at most {max} bytes"))
+        }
+        _ => Ok(()),
+    })
+}
+
+/// The headers of a put that asks for the same. Fields that mean nothing to S3 are the page's own.
+fn into_headers(fields: Fields) -> S3Result<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    for (field, value) in fields {
+        let invalid = || s3_error!(InvalidArgument, "the field {field:?} is malformed");
+        let (name, value) = match field.as_str() {
+            "x-amz-algorithm" | "x-amz-credential" | "x-amz-date" => continue,
+            "acl" => (X_AMZ_ACL, value),
+            "tagging" => (X_AMZ_TAGGING, tags_in(&value)?.to_query()),
+            name if is_extension(name)
+                || name.starts_with("if-")
+                || name == "content-md5"
+                || STANDARD_HEADERS.iter().any(|standard| standard == name) =>
+            {
+                (HeaderName::try_from(name).map_err(|_| invalid())?, value)
+            }
+            _ => continue,
+        };
+        headers.insert(name, value.try_into().map_err(|_| invalid())?);
+    }
+    Ok(headers)
+}
+
+fn tags_in(xml: &str) -> S3Result<Tags> {
+    super::refuse_cdata(xml.as_bytes())?;
+    let tagging = Tagging::deserialize(&mut Deserializer::new(xml.as_bytes()));
+    Tags::from_set(tagging.map_err(|_| s3_error!(MalformedXML, "the tags are malformed"))?.tag_set)
+}

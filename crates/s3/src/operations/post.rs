@@ -1,0 +1,45 @@
+//! Answering a browser's upload, which the guard has made into a put.
+
+use hyper::StatusCode;
+use hyper::header::{ETAG, LOCATION};
+use s3s::{Body, HttpResponse, S3Result};
+
+use super::Operations;
+use super::direct::{ObjectRequest, xml_answer};
+use crate::guard::Success;
+use crate::text::{self, encode_component, encode_path};
+
+impl Operations {
+    pub(super) async fn post_object(&self, request: ObjectRequest<'_>) -> S3Result<HttpResponse> {
+        let (bucket, key) = (&request.permit.bucket().name, &*request.key.clone());
+        let success: &Success = request.parts.extensions.get().expect("the guard read a form");
+        let headers = self.put_object(request).await?;
+        let etag = text::header(&headers, ETAG).unwrap_or_default();
+        let mut location = format!("/{bucket}/{}", encode_path(key.as_bytes()));
+
+        let mut response = HttpResponse::new(Body::empty());
+        *response.status_mut() = match (&success.redirect, success.status.as_deref()) {
+            (Some(place), _) => {
+                let place = String::from_utf8_lossy(place.as_bytes());
+                let (page, fragment) = place.split_at(place.find('#').unwrap_or(place.len()));
+                let joint = if page.contains('?') { '&' } else { '?' };
+                let [key, etag] = [key, etag].map(encode_component);
+                location = format!("{page}{joint}bucket={bucket}&key={key}&etag={etag}{fragment}");
+                StatusCode::SEE_OTHER
+            }
+            (None, Some("200")) => StatusCode::OK,
+            (None, Some("201")) => {
+                let fields =
+                    [("Location", &*location), ("Bucket", bucket), ("Key", key), ("ETag", etag)];
+                response = xml_answer("PostResponse", |xml| {
+                    fields.into_iter().try_for_each(|(name, text)| xml.content(name, text))
+                });
+                StatusCode::CREATED
+            }
+            (None, _) => StatusCode::NO_CONTENT,
+        };
+        response.headers_mut().extend(headers);
+        response.headers_mut().insert(LOCATION, text::header_value(location));
+        Ok(response)
+    }
+}

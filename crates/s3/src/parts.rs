@@ -1,0 +1,70 @@
+//! What an object remembers of the parts that it was uploaded in.
+
+use std::ops::Range;
+
+use s3s::{S3Result, s3_error};
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::Checksum;
+
+/// The checksums of more parts might not fit beside an object.
+const MAX_CHECKSUMS: usize = 1000;
+
+/// As it is stored. Every get of the object reads it from the disk, so it is kept short.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The sizes of the last parts. All before them are as long as the first of these.
+    last_sizes: Vec<u64>,
+    checksums: Vec<Checksum>,
+}
+
+/// One part of an object.
+#[derive(Debug, PartialEq)]
+pub struct Part {
+    pub span: Range<u64>,
+    pub checksum: Option<Checksum>,
+}
+
+impl Layout {
+    /// Of parts with these sizes, and with a checksum each or none.
+    pub fn new(mut sizes: Vec<u64>, mut checksums: Vec<Checksum>) -> Self {
+        let alike = sizes.windows(2).take_while(|pair| pair[0] == pair[1]).count();
+        if checksums.len() > MAX_CHECKSUMS {
+            checksums.clear();
+        }
+        Self { last_sizes: sizes.split_off(alike), checksums }
+    }
+
+    /// The parts in order, given how many the object's ETag says that there are.
+    pub fn parts(self, count: u16) -> S3Result<impl Iterator<Item = Part>> {
+        let &first = self.last_sizes.first().ok_or_else(|| {
+            s3_error!(NotImplemented, "this object is from before the sizes of parts were kept")
+        })?;
+        let alike = usize::from(count).saturating_sub(self.last_sizes.len());
+        let sizes = std::iter::repeat_n(first, alike).chain(self.last_sizes);
+        let (mut checksums, mut end) = (self.checksums.into_iter(), 0);
+        Ok(sizes.map(move |size_bytes| {
+            end += size_bytes;
+            Part { span: end - size_bytes..end, checksum: checksums.next() }
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn parts_lie_end_to_end_with_the_sizes_that_they_had(
+            sizes in prop::collection::vec(0..3u64, 1..6),
+        ) {
+            let parts = Layout::new(sizes.clone(), Vec::new()).parts(sizes.len() as u16).unwrap();
+            let start = |index: usize| sizes[..index].iter().sum();
+            let expected = (0..sizes.len()).map(|index| start(index)..start(index + 1));
+            prop_assert!(parts.map(|part| part.span).eq(expected));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! An object's tags, and S3's rules for them.
+
+use std::collections::BTreeMap;
+
+use hyper::HeaderMap;
+use s3s::dto::Tag;
+use s3s::header::X_AMZ_TAGGING;
+use s3s::{S3Result, s3_error};
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::Record;
+use crate::text::encode_component;
+
+const MAX_TAGS: usize = 10;
+
+/// S3 counts them in UTF-16.
+const MAX_KEY_UNITS: usize = 128;
+const MAX_VALUE_UNITS: usize = 256;
+
+/// Keys and values that obey the rules.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tags(BTreeMap<String, String>);
+
+impl Record for Tags {}
+
+impl Tags {
+    /// Those in `x-amz-tagging`, where they are written like a query.
+    pub fn in_headers(headers: &HeaderMap) -> S3Result<Self> {
+        let values = headers.get_all(X_AMZ_TAGGING).into_iter();
+        Self::new(values.flat_map(|value| form_urlencoded::parse(value.as_bytes()).into_owned()))
+    }
+
+    /// Those that came in XML.
+    pub fn from_set(set: Vec<Tag>) -> S3Result<Self> {
+        let pairs: Option<Vec<_>> = set.into_iter().map(|tag| tag.key.zip(tag.value)).collect();
+        Self::new(pairs.ok_or_else(|| s3_error!(MalformedXML, "a tag needs a Key and a Value"))?)
+    }
+
+    fn new(pairs: impl IntoIterator<Item = (String, String)>) -> S3Result<Self> {
+        let mut tags = BTreeMap::new();
+        for (key, value) in pairs {
+            if key.is_empty() || key.starts_with("aws:") || !is_allowed(&key, MAX_KEY_UNITS) {
+                return Err(s3_error!(
+                    InvalidTag,
+                    "a tag's key has 1 to {MAX_KEY_UNITS} characters, and does not start with aws:"
+                ));
+            } else if !is_allowed(&value, MAX_VALUE_UNITS) {
+                return Err(s3_error!(
+                    InvalidTag,
+                    "a tag's value has up to {MAX_VALUE_UNITS} characters"
+                ));
+            } else if tags.insert(key, value).is_some() {
+                return Err(s3_error!(InvalidTag, "two tags have the same key"));
+            } else if tags.len() > MAX_TAGS {
+                return Err(s3_error!(InvalidTag, "an object has at most {MAX_TAGS} tags"));
+            }
+        }
+        Ok(Self(tags))
+    }
+
+    /// For an answer in XML.
+    pub fn into_set(self) -> Vec<Tag> {
+        self.0.into_iter().map(|(key, value)| Tag { key: Some(key), value: Some(value) }).collect()
+    }
+
+    /// As `x-amz-tagging` has them.
+    pub fn to_query(&self) -> String {
+        let pair = |(key, value): (&String, &String)| {
+            [key, value].map(|it| encode_component(it).into_owned()).join("=")
+        };
+        self.0.iter().map(pair).collect::<Vec<_>>().join("&")
+    }
+}
+
+/// XML could not carry a control character back.
+fn is_allowed(text: &str, max_units: usize) -> bool {
+    text.encode_utf16().count() <= max_units && !text.contains(char::is_control)
+}
