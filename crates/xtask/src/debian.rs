@@ -4,7 +4,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{run, succeeds};
+use crate::{run, succeeds, take_turn};
 
 /// A package, and a command that succeeds once it is installed.
 struct Package {
@@ -18,6 +18,8 @@ const PACKAGES: &[Package] = &[
     Package { name: "prometheus", probe: "promtool --version" },
     Package { name: "nftables", probe: "nft --version" },
     Package { name: "iproute2", probe: "ip -Version" },
+    Package { name: "rclone", probe: "rclone version" },
+    Package { name: "restic", probe: "restic version" },
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },
 ];
 
@@ -34,6 +36,8 @@ pub fn search_path() -> String {
 
 /// Installs whichever of the packages are missing, through `sudo` unless we are root.
 pub fn install() -> Result<()> {
+    // Tests run side by side, and a second `apt-get` would fail.
+    let _turn = take_turn("debian")?;
     let missing = missing();
     if missing.is_empty() {
         return Ok(());

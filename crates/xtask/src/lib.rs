@@ -5,7 +5,9 @@
 
 pub mod debian;
 pub mod python;
+pub mod sdk;
 
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -31,6 +33,39 @@ pub fn run(command: &mut Command) -> Result<()> {
     let status = command.status().with_context(|| format!("could not start `{line}`"))?;
     ensure!(status.success(), "`{line}` failed ({status})");
     Ok(())
+}
+
+/// A folder under `target/` that `install` has filled. It is made afresh if `version` has changed.
+fn install_once(
+    name: &str,
+    version: &str,
+    install: impl FnOnce(&Path) -> Result<()>,
+) -> Result<PathBuf> {
+    // Tests run side by side, and any of them may be the first to ask.
+    let _turn = take_turn(name)?;
+    let home = clients().join(name);
+    let stamp = home.join("installed");
+    if fs::read_to_string(&stamp).ok().as_deref() != Some(version) {
+        if home.exists() {
+            fs::remove_dir_all(&home)?;
+        }
+        fs::create_dir(&home)?;
+        install(&home).with_context(|| format!("installing {name}"))?;
+        fs::write(stamp, version)?;
+    }
+    Ok(home)
+}
+
+fn clients() -> PathBuf {
+    repository().join("target/clients")
+}
+
+/// Waits for any other process that is installing `name`. Dropping the file lets the next one in.
+fn take_turn(name: &str) -> Result<File> {
+    fs::create_dir_all(clients())?;
+    let lock = File::create(clients().join(name).with_extension("lock"))?;
+    lock.lock()?;
+    Ok(lock)
 }
 
 /// Whether a command can be started and succeeds. Its output is dropped.

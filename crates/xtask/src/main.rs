@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use cairn_xtask::python::Client;
-use cairn_xtask::{cargo, debian, run};
+use cairn_xtask::{cargo, debian, run, sdk};
 use clap::Parser;
 
 /// The project's chores.
@@ -21,7 +21,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
-    /// Only installs: etcd, Chromium, promtool and others from Debian; the S3 clients from PyPI.
+    /// Only installs: etcd, Chromium, promtool and the S3 clients.
     Tools,
     /// Measures Cairn against its targets for speed, and says which are met.
     Bench(bench::Bench),
@@ -40,7 +40,7 @@ enum Task {
 
 fn main() -> Result<()> {
     match Task::parse() {
-        Task::Test { arguments } => install_tools().and_then(|()| test(&arguments)),
+        Task::Test { arguments } => test(&arguments),
         Task::Tools => install_tools(),
         Task::Bench(bench) => bench.run(),
         Task::Compare(compare) => compare.run(),
@@ -49,15 +49,35 @@ fn main() -> Result<()> {
 }
 
 fn install_tools() -> Result<()> {
+    side_by_side(&[&|| sdk::s3s_e2e().map(drop), &install_packages])
+}
+
+fn install_packages() -> Result<()> {
     debian::install()?;
-    Client::Playwright.programs()?;
-    run(Command::new(Client::AwsCli.upgrade()?.join("aws")).arg("--version"))?;
-    let show_version = "import boto3; print('boto3', boto3.__version__)";
-    run(Command::new(Client::Boto3.upgrade()?.join("python")).args(["-c", show_version]))
+    let show_boto3 = || {
+        let show_version = "import boto3; print('boto3', boto3.__version__)";
+        run(Command::new(Client::Boto3.upgrade()?.join("python")).args(["-c", show_version]))
+    };
+    side_by_side(&[
+        &show_boto3,
+        &|| run(Command::new(Client::AwsCli.upgrade()?.join("aws")).arg("--version")),
+        &|| Client::Playwright.programs().map(drop),
+        &|| Client::S3cmd.programs().map(drop),
+        &|| sdk::javascript().map(drop),
+    ])
+}
+
+fn side_by_side(jobs: &[&(dyn Fn() -> Result<()> + Sync)]) -> Result<()> {
+    std::thread::scope(|scope| {
+        let running: Vec<_> = jobs.iter().map(|job| scope.spawn(job)).collect();
+        running.into_iter().try_for_each(|job| job.join().expect("a job does not panic"))
+    })
 }
 
 fn test(arguments: &[String]) -> Result<()> {
-    run(cargo().args(["test", "--workspace", "--no-fail-fast"]).args(arguments))
+    let test = |option| run(cargo().args(["test", "--workspace", option]).args(arguments));
+    side_by_side(&[&install_tools, &|| test("--no-run")])?;
+    test("--no-fail-fast")
 }
 
 fn soak(duration: &str, seed: Option<u64>) -> Result<()> {

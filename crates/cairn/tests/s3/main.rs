@@ -5,11 +5,13 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+use std::ffi::OsString;
 use std::io::Write;
 use std::process::Command;
 
 use cairn::{AdminClient, Manifest};
 use cairn_xtask::python::Client;
+use cairn_xtask::{debian, sdk};
 use harness::{Cluster, cairn, succeeded};
 
 /// Small, so that it cannot hide the growth that some tests measure.
@@ -21,12 +23,18 @@ fn cluster(options: &[&str]) -> Cluster {
 
 /// Runs a module, class or method with `unittest`.
 fn run(tests: &str, cluster: &Cluster) {
+    run_with(tests, cluster, &[]);
+}
+
+/// The same, with variables that say where other clients are.
+fn run_with(tests: &str, cluster: &Cluster, variables: &[(&str, OsString)]) {
     // The clients must have their default settings, whatever this machine's user has chosen.
     let home = tempfile::tempdir().unwrap();
     let output = Command::new(Client::Boto3.programs().unwrap().join("python"))
         .args(["-B", "-X", "utf8", "-m", "unittest", "--verbose", tests])
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"))
         .env_clear()
+        .envs(variables.iter().cloned())
         .env("HOME", home.path())
         .env("LANG", "C.UTF-8")
         .env("CAIRN_CLUSTER", cluster.manifest_path())
@@ -51,6 +59,27 @@ fn boto3_can_upload_in_parts() {
 }
 
 #[test]
+fn objects_can_be_tagged() {
+    run("tags", &cluster(&[]));
+}
+
+#[test]
+fn a_page_of_another_site_can_use_a_bucket_and_upload_from_a_form() {
+    run("browsers", &cluster(&[]));
+}
+
+#[test]
+fn a_client_hears_from_a_long_copy_before_it_ends() {
+    for test in [
+        "its_answer_begins_early_and_ends_with_the_result",
+        "a_client_notices_that_it_failed_after_all",
+    ] {
+        let cluster = cluster(&["--set", "s3.stall_timeout_s=4"]);
+        run(&format!("long_copy.LongCopy.test_{test}"), &cluster);
+    }
+}
+
+#[test]
 fn the_aws_cli_works() {
     run("with_aws_cli", &cluster(&[]));
 }
@@ -68,6 +97,32 @@ fn both_clients_and_our_own_commands_work_over_tls() {
     let Manifest { nodes, admin_token, .. } = &cluster.manifest;
     let refusal = AdminClient::new(&nodes[0].admin, admin_token, None).status().unwrap_err();
     assert!(refusal.to_string().contains("UnknownIssuer"), "{refusal}");
+}
+
+#[test]
+fn rclone_and_restic_work() {
+    debian::install().unwrap();
+    let cluster = cluster(&["--disks", "1", "--disk-size", "768MiB"]);
+    run_with("other_clients.FromDebian", &cluster, &[("PATH", debian::search_path().into())]);
+}
+
+#[test]
+fn s3cmd_works() {
+    let path = ("PATH", Client::S3cmd.programs().unwrap().into());
+    run_with("other_clients.S3cmd", &cluster(&[]), &[path]);
+}
+
+#[test]
+fn the_javascript_sdk_works() {
+    let path = ("PATH", Client::Node.programs().unwrap().into());
+    let modules = ("NODE_PATH", sdk::javascript().unwrap().into());
+    run_with("other_clients.JavaScript", &cluster(&[]), &[path, modules]);
+}
+
+#[test]
+fn s3s_e2e_passes_but_for_session_tokens() {
+    let path = ("PATH", sdk::s3s_e2e().unwrap().into());
+    run_with("other_clients.Conformance", &cluster(&[]), &[path]);
 }
 
 #[test]
