@@ -172,6 +172,9 @@ impl Machine {
         if self.life().is_some() {
             trace::count(Counters::CRASHES);
         }
+        if self.replicas().iter().any(|replica| replica.store.stats().seeks) {
+            trace::count("crashes with requests in order");
+        }
         self.end(crash);
     }
 

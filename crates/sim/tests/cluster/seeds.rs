@@ -43,6 +43,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "acknowledgements checked against the disks",
         "an operator had to accept survivors",
         "behind_waits",
+        "crashes with requests in order",
         "disk-failed",
         "entry-forgotten",
         "fetched_parts",
