@@ -38,6 +38,7 @@ events! {
     Scrub "scrubs" "Scrubs that have read a whole disk",
     Void "voided_strays" "Failed puts whose only copy rotted, replaced by the value before",
     Overload "overloads" "Requests refused for lack of memory or a full disk queue",
+    CopiedByte "copied_bytes" "Bytes of objects that rounds have brought to this node's disks",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
 }
 
@@ -45,6 +46,10 @@ events! {
 pub(crate) struct Counters([AtomicU64; EVENTS.len()]);
 
 impl Counters {
+    pub fn add(&self, event: Event, count: u64) {
+        self.0[event as usize].fetch_add(count, Relaxed);
+    }
+
     pub fn read(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
         EVENTS.iter().zip(&self.0).map(|(&(name, help), count)| (name, help, count.load(Relaxed)))
     }

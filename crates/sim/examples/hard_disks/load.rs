@@ -142,6 +142,10 @@ impl Load {
         let latencies = &mut *self.latencies.borrow_mut();
         let class = if size_bytes > MIB { &mut latencies.large_puts } else { &mut latencies.puts };
         class.push(executor::now() - began);
+        if size_bytes <= MIB {
+            latencies.by_second.entry(began.as_secs()).or_default()[1]
+                .push(executor::now() - began);
+        }
         done
     }
 
@@ -167,6 +171,7 @@ impl Load {
             Some(Some((first_byte, bytes))) => {
                 let mut latencies = self.latencies.borrow_mut();
                 latencies.first_bytes.push(first_byte);
+                latencies.by_second.entry(began.as_secs()).or_default()[0].push(first_byte);
                 latencies.large_gets.extend((bytes > MIB).then(|| executor::now() - began));
             }
             Some(None) => assert_ne!(self.key_at(rank), key, "missing, yet not deleted"),

@@ -44,6 +44,15 @@ struct Args {
     /// Kill the last node, which has no clients, as this phase begins. The first is 1
     #[arg(long, value_name = "PHASE")]
     kill_in: Option<usize>,
+    /// Pause it instead
+    #[arg(long, value_name = "PHASE")]
+    pause_in: Option<usize>,
+    /// Or make one of its disks 100 times slower
+    #[arg(long, value_name = "PHASE")]
+    slow_in: Option<usize>,
+    /// End any of those as this phase begins
+    #[arg(long, value_name = "PHASE")]
+    mend_in: Option<usize>,
     /// How long a silent disk is waited for before it is rebuilt
     #[arg(long, default_value_t = Upkeep::default().rebuild_after.as_secs())]
     rebuild_after_seconds: u64,
@@ -67,7 +76,7 @@ async fn run(args: Args) -> Result<(), Violation> {
     let random = &mut Random::seed_from_u64(args.seed);
     let sizes = load::first_sizes(&args.workload, random);
     let world = World::found(layout(&args, sizes.iter().sum())).await?;
-    let doors = args.nodes - u32::from(args.kill_in.is_some());
+    let doors = args.nodes - u32::from(args.kill_in.or(args.pause_in).or(args.slow_in).is_some());
     let load = Rc::new(Load::new(world.clone(), &args.workload, doors));
     load.fill(sizes).await;
     load.age(args.workload.objects * args.age_percent / 100, random).await;
@@ -76,12 +85,7 @@ async fn run(args: Args) -> Result<(), Violation> {
         println!("not whole: {trouble}");
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
-        if args.kill_in == Some(nth) {
-            let replicas = world.machine(NodeId(args.nodes)).replicas();
-            let lost_bytes = replicas.iter().map(|it| it.store.stats().live_bytes).sum();
-            world.machine(NodeId(args.nodes)).crash(Crash::Process);
-            executor::spawn(time_the_rebuild(world.clone(), lost_bytes));
-        }
+        strike(&args, &world, nth);
         let before = Reading::of(&world);
         let total_rate = f64::from(rate * args.nodes) * args.disks as f64;
         load.offer(total_rate, Duration::from_secs(seconds), random).await;
@@ -91,18 +95,44 @@ async fn run(args: Args) -> Result<(), Violation> {
     Ok(())
 }
 
+/// Begins or ends the fault, if phase `nth` is the one for that.
+fn strike(args: &Args, world: &Rc<World>, nth: usize) {
+    let (machine, now) = (world.machine(NodeId(args.nodes)), Some(nth));
+    if args.kill_in == now {
+        machine.crash(Crash::Process);
+        executor::spawn(time_the_rebuild(world.clone()));
+    } else if args.slow_in == now {
+        machine.drives()[0].set_slowdown(100);
+    } else if args.pause_in == now {
+        machine.life().expect("it runs").process.pause();
+    } else if args.mend_in == now {
+        machine.drives()[0].set_slowdown(1);
+        machine.life().inspect(|life| life.process.resume());
+        machine.start();
+    }
+}
+
 /// From the first move until the cluster is whole. It says nothing if the run ends before that.
-async fn time_the_rebuild(world: Rc<World>, lost_bytes: u64) {
-    let wait_for = async |condition: &dyn Fn() -> bool| {
-        while !condition() {
-            executor::sleep(Duration::from_millis(10)).await;
-        }
-        executor::now()
-    };
-    let began = wait_for(&|| world.map().moving().next().is_some()).await;
-    let took = wait_for(&|| world.trouble().is_none()).await - began;
-    let megabytes = lost_bytes as f64 / 1e6;
-    println!("rebuilt {megabytes:.0} MB in {took:.2?}: {:.0} MB/s", megabytes / took.as_secs_f64());
+async fn time_the_rebuild(world: Rc<World>) {
+    const STEP: Duration = Duration::from_millis(20);
+    while world.map().moving().next().is_none() {
+        executor::sleep(STEP).await;
+    }
+    let copied_mb = || Reading::of(&world).events["copied_bytes"] as f64 / 1e6;
+    let (before_mb, mut progress) = (copied_mb(), Vec::new());
+    while world.trouble().is_some() {
+        executor::sleep(STEP).await;
+        progress.push(copied_mb() - before_mb);
+    }
+    let all_mb = copied_mb() - before_mb;
+    let seconds_until =
+        |share| STEP.as_secs_f64() * progress.partition_point(|&mb| mb <= share * all_mb) as f64;
+    let (seconds, middle) = (seconds_until(1.0), seconds_until(0.9) - seconds_until(0.1));
+    let (rate, middle_rate) = (all_mb / seconds, 0.8 * all_mb / middle);
+    println!(
+        "rebuilt {all_mb:.0} MB in {seconds:.2} s: {rate:.0} MB/s, \
+         and {middle_rate:.0} without the first and last tenth"
+    );
 }
 
 fn layout(args: &Args, live_bytes: u64) -> Layout {

@@ -13,6 +13,8 @@ pub struct Latencies {
     pub large_gets: Vec<Duration>,
     pub large_puts: Vec<Duration>,
     pub failures: u64,
+    /// First bytes and puts again, by the second in which they were asked for.
+    pub by_second: BTreeMap<u64, [Vec<Duration>; 2]>,
 }
 
 /// The counters of the nodes that run, at one moment.
@@ -20,7 +22,7 @@ pub struct Reading {
     at: Duration,
     /// Each is a mean over the disks.
     rates: Vec<(&'static str, f64)>,
-    events: BTreeMap<&'static str, u64>,
+    pub events: BTreeMap<&'static str, u64>,
     state: String,
 }
 
@@ -67,8 +69,11 @@ impl Reading {
 }
 
 pub fn print(latencies: Latencies, before: &Reading, after: &Reading) {
-    let Latencies { first_bytes, puts, large_gets, large_puts, failures } = latencies;
-    println!("  p50/p99 ms: first byte {}, put {}", percentiles(first_bytes), percentiles(puts));
+    let Latencies { first_bytes, puts, large_gets, large_puts, failures, by_second } = latencies;
+    let p99s = |kind: usize| by_second.values().map(move |it| percentile(&it[kind], 99));
+    let [worst_get, worst_put] = [0, 1].map(|kind| p99s(kind).max().unwrap_or(0));
+    let (gets, puts) = (percentiles(first_bytes), percentiles(puts));
+    println!("  p50/p99 ms: first byte {gets}, put {puts}; worst second {worst_get}, {worst_put}");
     let (gets, puts) = (percentiles(large_gets), percentiles(large_puts));
     println!("  over 1 MiB: whole get {gets}, put {puts}; {failures} requests failed");
     let seconds = (after.at - before.at).as_secs_f64();
@@ -81,8 +86,12 @@ pub fn print(latencies: Latencies, before: &Reading, after: &Reading) {
     println!("  {}{}", after.state, events.collect::<String>());
 }
 
-fn percentiles(mut times: Vec<Duration>) -> String {
+fn percentiles(times: Vec<Duration>) -> String {
+    format!("{}/{}", percentile(&times, 50), percentile(&times, 99))
+}
+
+fn percentile(times: &[Duration], percent: usize) -> u128 {
+    let mut times = times.to_vec();
     times.sort_unstable();
-    let at = |percent| times.get(times.len() * percent / 100).map_or(0, Duration::as_millis);
-    format!("{}/{}", at(50), at(99))
+    times.get(times.len() * percent / 100).map_or(0, Duration::as_millis)
 }

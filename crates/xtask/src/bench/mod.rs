@@ -26,9 +26,12 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("archive", ssd::archive),
     ("large-object", ssd::large_object),
     ("idle", ssd::idle),
-    ("killed-node", tails::killed_node),
-    ("paused-node", tails::paused_node),
-    ("slow-disk", tails::slow_disk),
+    ("killed-node", |rig| tails::on_flash(rig, tails::killed_node)),
+    ("paused-node", |rig| tails::on_flash(rig, tails::paused_node)),
+    ("slow-disk", |rig| tails::on_flash(rig, tails::slow_disk)),
+    ("killed-node-hdd", |rig| tails::on_hard_disks(rig, tails::killed_node)),
+    ("paused-node-hdd", |rig| tails::on_hard_disks(rig, tails::paused_node)),
+    ("slow-disk-hdd", |rig| tails::on_hard_disks(rig, tails::slow_disk)),
     ("rebuild", tails::rebuild),
     ("overload", overload::on_flash),
     ("overload-hdd", overload::on_hard_disks),
@@ -61,7 +64,8 @@ struct Verdict {
 impl Verdict {
     fn at_least(what: &str, measured: f64, least: f64) -> Self {
         let target = format!("{what}: at least {least:.0}");
-        Self { target, measured: format!("{measured:.0}"), met: measured >= least }
+        let decimals = usize::from(least < 100.0);
+        Self { target, measured: format!("{measured:.decimals$}"), met: measured >= least }
     }
 
     fn at_most(what: &str, measured: f64, most: f64) -> Self {

@@ -52,6 +52,20 @@ impl Report {
         }
     }
 
+    /// What clients of the other nodes are promised of a run with a fault in it.
+    pub fn through_a_fault(&self) -> Vec<Verdict> {
+        let worst = |timing, what: &str, most| {
+            let figure = |name| self.figure(&format!("/latency_ms/{timing}/{name}"));
+            let what = format!("worst second's {what} p99, ms");
+            let mut verdict = Verdict::at_most(&what, figure("worst_second_p99"), most);
+            verdict.measured += &format!(" at {} s", figure("worst_second"));
+            verdict
+        };
+        let (gets, puts) =
+            (worst("get_first_byte", "get", 100.0), worst("small_put", "put", 500.0));
+        vec![self.no_failures(), gets, puts, self.within_limits()]
+    }
+
     fn seconds(&self, seconds: Range<usize>) -> impl Iterator<Item = &Value> {
         let all = self.0["measurements"]["seconds"].as_array().into_iter().flatten();
         all.take(seconds.end).skip(seconds.start)

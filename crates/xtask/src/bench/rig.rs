@@ -1,6 +1,7 @@
 //! What scenarios are made of: a fresh cluster on half of the cores, and load from the other half.
 
 use std::cell::Cell;
+use std::fs::File;
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
@@ -109,6 +110,24 @@ impl Cluster<'_> {
 
     pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
         Ok(kill_process(self.pid(node)?, signal)?)
+    }
+
+    /// Starts a node that was killed. `cairn dev` stops it along with the others.
+    pub fn restart(&self, node: usize) -> Result<()> {
+        let entry = &self.manifest["nodes"][node];
+        let command: Vec<String> = serde_json::from_value(entry["command"].clone())?;
+        let log = File::create(self.rig.dir.join("restarted.log"))?;
+        let mut start = pinned(&self.rig.server_cores, &command[0]);
+        let mut process = start.args(&command[1..]).stdout(log.try_clone()?).stderr(log).spawn()?;
+        std::thread::spawn(move || process.wait());
+        Ok(())
+    }
+
+    /// How many partitions have a seat on one of a node's disks.
+    pub fn partitions_on(&self, node: usize) -> Result<u64> {
+        let status = self.admin("status")?;
+        let disks = status["nodes"][node]["disks"].as_array().context("no disks in the status")?;
+        Ok(disks.iter().filter_map(|disk| disk["partitions"].as_u64()).sum())
     }
 
     /// The file of one of a node's disks.

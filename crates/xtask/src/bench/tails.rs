@@ -1,57 +1,70 @@
 //! The slowest requests while something fails, at half of peak, for clients of the other nodes.
 
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::process::Signal;
 
 use super::Verdict;
-use super::report::Report;
+use super::hard_disks::{Hall, PEAK};
 use super::rig::{Cluster, Rig};
 
 /// A fourth node gives a rebuild somewhere to go.
-const CLUSTER: &str = "--nodes 4 --disk-size 4GiB";
+const NODES: usize = 4;
+const VICTIM: usize = NODES - 1;
 const WORKLOAD: &str = "--workload thumbnails --objects 20000";
-const SURVIVORS: &str = "--nodes n1,n2,n3";
-const VICTIM: usize = 3;
 
-/// The run is this long before the fault, twice this with it, and as long again after it.
+/// The run is this long before the fault, and twice this with it and again after it.
 const CALM: Duration = Duration::from_secs(5);
 
 /// Each of six disks takes in some 250 MB, which at 10 MB/s is 25 s.
 const REBUILD_SECONDS: f64 = 30.0;
 
-pub fn killed_node(rig: &Rig) -> Result<Vec<Verdict>> {
-    through_fault(&rig.cluster(CLUSTER)?, |cluster| cluster.signal(VICTIM, Signal::KILL))
+/// Begins a fault, and ends it after a while.
+pub type Fault = fn(&Cluster) -> Result<()>;
+
+pub fn killed_node(cluster: &Cluster) -> Result<()> {
+    cluster.signal(VICTIM, Signal::KILL)?;
+    sleep(2 * CALM);
+    cluster.restart(VICTIM)
 }
 
-pub fn paused_node(rig: &Rig) -> Result<Vec<Verdict>> {
-    through_fault(&rig.cluster(CLUSTER)?, |cluster| {
-        cluster.signal(VICTIM, Signal::STOP)?;
-        std::thread::sleep(2 * CALM);
-        cluster.signal(VICTIM, Signal::CONT)
-    })
+pub fn paused_node(cluster: &Cluster) -> Result<()> {
+    cluster.signal(VICTIM, Signal::STOP)?;
+    sleep(2 * CALM);
+    cluster.signal(VICTIM, Signal::CONT)
 }
 
-pub fn slow_disk(rig: &Rig) -> Result<Vec<Verdict>> {
-    through_fault(&rig.cluster(&format!("{CLUSTER} --faults"))?, |cluster| {
-        let control = cluster.disk(VICTIM, 0)?.with_added_extension("faults");
-        std::fs::write(&control, r#"{"slowdown": 100}"#)?;
-        std::thread::sleep(2 * CALM);
-        Ok(std::fs::remove_file(control)?)
-    })
+pub fn slow_disk(cluster: &Cluster) -> Result<()> {
+    let control = cluster.disk(VICTIM, 0)?.with_added_extension("faults");
+    std::fs::write(&control, r#"{"slowdown": 100}"#)?;
+    sleep(2 * CALM);
+    Ok(std::fs::remove_file(control)?)
+}
+
+pub fn on_flash(rig: &Rig, fault: Fault) -> Result<Vec<Verdict>> {
+    through(&flash(rig, "--faults")?, fault)
+}
+
+pub fn on_hard_disks(rig: &Rig, fault: Fault) -> Result<Vec<Verdict>> {
+    let hall = Hall::start(rig, (NODES, 3), 10, "--faults")?;
+    let load = hall.offer(PEAK / 2, VICTIM, &format!("--warmup 10s {}", duration()))?;
+    sleep(CALM);
+    fault(&hall.cluster)?;
+    Ok(load.finish()?.through_a_fault())
 }
 
 /// A node is lost for good, and its disks are rebuilt on the others.
 pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
-    let cluster = rig.cluster(&format!("{CLUSTER} --set cluster.rebuild_after=2s"))?;
+    let cluster = flash(rig, "--set cluster.rebuild_after=2s")?;
     cluster.measure("--workload archive --objects 6000 --warmup 0s --duration 1s")?;
     let mut seconds = 0.0;
-    let mut verdicts = through_fault(&cluster, |cluster| {
+    let mut verdicts = through(&cluster, |cluster| {
         cluster.signal(VICTIM, Signal::KILL)?;
         let killed = Instant::now();
-        while seconds <= REBUILD_SECONDS && partitions_on_victim(cluster)? > 0 {
-            std::thread::sleep(Duration::from_secs(1));
+        while seconds <= REBUILD_SECONDS && cluster.partitions_on(VICTIM)? > 0 {
+            sleep(Duration::from_secs(1));
             seconds = killed.elapsed().as_secs_f64();
         }
         Ok(())
@@ -60,32 +73,19 @@ pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
     Ok(verdicts)
 }
 
-fn partitions_on_victim(cluster: &Cluster) -> Result<u64> {
-    let status = cluster.admin("status")?;
-    let disks = status["nodes"][VICTIM]["disks"].as_array().context("no disks in the status")?;
-    Ok(disks.iter().filter_map(|disk| disk["partitions"].as_u64()).sum())
+fn flash<'a>(rig: &'a Rig, options: &str) -> Result<Cluster<'a>> {
+    rig.cluster(&format!("--nodes {NODES} --disk-size 4GiB {options}"))
 }
 
-fn through_fault(
-    cluster: &Cluster,
-    fault: impl FnOnce(&Cluster) -> Result<()>,
-) -> Result<Vec<Verdict>> {
+fn through(cluster: &Cluster, fault: impl FnOnce(&Cluster) -> Result<()>) -> Result<Vec<Verdict>> {
     let rate = cluster.peak(WORKLOAD)? / 2.0;
-    let seconds = 4 * CALM.as_secs();
-    let pace = format!("--rate {rate:.0} --connections 12288 --warmup 1s --duration {seconds}s");
-    let load = cluster.load(&format!("{WORKLOAD} {SURVIVORS} {pace}"))?;
-    std::thread::sleep(CALM);
+    let pace = format!("--rate {rate:.0} --connections 12288 --warmup 2s {}", duration());
+    let load = cluster.load(&format!("{WORKLOAD} --nodes n1,n2,n3 {pace}"))?;
+    sleep(CALM);
     fault(cluster)?;
-    Ok(judge(&load.finish()?))
+    Ok(load.finish()?.through_a_fault())
 }
 
-/// What clients of the other nodes are promised of a run with a fault in it.
-pub fn judge(report: &Report) -> Vec<Verdict> {
-    let worst = |timing| report.figure(&format!("/latency_ms/{timing}/worst_second_p99"));
-    vec![
-        report.no_failures(),
-        Verdict::at_most("worst second's get p99, ms", worst("get_first_byte"), 100.0),
-        Verdict::at_most("worst second's put p99, ms", worst("small_put"), 500.0),
-        report.within_limits(),
-    ]
+fn duration() -> String {
+    format!("--duration {}s", 5 * CALM.as_secs())
 }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::digests::{Slices, Table};
 use super::source::{PAGE_ENTRIES, yield_now};
 use crate::budget::Share;
+use crate::counters::Event;
 use crate::key;
 use crate::message::Refusal;
 use crate::replica::{Way, counts};
@@ -154,7 +155,7 @@ impl Pull<'_> {
         tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);
         match node.copy(replica, key, self.source, Priority::Background).await {
             Err(Refusal::Damaged) => node.copy_loss(replica, key, self.source).await,
-            outcome => outcome,
+            outcome => outcome.inspect(|()| node.counters.add(Event::CopiedByte, size_bytes)),
         }
     }
 
