@@ -17,6 +17,25 @@ By reasoning alone:
 
 Commits have a line of their own, because writes wait when the registry is down and reads must not be refused for that.
 
+## It refused what it could have served
+
+The first rule limited a line once it had been long for half a second, with a mean wait of 12 ms. That failed 3,570 requests during a
+rebuild at half of peak, and on hard disks 400 clients who waited for keys without a quorum made a node refuse healthy keys. There were four
+mistakes, and the measure itself was not among them.
+
+- **Clients were refused while copies ran at full speed.** Now a line of 64 makes copies yield, long before anybody is refused.
+- **A long line was taken for overload even if it was getting shorter.** After a stall of one second at half of capacity, the backlog takes another
+  second to go. Now the line must have stood for a second without losing a tenth.
+- **The length counted requests that were never going to be served.** Now it is computed from the waits of those that were (Little's law again),
+  so no number of stuck requests can begin a refusal.
+- **12 ms is an ordinary wait on a hard disk.** A wait now counts as slow from 100 ms, which is what we promise of the worst second of a fault.
+
+While testing stalls I found a fifth: a request that met a full disk queue was refused at once, so a stall of all three disks failed puts that
+would have succeeded a second later. It now tries again.
+
+I considered having each resource shed for itself, with disks by their queues and processors by the scheduler's lag. Stuck keys could then
+never matter, but nothing would see a full network, so I did not build it. The price of the new rule is that refusals begin a second into an overload, and not half.
+
 ## The first design collapsed
 
 It refused at once, before the signature, from a ready-made answer (commit f9e21a6). I took a refusal to be nearly free.
