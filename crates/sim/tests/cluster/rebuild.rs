@@ -167,7 +167,8 @@ fn with_no_room_to_rebuild_the_cluster_keeps_serving_and_says_so() {
         repair(&world, &failed);
         Ok(())
     };
-    campaign(SEEDS)
+    // Seeds 7 and 23 once had clients refused.
+    campaign(6 * SEEDS)
         .run(|run| script(run, || layout(4, 1), scene).map(|passed| passed.counters))
         .expect_no_violation();
 }
