@@ -16,8 +16,10 @@ mod env;
 mod follower;
 mod health;
 pub mod key;
+mod memory;
 mod message;
 mod node;
+mod ratify;
 mod replica;
 mod route;
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cairn_map::registry::{Entry, Position};
-use cairn_map::{Change, DiskId, Epoch, NodeId};
+use cairn_map::{Change, DiskId, Epoch, Landmark, NodeId};
 use cairn_store::{Attributes, Block, Key, Stat, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub(crate) enum Request {
     Deltas(Position),
     /// Propose these changes, for a node whose map is at this position. Gives [`Reply::Verdicts`].
     Propose(Position, Vec<Change>),
+    /// Never follow a history of the map that lacks this. Gives [`Reply::Done`].
+    Vow(Landmark),
     /// Gives [`Reply::Upkeep`].
     Upkeep(Box<Question>),
 }
@@ -49,8 +51,9 @@ pub(crate) struct Target {
     pub disk: DiskId,
     /// The epoch of the key's partition. Only a replica in this very epoch may answer.
     pub epoch: Epoch,
-    /// The epoch of the caller's whole map.
-    pub map_epoch: Epoch,
+    /// What the caller goes by: the partition's [basis](cairn_map::Members::basis), or for a scan
+    /// its whole map. Only a replica whose map has passed it may answer.
+    pub basis: Landmark,
 }
 
 /// What a replica is asked.
@@ -168,8 +171,8 @@ pub(crate) struct Page {
     pub entries: Vec<(Key, Stat)>,
     /// Where the scan stopped, if short of its end.
     pub next: Option<Key>,
-    /// The epoch of the replica's map when it had finished.
-    pub map_epoch: Epoch,
+    /// The replica's map when it had finished.
+    pub finished_at: Landmark,
 }
 
 /// Why a request was not served.
@@ -276,7 +279,7 @@ impl Request {
         let op = match self {
             Self::Replica(_, op) => op,
             Self::Upkeep(question) if !question.is_bulky() => return Lane::Small,
-            Self::Propose(..) => return Lane::Small,
+            Self::Propose(..) | Self::Vow(_) => return Lane::Small,
             Self::Upkeep(_) | Self::Deltas(_) => return Lane::Bulk,
         };
         match op {
@@ -324,6 +327,7 @@ impl Frame {
             }
             Request::Deltas(after) => format!("Deltas after {}", after.epoch),
             Request::Propose(_, changes) => format!("Propose {changes:?}"),
+            Request::Vow(landmark) => format!("Vow {}", landmark.epoch),
             Request::Upkeep(question) => format!("{question:?}"),
         })
     }

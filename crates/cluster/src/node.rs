@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::{ArcSwap, Guard};
@@ -18,6 +17,7 @@ use crate::coordinator::Absentees;
 use crate::counters::Counters;
 use crate::follower::{Follower, ProposeError};
 use crate::health::Health;
+use crate::memory::Memory;
 use crate::message::{Envelope, Refusal, Reply, Request, Response, Wire};
 use crate::route::Route;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
@@ -38,15 +38,20 @@ pub struct Node {
     pub(crate) follower: Arc<Follower>,
     /// Who answers questions about upkeep.
     pub(crate) host: OnceLock<Weak<Host>>,
-    /// The epoch of the host's archived map; zero until that has partitions.
-    pub(crate) archived: AtomicU64,
+    pub(crate) memory: Memory,
     asking_around: tokio::sync::Mutex<()>,
     replicas: ArcSwap<BTreeMap<DiskId, Arc<Replica>>>,
 }
 
 impl Node {
     /// A node with no disks yet.
-    pub(crate) fn new(env: Env, config: Config, id: NodeId, follower: Arc<Follower>) -> Arc<Self> {
+    pub(crate) fn new(
+        env: Env,
+        config: Config,
+        id: NodeId,
+        follower: Arc<Follower>,
+        memory: Memory,
+    ) -> Arc<Self> {
         Arc::new(Self {
             id,
             cache: Cache::new(config.cache_bytes, config.window_bytes),
@@ -58,8 +63,7 @@ impl Node {
             absentees: Absentees::default(),
             follower,
             host: OnceLock::new(),
-            // Without a host there is no archive to wait for.
-            archived: AtomicU64::new(u64::MAX),
+            memory,
             asking_around: tokio::sync::Mutex::new(()),
             replicas: ArcSwap::default(),
             env,
@@ -203,6 +207,7 @@ impl Node {
                 let gathered = Box::pin(self.follower.gather(head, changes));
                 gathered.await.map_err(|_| Refusal::Unreachable)
             }
+            Request::Vow(landmark) => Box::pin(self.vow(landmark)).await.map(|()| Reply::Done),
             Request::Upkeep(question) => {
                 let host = self.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
                 Box::pin(host.answer(*question)).await.map(|answer| Reply::Upkeep(answer.into()))

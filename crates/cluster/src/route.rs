@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use cairn_map::{DiskId, Epoch, Map, Member, Members, REPLICAS};
+use cairn_map::{DiskId, Epoch, Landmark, Map, Member, Members, REPLICAS};
 
 use crate::key;
 use crate::message::Target;
@@ -18,12 +18,14 @@ pub(crate) type Seat = usize;
 pub(crate) struct Route {
     members: Members,
     map_epoch: Epoch,
+    landmark: Landmark,
 }
 
 impl Route {
     /// `None` for a local key, and before the first placement.
     pub fn of(map: &Map, key: &[u8]) -> Option<Self> {
-        Some(Self { members: map.members(key::partition(map, key)?)?, map_epoch: map.epoch() })
+        let members = map.members(key::partition(map, key)?)?;
+        Some(Self { landmark: map.landmark(members.basis), members, map_epoch: map.epoch() })
     }
 
     /// The seats of the disks that are not lost.
@@ -41,7 +43,7 @@ impl Route {
     }
 
     pub fn target(&self, seat: Seat) -> Target {
-        Target { disk: self.disks[seat].disk, epoch: self.epoch, map_epoch: self.map_epoch }
+        Target { disk: self.disks[seat].disk, epoch: self.epoch, basis: self.landmark }
     }
 
     /// Whether flushes by the chosen disks make a write durable.

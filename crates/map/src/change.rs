@@ -78,6 +78,9 @@ pub enum Change {
     Reseat { partition: PartitionId, seats: [DiskId; REPLICAS] },
     /// An operator takes what is left of a partition for the truth.
     AcceptSurvivor { partition: PartitionId },
+    /// A [majority](crate::Map::is_majority) of the nodes have vowed to keep to the history that
+    /// leads through this epoch.
+    Ratify { through: Epoch },
 
     /// Creates a bucket.
     CreateBucket { name: String, created_ms: u64, grouping_depth: u8, access: BucketAccess },
@@ -100,6 +103,24 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether it must be ratified. So must the end of a move, whichever change brings it about.
+    pub(crate) fn reshapes(&self) -> bool {
+        matches!(
+            self,
+            Self::AddDisk { .. }
+                | Self::Place { .. }
+                | Self::Split { .. }
+                | Self::StartMove { .. }
+                | Self::Reseat { .. }
+                | Self::CreateBucket { .. }
+                | Self::RemoveBucket { .. }
+                | Self::SetPublicRead { .. }
+                | Self::PutAccessKey(_)
+                | Self::Grant { .. }
+                | Self::RemoveAccessKey { .. }
+        )
+    }
+
     /// Whether it does no harm even after later changes by its own proposer, so that it may be
     /// left to another node, which may be paused for any time. These are also the changes that all
     /// nodes make at once.

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use crate::{Change, Map};
 
 /// The first byte of every encoding.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// Why bytes from the registry could not be read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Epoch, NodeId, PartitionId, PartitionSet};
+use crate::{DiskId, Epoch, NodeId, PartitionId, PartitionSet, Say};
 
 /// One process, with its disks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct Node {
     pub address: String,
     /// Every disk of its that is in the map, lost ones too.
     pub disks: Vec<DiskId>,
+    /// Its part in ratifying changes.
+    pub say: Say,
 }
 
 /// Whether a disk can be counted on to answer.
@@ -90,6 +92,8 @@ pub struct Disk {
     /// When it began a round, unless it has been recorded as behind since. Until this is set, one
     /// behind record covers every later write, so an outage costs one change to the map.
     pub catching_up_since: Option<Epoch>,
+    /// When it was last recorded as behind.
+    pub fell_behind_at: Epoch,
 
     /// Those that it is a member of, or is joining.
     pub partitions: PartitionSet,
@@ -117,6 +121,7 @@ impl Disk {
             stamp: 0,
             stopped: None,
             catching_up_since: None,
+            fell_behind_at: Epoch(0),
             partitions: PartitionSet::default(),
             unsynced: PartitionSet::default(),
             voteless: PartitionSet::default(),

@@ -6,6 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_table::DiskTable;
+use crate::history::Trail;
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
@@ -23,6 +24,13 @@ pub struct Map {
     pub(crate) hash_key: (u64, u64),
     pub(crate) omitted: Option<Rule>,
     pub(crate) epoch: Epoch,
+    pub(crate) trail: Trail,
+    pub(crate) reshaped_at: Epoch,
+    pub(crate) rebuilt_at: Epoch,
+    pub(crate) ratified: Epoch,
+    /// Seats that count in no quorum until the given epoch is ratified.
+    pub(crate) probation: OrdMap<(PartitionId, DiskId), Epoch>,
+    pub(crate) placed_at: Epoch,
     /// No partition has a lower epoch.
     pub(crate) fenced_at: Epoch,
     pub(crate) last_node: NodeId,
@@ -50,6 +58,12 @@ impl Map {
             hash_key,
             omitted: None,
             epoch: Epoch(1),
+            trail: Trail::default(),
+            reshaped_at: Epoch(0),
+            rebuilt_at: Epoch(0),
+            ratified: Epoch(0),
+            probation: OrdMap::new(),
+            placed_at: Epoch(0),
             fenced_at: Epoch(0),
             last_node: NodeId(0),
             last_disk: DiskId(0),
@@ -134,6 +148,11 @@ impl Map {
     /// Zero until the first placement, and then a power of two that only grows.
     pub fn partition_count(&self) -> u32 {
         self.partitions.len() as u32
+    }
+
+    /// The epoch of the first placement; zero until then.
+    pub fn placed_at(&self) -> Epoch {
+        self.placed_at
     }
 
     /// One partition.

@@ -36,6 +36,8 @@ pub struct Members {
     pub partition: PartitionId,
     /// The partition's epoch. All the answers that make one quorum must come from the same.
     pub epoch: Epoch,
+    /// The same, or that of a later behind record: the last on which an acknowledgement rests.
+    pub basis: Epoch,
     /// When its seats or its move last changed.
     pub seated_at: Epoch,
     /// Client commits with versions from epochs before this one are refused.
@@ -84,10 +86,12 @@ impl Map {
         let partition = self.partition(id)?;
         let next_seats = partition.next_seats();
         let mut epoch = self.fenced_at.max(partition.fenced_at);
-        let mut disks = SmallVec::new();
+        let (mut disks, mut recorded_at) = (SmallVec::new(), Epoch(0));
         for disk in partition.disks().map(|disk| self.seated(disk)) {
             epoch = epoch.max(disk.fenced_at);
-            let next = next_seats.contains(&disk.id);
+            recorded_at = recorded_at.max(disk.fell_behind_at);
+            let counts = !self.is_on_probation(id, disk.id);
+            let next = counts && next_seats.contains(&disk.id);
             let joining = partition.is_joined_by(disk.id);
             // A joining disk may vote with nothing on it: every quorum has two of the previous
             // three as well, and they have all that it lacks.
@@ -99,13 +103,14 @@ impl Map {
                 presence: disk.presence,
                 votes: !disk.is_lost() && (trusted || !self.obeys(Rule::UnsyncedDoNotVote)),
                 excused: disk.is_lost() || on_record || !self.obeys(Rule::BehindRecords),
-                previous: if self.obeys(Rule::JointQuorums) { !joining } else { next },
+                previous: if self.obeys(Rule::JointQuorums) { counts && !joining } else { next },
                 next,
             });
         }
         Some(Members {
             partition: id,
             epoch,
+            basis: epoch.max(recorded_at),
             seated_at: partition.seated_at,
             seal: if self.obeys(Rule::Seal) { partition.seal } else { Epoch(0) },
             floor: partition.floor,

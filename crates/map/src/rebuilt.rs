@@ -14,7 +14,8 @@ impl Map {
     /// taken to be unsynced and behind, and nobody votes until it has had a round.
     pub fn rebuilt(&self, seen: Epoch) -> Self {
         let now = Epoch(self.epoch.max(seen).0 + EPOCH_MARGIN);
-        let mut map = Self { epoch: now, fenced_at: now, ..self.clone() };
+        let mut map =
+            Self { epoch: now, fenced_at: now, reshaped_at: now, rebuilt_at: now, ..self.clone() };
         map.last_node.0 += ID_MARGIN;
         map.last_disk.0 += ID_MARGIN;
         map.last_bucket.0 += u64::from(ID_MARGIN);
@@ -22,6 +23,8 @@ impl Map {
             partition.reseated(now);
             // Since this copy, the survivor may have got new peers and missed their writes.
             partition.promoted = false;
+            // Members may have dropped tombstones since, under a floor that is forgotten.
+            partition.seal = now;
             partition
         });
         map.partitions = renewed.collect();

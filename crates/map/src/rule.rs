@@ -21,11 +21,15 @@ pub enum Rule {
     Seal,
     /// A disk that lacks something that it was known to hold is lost.
     OldDisks,
+    /// A replica vouches for a write only once its node cannot forget the map that it rests on.
+    Vows,
+    /// The end of a move changes who makes a quorum only once it is ratified.
+    Probation,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::WriteBack,
         Self::Fencing,
         Self::DurableVersions,
@@ -34,5 +38,7 @@ impl Rule {
         Self::BehindRecords,
         Self::Seal,
         Self::OldDisks,
+        Self::Vows,
+        Self::Probation,
     ];
 }

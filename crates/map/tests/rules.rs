@@ -57,6 +57,10 @@ impl Cluster {
         self.make(Change::LoseDisk { disk, loss: Loss::Blank });
     }
 
+    fn ratify(&mut self) {
+        self.make(Change::Ratify { through: self.0.epoch() });
+    }
+
     fn begin(&mut self, disk: DiskId) {
         self.make(Change::BeginRound { disk, opened_at: self.opened_at(disk) });
     }
@@ -227,7 +231,40 @@ fn losing_a_member_that_stays_cancels_the_move() {
     let mut cluster = Cluster::new();
     cluster.make(Change::StartMove { partition: P, from: C, to: D });
     cluster.lose(A);
+    cluster.ratify();
     assert!(cluster.partition().moving.is_none() && cluster.is_quorum(&[B, C]));
+}
+
+#[test]
+fn until_the_end_of_a_move_is_ratified_only_the_members_that_stay_make_a_quorum() {
+    for (finished, seated) in [(true, D), (false, C)] {
+        let mut cluster = Cluster::new();
+        cluster.make(Change::StartMove { partition: P, from: C, to: D });
+        let before_the_end = cluster.0.epoch();
+        match finished {
+            true => cluster.sync(D, &[A, B]),
+            false => cluster.make(Change::CancelMove { partition: P }),
+        }
+        cluster.make(Change::Ratify { through: before_the_end });
+        assert!(cluster.is_quorum(&[A, B]) && !cluster.is_quorum(&[A, seated]));
+        cluster.ratify();
+        assert!(cluster.is_quorum(&[A, seated]));
+    }
+}
+
+#[test]
+fn new_nodes_make_no_majority_and_nodes_that_are_written_off_prevent_none() {
+    let mut cluster = Cluster::new();
+    for name in ["f", "g"].map(String::from) {
+        cluster.make(Change::PutNode { name, zone: String::new(), address: String::new() });
+    }
+    let carries = |map: &Map, nodes: &[u32]| map.is_majority(|node| nodes.contains(&node.0));
+    assert!(carries(&cluster.0, &[1, 2, 3, 6]));
+    assert!(!carries(&cluster.0, &[1, 2, 3]) && !carries(&cluster.0, &[1, 2, 6, 7]));
+    for disk in [D, E] {
+        cluster.make(Change::LoseDisk { disk, loss: Loss::Declared });
+    }
+    assert!(carries(&cluster.0, &[1, 2, 3]));
 }
 
 #[test]
@@ -312,7 +349,8 @@ fn both_halves_of_a_split_inherit_marks_moves_and_the_seal() {
     cluster.make(Change::Split { count: 1 });
     for partition in [P, PartitionId(1)] {
         let epoch = cluster.0.epoch();
-        let inherited = Members { partition, epoch, seated_at: epoch, ..before.clone() };
+        let inherited =
+            Members { partition, epoch, basis: epoch, seated_at: epoch, ..before.clone() };
         assert_eq!(cluster.0.members(partition), Some(inherited));
     }
     assert_eq!(cluster.0.moving().count(), 2);

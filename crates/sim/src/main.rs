@@ -12,6 +12,7 @@ use clap::{ArgGroup, Parser};
 const SIMULATIONS: &[(&str, Simulation)] = &[
     ("store", cairn_sim::store::simulate),
     ("cluster", cairn_sim::cluster::simulate),
+    ("forks", cairn_sim::cluster::simulate_fork),
     ("large", cairn_sim::cluster::simulate_large),
 ];
 

@@ -127,6 +127,8 @@ impl World {
     pub(crate) fn propose(&mut self, change: Change) -> Option<()> {
         let mut map = self.current.map.successor();
         map.amend(&change).ok()?;
+        // The model has one history, so it takes the laxer quorums that follow ratification at once.
+        map.amend(&Change::Ratify { through: map.epoch() }).ok()?;
         self.current = Arc::new(View::of(map));
         self.drop_overtaken_rounds();
         Some(())

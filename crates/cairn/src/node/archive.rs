@@ -1,10 +1,12 @@
-//! The node's own copies of the map and of its disks' flush counts, each in a file.
+//! The node's vow, and its own copies of the map and of its disks' flush counts, each in a file.
 
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cairn_cluster::{Archive, FlushCounts};
-use cairn_map::registry::Snapshot;
+use cairn_map::Epoch;
+use cairn_map::registry::{Position, Snapshot};
 use futures::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +20,7 @@ const FORMAT: &[u8] = b"cairn archive 1\n";
 
 pub struct Files {
     map: File,
+    vow: File,
     flush_counts: File,
 }
 
@@ -27,7 +30,7 @@ struct File(Arc<Mutex<PathBuf>>);
 impl Files {
     pub fn in_folder(folder: &Path) -> Self {
         let file = |name| File(Arc::new(Mutex::new(folder.join(name))));
-        Self { map: file("map"), flush_counts: file("flush-counts") }
+        Self { map: file("map"), vow: file("vow"), flush_counts: file("flush-counts") }
     }
 }
 
@@ -38,6 +41,18 @@ impl Archive for Files {
 
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(self.map.write(snapshot))
+    }
+
+    fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {
+        Box::pin(async {
+            let [lineage, epoch, digest] = self.vow.read::<[_; 3]>().await?.map(u64::from_le_bytes);
+            Some(Position { lineage, epoch: Epoch(epoch), digest })
+        })
+    }
+
+    fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>> {
+        let of_fixed_size = [vow.lineage, vow.epoch.0, vow.digest].map(u64::to_le_bytes);
+        Box::pin(self.vow.write_with(move |path| overwrite(path, &encode(&of_fixed_size))))
     }
 
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
@@ -63,10 +78,28 @@ impl File {
     }
 
     async fn write(&self, value: impl Serialize + Send + 'static) -> Result<(), String> {
+        self.write_with(move |path| secrets::write_private(path, encode(&value))).await
+    }
+
+    async fn write_with(
+        &self,
+        write: impl FnOnce(&Path) -> anyhow::Result<()> + Send + 'static,
+    ) -> Result<(), String> {
         let path = self.0.clone().lock_owned().await;
-        let write =
-            tokio::task::spawn_blocking(move || secrets::write_private(&path, encode(&value)));
+        let write = tokio::task::spawn_blocking(move || write(&path));
         write.await.map_err(|error| error.to_string())?.map_err(|error| format!("{error:#}"))
+    }
+}
+
+/// Replaces a file that lies within one sector. In place, that takes one flush instead of two, and
+/// no turn in the file system's journal.
+fn overwrite(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    match std::fs::File::options().write(true).open(path) {
+        Ok(file) if file.metadata()?.len() == bytes.len() as u64 => {
+            file.write_all_at(bytes, 0)?;
+            Ok(file.sync_data()?)
+        }
+        _ => secrets::write_private(path, bytes),
     }
 }
 
@@ -85,9 +118,6 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
-    use cairn_map::Epoch;
-    use cairn_map::registry::Position;
-
     use super::*;
 
     #[test]

@@ -39,17 +39,18 @@ impl<'a> Attempts<'a> {
         let bucket = key::bucket_of(key).ok_or(Error::NoSuchBucket)?;
         let mut confirmed = None;
         loop {
-            let (open, route) = {
+            let (open, route, epoch) = {
                 let map = self.node.peek_map();
-                let open = map
-                    .bucket(bucket)
-                    .is_some_and(|b| b.closing == confirmed || b.closing.is_none());
-                (open, Route::of(&map, key))
+                let bucket = map.bucket(bucket);
+                let open = bucket.is_some_and(|b| b.closing == confirmed || b.closing.is_none());
+                let ratified = bucket.is_some_and(|b| b.created_at <= map.ratified());
+                (open, Route::of(&map, key).filter(|_| ratified), map.epoch())
             };
             match route {
                 _ if !open => confirmed = Box::pin(self.node.settle_bucket(bucket, access)).await?,
                 Some(route) => return Ok(route),
-                None => self.recover(Refusal::Unreachable).await?,
+                // The first placement or the bucket's ratification is yet to come.
+                None => self.recover(Refusal::Stale(Epoch(epoch.0 + 1))).await?,
             }
         }
     }

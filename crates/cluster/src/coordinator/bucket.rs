@@ -44,9 +44,10 @@ impl Node {
         access: BucketAccess,
     ) -> Result<(), Error> {
         let created_ms = self.env.runtime.wall_ms();
-        self.change(Change::CreateBucket { name: name.into(), created_ms, grouping_depth, access })
-            .await?;
-        Ok(())
+        let create = Change::CreateBucket { name: name.into(), created_ms, grouping_depth, access };
+        let map = self.change(create).await?;
+        self.ratify(self.config.quorum_timeout / 2).await;
+        Ok(self.secure(map.shape()).await?)
     }
 
     /// Lets anybody read a bucket, or stops that.

@@ -213,9 +213,9 @@ impl Commit<'_> {
         }
     }
 
-    /// Has the absentees recorded as behind, unless they answer first. The record covers this
-    /// write only if the partition is still in the epoch of its quorum: a round that began since
-    /// may have looked before the write arrived, and will clear the record.
+    /// Has the absentees recorded as behind, unless they answer first. The write then starts over
+    /// under the record, so that those who hold it know of the record too, and keep a restored
+    /// registry from forgetting it.
     async fn await_excuses(&mut self) -> Result<(), Refusal> {
         let node = self.calls.node.clone();
         node.counters.note(Event::Behind);
@@ -225,8 +225,8 @@ impl Commit<'_> {
         let alarm = self.deadline.min(node.now() + node.config.quorum_timeout / 5);
         loop {
             let route = node.route(self.key)?;
-            if route.epoch != self.calls.route.epoch {
-                return Err(Refusal::Stale(route.epoch));
+            if route.basis != self.calls.route.basis {
+                return Err(Refusal::Stale(route.basis));
             }
             self.calls.route = route;
             if self.absentees().next().is_none() {

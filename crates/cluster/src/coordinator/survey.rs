@@ -148,7 +148,7 @@ impl Pass {
                 disk.presence == Presence::Up && !node.health.of(id, Cost::Memory).is_shunned();
             awaited += usize::from(well);
             let request = Request::Replica(
-                Target { disk: id, epoch, map_epoch: epoch },
+                Target { disk: id, epoch, basis: map.landmark(epoch) },
                 Op::Scan(scan.clone()),
             );
             let call = node.call(disk.node, request);
@@ -202,12 +202,15 @@ impl Pass {
         node: &Arc<Node>,
     ) -> Result<(Arc<Map>, BTreeSet<PartitionId>), Refusal> {
         let ours = self.map.epoch();
-        let latest = self.pages.values().map(|page| page.map_epoch).fold(ours, Ord::max);
+        let latest = self.pages.values().map(|page| page.finished_at.epoch).fold(ours, Ord::max);
         if latest == ours {
             return Ok((self.map.clone(), BTreeSet::new()));
         }
         let stale = Refusal::Stale(latest);
         let map = node.catch_up(latest).await.then(|| node.map()).ok_or(stale)?;
+        if !self.pages.values().all(|page| map.has_passed(page.finished_at)) {
+            return Err(stale);
+        }
         // After a split the keys are in other partitions, and after a fence of all the bucket may
         // be gone.
         if map.partition_count() != self.map.partition_count() || map.fenced_at() > ours {

@@ -5,46 +5,30 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use cairn_map::Map;
 use cairn_map::registry::{Error, Position};
-use serde::{Deserialize, Serialize};
 
 use super::Follower;
 
-/// How a node's map compares with the registry's, from worst to best for rebuilding it from.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Standing {
-    /// It follows the registry.
-    Level,
-    /// It has followed the registry to where another node disowned it.
-    Stalled,
-    /// It has seen changes that the registry lacks.
-    Ahead,
-}
-
 impl Follower {
-    /// Reads the registry. `None` if it does not answer.
-    pub async fn standing(&self) -> Option<Standing> {
+    /// Reads the registry, and says whether this node can follow it. `None` if it does not answer.
+    pub async fn is_level(&self) -> Option<bool> {
         let own = self.log.lock().head;
         let answer = self.env.registry.read(Some(own)).await;
-        let ahead = match answer {
-            Err(Error::Empty) => true,
-            Err(Error::Diverged(head)) if !is_successor(head, own) => {
-                self.disown(own, head).await;
-                true
-            }
-            _ => false,
-        };
+        let ahead = matches!(answer, Err(Error::Diverged(head)) if !is_successor(head, own));
         match self.digest(own, answer).await {
-            Ok(()) => Some(Standing::Level),
+            Ok(()) => Some(true),
             Err(Error::Unavailable(_)) => None,
-            Err(_) if ahead => Some(Standing::Ahead),
-            Err(_) => Some(Standing::Stalled),
+            Err(Error::Diverged(head)) if ahead || self.log.lock().refused == Some(head) => {
+                self.disown(own, head).await;
+                Some(false)
+            }
+            Err(_) => Some(false),
         }
     }
 
     /// Ends a restored log with an empty delta, which no node can apply.
     ///
     /// A node that was away since the backup sees nothing wrong with the log, and would go on from
-    /// it, giving other meanings to epochs that the rest have used. This stops it.
+    /// it in a history of its own, where it is of no use to the rest. This stops it.
     async fn disown(&self, own: Position, head: Position) {
         if self.has_disowned.load(SeqCst) {
             return;
@@ -70,4 +54,10 @@ impl Follower {
 /// anew, beyond all their epochs.
 pub(super) fn is_successor(head: Position, own: Position) -> bool {
     head.lineage != own.lineage && head.epoch > own.epoch
+}
+
+/// Whether `map`, which is at `position`, comes after `earlier` in one history or succeeds it.
+pub(super) fn descends(map: &Map, position: Position, earlier: Position) -> bool {
+    is_successor(position, earlier)
+        || (position.lineage == earlier.lineage && map.has_passed(earlier.into()))
 }

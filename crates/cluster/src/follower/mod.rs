@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use cairn_map::registry::{Entry, Error, Position, Snapshot, Tail};
-use cairn_map::{Change, Epoch, Map};
+use cairn_map::{Change, Epoch, Map, Undecodable};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::divergence::descends;
 use crate::Env;
 use crate::backoff::Backoff;
 
-pub(crate) use divergence::Standing;
 pub use propose::ProposeError;
 pub(crate) use propose::Verdicts;
 
@@ -45,17 +45,27 @@ pub(crate) struct Follower {
 
 struct Log {
     head: Position,
+    /// What this node vowed to keep to in an earlier run, until the map has come that far again.
+    vow: Option<Position>,
+    /// Where the registry's log ended when it was last found to be of another history.
+    refused: Option<Position>,
     /// Each with the position that it was appended to.
     recent: VecDeque<(Position, Entry)>,
 }
 
 impl Follower {
-    /// Starts from `snapshot`, which may be long out of date.
-    pub fn new(env: Env, snapshot: &Snapshot) -> Result<Arc<Self>, cairn_map::Undecodable> {
+    /// Starts from `snapshot`, which may be long out of date, and goes on only by way of `vow`.
+    pub fn new(
+        env: Env,
+        snapshot: &Snapshot,
+        vow: Option<Position>,
+    ) -> Result<Arc<Self>, Undecodable> {
+        let (head, map) = (snapshot.position, decode(snapshot)?);
+        let vow = vow.filter(|&vow| !descends(&map, head, vow));
         Ok(Arc::new(Self {
             env,
-            current: ArcSwap::from_pointee(Map::decode(&snapshot.map)?),
-            log: Mutex::new(Log { head: snapshot.position, recent: VecDeque::new() }),
+            current: ArcSwap::from_pointee(map),
+            log: Mutex::new(Log { head, vow, refused: None, recent: VecDeque::new() }),
             advanced: Notify::new(),
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
@@ -134,13 +144,30 @@ impl Follower {
 
     /// Applies those of `entries` that go on from here, whoever they came from.
     pub fn absorb(&self, entries: Vec<Entry>) {
+        self.advance(Tail { snapshot: None, entries });
+    }
+
+    /// Goes as far along `tail` as it applies. False, and no step is taken, if that would leave this
+    /// node's history or stop short of its vow.
+    fn advance(&self, tail: Tail) -> bool {
         let mut log = self.log.lock();
-        let (mut map, before) = (Map::clone(&self.map()), log.head);
-        for entry in entries {
-            if entry.position.epoch <= log.head.epoch {
+        let (mut head, mut map) = (log.head, Map::clone(&self.map()));
+        let jump = tail.snapshot.filter(|snapshot| snapshot.position.epoch > head.epoch);
+        if let Some(snapshot) = &jump {
+            match decode(snapshot) {
+                Ok(later) if later.cluster() == map.cluster() => {
+                    (head, map) = (snapshot.position, later)
+                }
+                // It cannot be followed, but is not this node's to disown either.
+                _ => return true,
+            }
+        }
+        let mut applied = Vec::new();
+        for entry in tail.entries {
+            if entry.position.epoch <= head.epoch {
                 continue;
             }
-            if entry.position != log.head.after(&entry.delta) || entry.delta.is_empty() {
+            if entry.position != head.after(&entry.delta) || entry.delta.is_empty() {
                 break;
             }
             // Its proposer applied it to this very map, so only another release could disagree.
@@ -148,36 +175,24 @@ impl Follower {
                 tracing::error!("cannot apply {} of the map; upgrade Cairn", entry.position.epoch);
                 break;
             }
-            let previous = std::mem::replace(&mut log.head, entry.position);
-            log.recent.push_back((previous, entry));
-            if log.recent.len() > RECENT_DELTAS {
-                log.recent.pop_front();
-            }
+            map.leave_trail(entry.position.digest);
+            applied.push((std::mem::replace(&mut head, entry.position), entry));
         }
-        if log.head != before {
-            self.publish(map);
+        if !log.vow.into_iter().chain([log.head]).all(|earlier| descends(&map, head, earlier)) {
+            return false;
         }
-    }
-
-    /// Jumps to `snapshot`, if that is a later map of the same cluster.
-    fn adopt(&self, snapshot: &Snapshot) -> bool {
-        let mut log = self.log.lock();
-        if snapshot.position.epoch <= log.head.epoch {
-            return snapshot.position.lineage == log.head.lineage;
+        if jump.is_some() {
+            log.recent.clear();
         }
-        match Map::decode(&snapshot.map) {
-            Ok(map) if map.cluster() == self.map().cluster() => {
-                *log = Log { head: snapshot.position, recent: VecDeque::new() };
-                self.publish(map);
-                true
-            }
-            _ => false,
+        log.recent.extend(applied);
+        let surplus = log.recent.len().saturating_sub(RECENT_DELTAS);
+        log.recent.drain(..surplus);
+        log.vow = None;
+        if std::mem::replace(&mut log.head, head) != head {
+            self.current.store(Arc::new(map));
+            self.advanced.notify_waiters();
         }
-    }
-
-    fn publish(&self, map: Map) {
-        self.current.store(Arc::new(map));
-        self.advanced.notify_waiters();
+        true
     }
 
     /// Takes in what the registry answered to a reader at `asked`. Another reader may have moved
@@ -190,11 +205,13 @@ impl Follower {
             answer => answer,
         };
         let outcome = answer.and_then(|tail| {
-            let Some(end) = tail.end() else { return Ok(()) };
-            if tail.snapshot.as_ref().is_none_or(|snapshot| self.adopt(snapshot)) {
-                self.absorb(tail.entries);
+            let end = tail.end().unwrap_or(asked);
+            let followed = self.advance(tail);
+            let mut log = self.log.lock();
+            if !followed {
+                log.refused = Some(end);
             }
-            if self.log.lock().head.epoch < end.epoch { Err(Error::Diverged(end)) } else { Ok(()) }
+            (followed && log.head.epoch >= end.epoch).then_some(()).ok_or(Error::Diverged(end))
         });
         let mut problem = self.problem.lock();
         match (&*problem, &outcome) {
@@ -212,12 +229,13 @@ impl Follower {
     async fn watch(&self) {
         let mut backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
         loop {
-            let head = self.log.lock().head;
+            let Log { head, vow, .. } = *self.log.lock();
             let watched =
                 async { self.digest(head, self.env.registry.watch(head).await).await.is_ok() };
             // After a failure, a plain read shows at once what is wrong, or that nothing is.
-            let level = (self.problem().is_none() && watched.await)
-                || self.standing().await == Some(Standing::Level);
+            // Nor need a watch lead as far as the vow.
+            let level = (self.problem().is_none() && vow.is_none() && watched.await)
+                || self.is_level().await == Some(true);
             if level {
                 self.has_disowned.store(false, SeqCst);
                 backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
@@ -226,4 +244,10 @@ impl Follower {
             }
         }
     }
+}
+
+fn decode(snapshot: &Snapshot) -> Result<Map, Undecodable> {
+    let mut map = Map::decode(&snapshot.map)?;
+    map.leave_trail(snapshot.position.digest);
+    Ok(map)
 }

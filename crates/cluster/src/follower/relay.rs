@@ -38,6 +38,11 @@ impl Follower {
         self.relay.lock().ends = (own != controller).then_some((own, controller));
     }
 
+    /// Whether this node held the lease when it last asked, or has not asked yet.
+    pub fn is_controller(&self) -> bool {
+        self.relay.lock().ends.is_none()
+    }
+
     /// Says that the last `losses` swaps have all been lost.
     pub(super) fn note_losses(&self, losses: u32) {
         if losses >= CROWDED_AFTER_LOSSES {

@@ -12,10 +12,9 @@ mod scan;
 mod sweep;
 mod write;
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use cairn_map::{DiskId, Epoch, NodeId, REPLICAS, Rule};
+use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Stat, Version};
 use parking_lot::RwLock;
 
@@ -127,9 +126,13 @@ impl Visit<'_> {
                 replica.uploads.release(lease);
                 Reply::Done
             }
-            Op::Commit { key, version, content } => self.commit(key, version, content).await?,
+            Op::Commit { key, version, content } => {
+                self.vowing(self.commit(key, version, content)).await?
+            }
             Op::Received { key, version } => self.received(&key, version).await?,
-            Op::Pull { key, version, from } => Box::pin(self.pull(key, version, from)).await?,
+            Op::Pull { key, version, from } => {
+                Box::pin(self.vowing(self.pull(key, version, from))).await?
+            }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
         if writes {
@@ -153,7 +156,7 @@ impl Visit<'_> {
             };
             match standing {
                 Standing::Lagging(wanted) => self.catch_up(wanted).await?,
-                Standing::Unarchived(wanted) => self.archive(wanted).await?,
+                Standing::Unsecured(wanted) => Box::pin(self.node.secure(wanted)).await?,
                 Standing::Level(_) => {}
             }
         }
@@ -161,26 +164,26 @@ impl Visit<'_> {
 
     fn check(&self, key: &[u8]) -> Result<Standing, Refusal> {
         let map = self.node.peek_map();
-        if map.epoch() < self.target.epoch {
-            return Ok(Standing::Lagging(self.target.epoch));
+        if map.epoch() < self.target.basis.epoch {
+            return Ok(Standing::Lagging(self.target.basis.epoch));
+        }
+        // A registry was restored from a backup, and changed before that was noticed.
+        if !map.has_passed(self.target.basis) {
+            tracing::debug!(path = "other-history-refused");
+            return Err(Refusal::Unreachable);
         }
         let route = Route::of(&map, key).ok_or(Refusal::Unreachable)?;
         if route.epoch > self.target.epoch && map.obeys(Rule::Fencing) {
             return Err(Refusal::Stale(route.epoch));
         }
-        // Both maps are recent enough and yet they differ, so they are of two histories: a registry
-        // was restored from a backup, and changed before that was noticed.
-        if route.epoch < self.target.epoch {
-            return Err(Refusal::Unreachable);
-        }
         // A disk that is not a member knows nothing of the key, which is not to say it is absent.
         let seat = route.seat_of(self.replica.disk).ok_or(Refusal::Unreachable)?;
         // A registry rebuilt from the nodes must know of every disk that has keys of a partition.
         // Otherwise they would never be forgotten, and could outlast their own tombstones.
-        let archived = Epoch(self.node.archived.load(Relaxed));
-        let may_be_new = seat == REPLICAS || !route.disks[seat].votes || archived == Epoch(0);
-        if may_be_new && archived < route.seated_at {
-            return Ok(Standing::Unarchived(route.seated_at));
+        let may_be_new = seat == REPLICAS || !route.disks[seat].votes;
+        let seated_at = if may_be_new { route.seated_at } else { map.placed_at() };
+        if self.node.memory.secured() < seated_at {
+            return Ok(Standing::Unsecured(map.landmark(seated_at)));
         }
         // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not.
         if key::bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket)) {
@@ -194,9 +197,16 @@ impl Visit<'_> {
         caught_up.then_some(()).ok_or(Refusal::Unreachable)
     }
 
-    async fn archive(&self, epoch: Epoch) -> Result<(), Refusal> {
-        let host = self.node.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
-        Box::pin(host.archive_through(epoch)).await.map_err(|_| Refusal::Unreachable)
+    /// Has `write` answered only when this node cannot forget the map that it rests on. Any later
+    /// quorum then has a member that refuses to go on from an older backup of the registry.
+    async fn vowing(&self, write: impl Future<Output = Response>) -> Response {
+        let basis = self.target.basis;
+        if self.node.memory.vowed() < basis.epoch && self.node.peek_map().obeys(Rule::Vows) {
+            let vow = Box::pin(self.node.vow(basis));
+            let (response, vowed) = futures::join!(write, vow);
+            return response.and_then(|reply| vowed.map(|()| reply));
+        }
+        write.await
     }
 
     /// The key's version, once all that was admitted in earlier epochs has been written.
@@ -237,8 +247,8 @@ enum Standing {
     Level(Route),
     /// It needs this epoch before it can tell.
     Lagging(Epoch),
-    /// It is level, but must first save a map of this epoch.
-    Unarchived(Epoch),
+    /// It is level, but must first save a map in which this epoch is ratified.
+    Unsecured(Landmark),
 }
 
 /// A tombstone below the floor is as good as gone, and other replicas may have dropped it.

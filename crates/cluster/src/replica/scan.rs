@@ -2,7 +2,7 @@
 
 use super::Visit;
 use crate::key;
-use crate::message::{Page, Reply, Response, Scan};
+use crate::message::{Page, Refusal, Reply, Response, Scan};
 
 /// The most entries in one answer.
 const MAX_ENTRIES: usize = 2048;
@@ -14,7 +14,7 @@ impl Visit<'_> {
     /// A scan spans partitions, so it is fenced by the whole map: it starts in the caller's epoch
     /// or later and says in which it ended, and the caller checks that nothing changed between.
     pub(super) async fn scan(&self, scan: Scan) -> Response {
-        self.catch_up(self.target.map_epoch).await?;
+        self.catch_up(self.target.basis.epoch).await?;
         let (store, limit) = (&self.replica.store, scan.limit.clamp(1, MAX_ENTRIES));
         let closing = |bucket| self.node.peek_map().bucket(bucket)?.closing;
         if key::bucket_of(&scan.range.start).and_then(closing).is_some() {
@@ -43,7 +43,8 @@ impl Visit<'_> {
             page.next =
                 found.next.map(|next| next.max(wanted)).filter(|next| *next < scan.range.end);
         }
-        page.map_epoch = self.node.peek_map().epoch();
-        Ok(Reply::Page(page))
+        let map = self.node.peek_map();
+        page.finished_at = map.landmark(map.epoch());
+        map.has_passed(self.target.basis).then_some(Reply::Page(page)).ok_or(Refusal::Unreachable)
     }
 }

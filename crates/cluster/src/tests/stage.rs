@@ -10,8 +10,9 @@ use cairn_map::{Bucket, Change, ClusterId, DiskId, Map, NodeId};
 use cairn_store::{Event, Geometry, Handle, Label, Pending, Start, Stat, Version, Written};
 use parking_lot::Mutex;
 
-use super::world::{Drive, Fate, HOP, World};
+use super::world::{Drive, Fate, HOP, Oblivion, World};
 use crate::follower::Follower;
+use crate::memory::Memory;
 use crate::{ByteRange, Config, Env, Error, Node, ObjectInfo, Read, Runtime, key};
 
 pub const WINDOW: usize = 4096;
@@ -56,9 +57,10 @@ impl Stage {
         let env = Env { runtime: world.clone(), transport: world.clone(), registry: world.clone() };
         let (mut nodes, mut disks) = (Vec::new(), Vec::new());
         for id in 1..=disk_count + 1 {
-            let follower = Follower::new(env.clone(), &snapshot).unwrap();
+            let follower = Follower::new(env.clone(), &snapshot, None).unwrap();
             tokio::spawn(follower.clone().run());
-            nodes.push(Node::new(env.clone(), config.clone(), NodeId(id), follower));
+            let memory = Memory::new(Arc::new(Oblivion), map.epoch(), map.ratified());
+            nodes.push(Node::new(env.clone(), config.clone(), NodeId(id), follower, memory));
         }
         *world.nodes.lock() = nodes.iter().map(Arc::downgrade).collect();
         for (id, node) in (1..=disk_count).map(DiskId).zip(&nodes) {
@@ -93,7 +95,10 @@ impl Stage {
 
     /// Makes a change that only the nodes with disks hear of.
     pub async fn change(&self, change: Change) {
-        self.nodes[0].propose(change).await.unwrap();
+        let map = self.nodes[0].propose(change).await.unwrap();
+        if map.awaits_ratification() {
+            self.nodes[0].propose(Change::Ratify { through: map.epoch() }).await.unwrap();
+        }
         self.announce().await;
     }
 
@@ -220,5 +225,6 @@ fn first_map(disk_count: u32, seats: Vec<[u32; 3]>, capacity_bytes: u64) -> Map 
         grouping_depth: 0,
         access: Default::default(),
     });
+    map.apply(&[Change::Ratify { through: map.epoch() }]).unwrap();
     map
 }

@@ -1,14 +1,7 @@
 //! Each node's own durable copy of what it keeps in the registry: the map, and its flush counts.
-//!
-//! The map is what notices a registry that was restored from a backup, and what a lost one is rebuilt
-//! from. It may lag, but a node saves it before destroying anything on the map's word, and
-//! before taking keys of a partition that is new to it. So the newest copy in the cluster never
-//! counts on data that is gone, nor is ignorant of data that is there.
 
-use std::sync::atomic::Ordering::Relaxed;
-
-use cairn_map::registry::Snapshot;
-use cairn_map::{DiskId, Epoch, Map};
+use cairn_map::registry::{Position, Snapshot};
+use cairn_map::{DiskId, Epoch};
 use futures::future::BoxFuture;
 
 use super::Host;
@@ -20,7 +13,7 @@ const PARTITIONS_PER_PERIOD: u32 = 1024;
 /// How far each of a node's disks is known to have flushed.
 pub type FlushCounts = Vec<(DiskId, u64)>;
 
-/// Somewhere apart from the disks to keep two small things. The map holds the access keys, so keep
+/// Somewhere apart from the disks to keep a few small things. The map holds the access keys, so keep
 /// it private.
 pub trait Archive: Send + Sync + 'static {
     /// The last map saved.
@@ -28,6 +21,12 @@ pub trait Archive: Send + Sync + 'static {
 
     /// Replaces it, atomically and durably.
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>>;
+
+    /// The last vow saved.
+    fn load_vow(&self) -> BoxFuture<'_, Option<Position>>;
+
+    /// Replaces it, atomically and durably. Writes wait for this.
+    fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>>;
 
     /// The last counts saved.
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts>;
@@ -37,41 +36,23 @@ pub trait Archive: Send + Sync + 'static {
 }
 
 impl Host {
-    /// Done when the archived map is of `epoch` or later.
-    pub(crate) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
-        let mut archived = self.archived.lock().await;
-        if *archived < epoch {
-            let (position, map) = self.follower().head();
-            self.archive.save(Snapshot { position, map: map.encode() }).await?;
-            *archived = position.epoch;
-            self.note_archived(Some(&map));
-        }
-        Ok(())
-    }
-
-    /// Lets the replicas take the writes that were waiting for `map` to be saved.
-    pub(super) fn note_archived(&self, map: Option<&Map>) {
-        let placed = map.filter(|map| map.partition_count() > 0);
-        self.node.archived.store(placed.map_or(0, |map| map.epoch().0), Relaxed);
-    }
-
-    pub(super) async fn archive_flush_counts(&self) -> Result<(), String> {
-        let mut saved = self.archived_flush_counts.lock().await;
-        let disks = self.report().disks.into_iter();
-        let counts: FlushCounts = disks.map(|it| (it.disk, it.flush_count)).collect();
-        if counts != *saved {
-            self.archive.save_flush_counts(counts.clone()).await?;
-            *saved = counts;
-        }
-        Ok(())
-    }
-
     /// The counts in the registry catch a whole machine that goes back in time. These catch a disk
     /// that does so while the registry is down, or before it is lost.
+    pub(super) async fn archive_flush_counts(&self) -> Result<(), String> {
+        let _turn = self.archiving_flush_counts.lock().await;
+        let counts = self.flush_counts();
+        if counts != *self.archived_flush_counts.lock() {
+            self.node.memory.archive.save_flush_counts(counts.clone()).await?;
+            *self.archived_flush_counts.lock() = counts;
+        }
+        Ok(())
+    }
+
     pub(super) async fn keep_flush_counts(&self) {
         loop {
-            self.sleep(self.upkeep.report_every).await;
             self.persist(|| self.archive_flush_counts()).await;
+            self.report_due.notify_one();
+            self.sleep(self.upkeep.report_every).await;
         }
     }
 
@@ -82,9 +63,12 @@ impl Host {
             let periods = map.partition_count().div_ceil(PARTITIONS_PER_PERIOD);
             epoch = map.epoch();
             drop(map);
-            self.persist(|| self.archive_through(epoch)).await;
+            self.persist(|| self.node.archive_through(epoch)).await;
             // The first requests wait for the first placement to be saved, so it skips the queue.
-            let placed = self.follower().until(|map| periods == 0 && map.partition_count() > 0);
+            let placed = self.follower().until(|map| {
+                let placed_at = map.placed_at();
+                self.node.memory.secured() < placed_at && placed_at <= map.ratified()
+            });
             self.node.env.runtime.within(self.upkeep.report_every * periods.max(1), placed).await;
         }
     }

@@ -4,19 +4,21 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use cairn_map::registry;
 use cairn_map::{Change, DiskId, Epoch, NodeId, Refusal, Undecodable};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use super::disk::{Bay, ServingDisk};
 use super::latch::Latch;
 use super::reach::Reach;
 use super::{Archive, DiskReport, DiskSpec, FlushCounts, Upkeep};
 use crate::follower::{Follower, ProposeError};
+use crate::memory::Memory;
 use crate::{Config, Env, Node};
 
 /// Memory for the bodies that rounds are copying to this node's disks, in KiB.
@@ -52,10 +54,10 @@ pub enum StartError {
 pub struct Host {
     pub(super) node: Arc<Node>,
     pub(super) upkeep: Upkeep,
-    pub(super) archive: Arc<dyn Archive>,
-    /// The epoch of the archived map. Held while it is saved.
-    pub(super) archived: tokio::sync::Mutex<Epoch>,
-    pub(super) archived_flush_counts: tokio::sync::Mutex<FlushCounts>,
+    pub(super) archived_flush_counts: Mutex<FlushCounts>,
+    /// Told each time that those are brought up to date.
+    pub(super) report_due: Notify,
+    pub(super) archiving_flush_counts: tokio::sync::Mutex<()>,
     pub(super) phase: Latch<Phase>,
     /// By path.
     pub(super) bays: Latch<BTreeMap<String, Bay>>,
@@ -64,6 +66,8 @@ pub struct Host {
     pub(super) ledger: Mutex<BTreeMap<DiskId, DiskReport>>,
     /// Why this node, as the controller, cannot place all partitions as it should.
     pub(super) shortfall: Mutex<Option<String>>,
+    /// Whether this node has lately failed to find a majority for a change.
+    pub(super) lacks_majority: AtomicBool,
     pub(super) copy_kib: Semaphore,
     pub(super) reach: Reach,
 }
@@ -87,13 +91,18 @@ impl Host {
     pub async fn start(env: Env, config: Config, setup: Setup) -> Result<Arc<Self>, StartError> {
         let Setup { name, zone, address, disks, upkeep, archive } = setup;
         let saved = archive.load().await;
-        let was_saved = saved.is_some();
         let snapshot = match saved {
             Some(snapshot) => snapshot,
-            None => persist(&env, &upkeep, || first_snapshot(&env)).await,
+            None => {
+                let first = persist(&env, &upkeep, || first_snapshot(&env)).await;
+                persist(&env, &upkeep, || archive.save(first.clone())).await;
+                first
+            }
         };
-        let follower = Follower::new(env.clone(), &snapshot)?;
-        let archived = was_saved.then(|| follower.map());
+        let vow = archive.load_vow().await;
+        let follower = Follower::new(env.clone(), &snapshot, vow)?;
+        let secured = follower.map().ratified();
+        let memory = Memory::new(archive, vow.map_or(Epoch(0), |vow| vow.epoch), secured);
         env.runtime.spawn(Box::pin(follower.clone().run()));
 
         let enrolment = Change::PutNode { name: name.clone(), zone, address };
@@ -103,20 +112,20 @@ impl Host {
             known.ok_or_else(|| enrolled.err().unwrap_or(Refusal::Overtaken.into()))
         });
         let host = Arc::new(Self {
-            node: Node::new(env.clone(), config, id.await, follower.clone()),
+            node: Node::new(env.clone(), config, id.await, follower.clone(), memory),
             upkeep,
-            archive,
-            archived: tokio::sync::Mutex::new(Epoch(0)),
-            archived_flush_counts: tokio::sync::Mutex::default(),
+            archived_flush_counts: Mutex::default(),
+            report_due: Notify::new(),
+            archiving_flush_counts: tokio::sync::Mutex::default(),
             phase: Latch::default(),
             bays: Latch::default(),
             serving: Mutex::default(),
             ledger: Mutex::default(),
             shortfall: Mutex::default(),
+            lacks_majority: AtomicBool::new(false),
             copy_kib: Semaphore::new(COPY_KIB),
             reach: Reach::new(),
         });
-        host.note_archived(archived.as_deref());
         host.node.host.set(Arc::downgrade(&host)).ok();
         disks.into_iter().for_each(|disk| host.add_disk(disk));
         env.runtime.spawn(Box::pin(host.clone().run(enrolment)));
@@ -131,7 +140,8 @@ impl Host {
     /// Whether it has read the current map, the cluster has partitions, and each disk has been
     /// opened or found wanting.
     pub fn is_ready(&self) -> bool {
-        self.has_started() && self.node.map().partition_count() > 0
+        let map = self.node.map();
+        self.has_started() && map.partition_count() > 0 && map.placed_at() <= map.ratified()
     }
 
     /// What is wrong with the registry, as seen from here.
@@ -148,7 +158,7 @@ impl Host {
             tracing::warn!("a disk or the registry is too slow; the next start may need a round");
         }
         runtime.within(self.upkeep.peer_timeout, self.node.env.registry.resign(self.id())).await;
-        self.archive_through(self.node.map().epoch()).await.ok();
+        self.node.archive_through(self.node.map().epoch()).await.ok();
         self.phase.update(|phase| *phase = Phase::Stopped);
     }
 
@@ -160,6 +170,7 @@ impl Host {
                 self.keep_reporting(),
                 self.keep_probing(),
                 self.keep_archive(),
+                self.keep_ratifying(),
                 self.keep_flush_counts(),
                 self.stand_for_controller()
             );

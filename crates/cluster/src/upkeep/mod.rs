@@ -11,6 +11,7 @@ mod host;
 mod latch;
 mod operate;
 mod peer;
+mod ratifier;
 mod reach;
 mod refound;
 mod report;

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{DiskId, Epoch, NodeId, PartitionId};
+use cairn_map::{DiskId, Epoch, Landmark, NodeId, PartitionId};
 use cairn_store::{Key, Stat};
 use serde::{Deserialize, Serialize};
 
 use super::sync::{Digest, Slices};
 use super::{Host, NodeReport, OperationError};
-use crate::follower::Standing;
 use crate::message::{Refusal, Reply, Request};
 
 /// The answer has up to 2 KiB for each.
@@ -19,9 +18,14 @@ const FEW_ROOTS: usize = 8;
 pub(crate) enum Question {
     /// Which disks serve. Gives [`Answer::Serving`].
     Probe,
-    /// Reach `epoch` of the map, finish what was accepted before, and say where the disk differs
+    /// Vow to keep to this map, finish what was accepted before, and say where the disk differs
     /// from these digests of whole partitions. Gives [`Answer::Differing`].
-    Compare { disk: DiskId, epoch: Epoch, partition_count: u32, roots: Vec<(PartitionId, Digest)> },
+    Compare {
+        disk: DiskId,
+        under: Landmark,
+        partition_count: u32,
+        roots: Vec<(PartitionId, Digest)>,
+    },
     /// The entries in these slices that were written lately. Gives [`Answer::Entries`].
     ListRecent { disk: DiskId, partition_count: u32, slices: Vec<(PartitionId, Slices)> },
     /// The entries in these slices, from a key on. Gives [`Answer::Entries`].
@@ -45,8 +49,12 @@ pub(crate) enum Answer {
     /// In key order; and where to go on from, if short of the end.
     Entries(Vec<(Key, Stat)>, Option<Key>),
     Report(NodeReport),
-    /// With the epoch of the node's map.
-    Standing(Standing, Epoch),
+    /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.
+    Standing {
+        level: bool,
+        ratified: Epoch,
+        epoch: Epoch,
+    },
     Refounded(Result<(), OperationError>),
 }
 
@@ -67,10 +75,8 @@ impl Host {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
         match question {
             Question::Probe => Ok(Answer::Serving(self.serving.lock().keys().copied().collect())),
-            Question::Compare { disk, epoch, partition_count, roots } => {
-                if !self.node.catch_up(epoch).await {
-                    return Err(Refusal::Unreachable);
-                }
+            Question::Compare { disk, under, partition_count, roots } => {
+                self.node.vow(under).await?;
                 self.compare(&*serving(disk)?, partition_count, roots).await.map(Answer::Differing)
             }
             Question::ListRecent { disk, partition_count, slices } => {
@@ -88,8 +94,9 @@ impl Host {
                 Ok(Answer::Done)
             }
             Question::Standing => {
-                let standing = self.follower().standing().await.ok_or(Refusal::Unreachable)?;
-                Ok(Answer::Standing(standing, self.node.map().epoch()))
+                let level = self.follower().is_level().await.ok_or(Refusal::Unreachable)?;
+                let map = self.node.map();
+                Ok(Answer::Standing { level, ratified: map.ratified(), epoch: map.epoch() })
             }
             Question::Refound { without } => Ok(Answer::Refounded(self.refound(&without).await)),
         }

@@ -6,7 +6,6 @@ use futures::future::join_all;
 
 use super::{Answer, Host, OperationError, Question};
 use crate::Env;
-use crate::follower::Standing;
 
 /// Starts a cluster with `map`. It is a [`Conflict`](Error::Conflict) if the registry has one.
 pub async fn found(env: &Env, map: &Map) -> Result<(), Error> {
@@ -62,20 +61,22 @@ impl Host {
         Ok(())
     }
 
-    /// The node with the newest map, among those that the registry has fallen short of. The others
-    /// are older, or have followed a restored registry down a history that never should have been.
+    /// The node whose map is ratified furthest, and then the newest. If there are two histories,
+    /// nobody has acted on a change of shape that this one lacks.
     async fn best_map(&self, without: &[NodeId]) -> Result<NodeId, OperationError> {
         let nodes = self.node.map().nodes().map(|node| node.id).collect::<Vec<_>>();
         let asked = nodes.into_iter().filter(|node| !without.contains(node));
         let standings = join_all(asked.map(|node| async move {
             match self.ask(node, Question::Standing).await {
-                Some(Answer::Standing(standing, epoch)) => Ok((standing, epoch, node)),
+                Some(Answer::Standing { level, ratified, epoch }) => {
+                    Ok((ratified, epoch, node, level))
+                }
                 _ => Err(self.unanswered(node)),
             }
         }));
-        let standings: Result<Vec<_>, _> = standings.await.into_iter().collect();
-        match standings?.into_iter().max() {
-            Some((Standing::Stalled | Standing::Ahead, _, node)) => Ok(node),
+        let standings: Vec<_> = standings.await.into_iter().collect::<Result<_, _>>()?;
+        match standings.iter().max() {
+            Some(&(_, _, node, _)) if standings.iter().any(|&(.., level)| !level) => Ok(node),
             _ => Err(OperationError::RegistryIsSound),
         }
     }

@@ -1,11 +1,14 @@
 //! What a node says about itself, and whether the cluster is whole.
 
+use std::pin::pin;
+
 use bytes::Bytes;
 use cairn_map::{DiskId, Epoch, NodeId, registry};
 use futures::StreamExt;
+use futures::future::select;
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Host, Question};
+use super::{Answer, FlushCounts, Host, Question};
 
 /// The first byte of a report.
 const FORMAT: u8 = 1;
@@ -118,6 +121,7 @@ impl Host {
     pub(super) fn report(&self) -> NodeReport {
         let serving: Vec<_> = self.serving.lock().values().cloned().collect();
         let mut problems: Vec<_> = self.shortfall.lock().iter().cloned().collect();
+        problems.extend(self.ratification_problem());
         for disk in &serving {
             problems.extend(disk.problem());
             self.note(disk.report());
@@ -131,12 +135,24 @@ impl Host {
         problems.extend(names.map(|name| format!("cannot reach {name}; check the network")));
 
         let mut ledger = self.ledger.lock();
-        ledger.retain(|&id, _| map.disk(id).is_some_and(|disk| !disk.is_lost()));
+        // A rebuilt registry may lack a loss, and the disk must then be found old again.
+        ledger.retain(|&id, _| map.disk(id).is_some() || map.awaits_ratification());
+        let unlost = |it: &&DiskReport| map.disk(it.disk).is_some_and(|disk| !disk.is_lost());
         let is_serving = |id| serving.iter().any(|disk| disk.id() == id);
-        let disks = ledger.values().map(|it| DiskReport { serving: is_serving(it.disk), ..*it });
+        let disks = ledger
+            .values()
+            .filter(unlost)
+            .map(|it| DiskReport { serving: is_serving(it.disk), ..*it });
         let disks = disks.collect();
         drop(ledger);
         NodeReport { started: self.has_started(), disks, problems, severed }
+    }
+
+    /// Of all this node's disks, as they are now.
+    pub(super) fn flush_counts(&self) -> FlushCounts {
+        let serving: Vec<_> = self.serving.lock().values().cloned().collect();
+        serving.iter().for_each(|disk| self.note(disk.report()));
+        self.ledger.lock().values().map(|it| (it.disk, it.flush_count)).collect()
     }
 
     pub(super) fn note(&self, report: DiskReport) {
@@ -149,23 +165,33 @@ impl Host {
         let reports = self.node.env.registry.reports(Some(self.id())).await?;
         let last = reports.iter().filter_map(|report| NodeReport::decode(&report.body));
         last.flat_map(|report| report.disks).for_each(|disk| self.note(disk));
-        for (disk, flush_count) in self.archive.load_flush_counts().await {
+        for (disk, flush_count) in self.node.memory.archive.load_flush_counts().await {
             let mut ledger = self.ledger.lock();
             let known = ledger.entry(disk).or_insert(DiskReport { disk, ..DiskReport::default() });
             known.flush_count = known.flush_count.max(flush_count);
         }
+        let recalled = self.flush_counts();
+        *self.archived_flush_counts.lock() = recalled;
         Ok(())
     }
 
     pub(super) async fn keep_reporting(&self) {
         loop {
-            let report = self.report();
+            let mut report = self.report();
+            // The registry may lose its reports, so it must never be alone in knowing a count.
+            let saved = self.archived_flush_counts.lock().clone();
+            for disk in &mut report.disks {
+                disk.flush_count = saved.iter().find(|it| it.0 == disk.disk).map_or(0, |it| it.1);
+            }
             // A failure needs no handling: the next report is due soon, and says more.
             self.node.env.registry.report(self.id(), Some(report.encode())).await.ok();
             let started = self
                 .bays
                 .until(|bays| !report.started && bays.values().all(|bay| bay.is_decided()));
-            self.node.env.runtime.within(self.upkeep.report_every, started).await;
+            let due = self.report_due.notified();
+            let (started, due) = (pin!(started), pin!(due));
+            let patience = self.upkeep.report_every * 5 / 4;
+            self.node.env.runtime.within(patience, select(started, due)).await;
         }
     }
 }

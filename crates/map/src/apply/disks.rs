@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Applied, require};
-use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Presence, Refusal};
+use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Presence, Refusal, Say};
 
 impl Map {
     pub(super) fn put_node(&mut self, name: &str, zone: &str, address: &str) -> Applied {
@@ -14,6 +14,7 @@ impl Map {
             zone: zone.into(),
             address: address.into(),
             disks: known.map(|node| node.disks.clone()).unwrap_or_default(),
+            say: known.map_or(Say::Newcomer, |node| node.say),
         };
         require(known != Some(&node), Refusal::AlreadySo)?;
         self.last_node = self.last_node.max(node.id);
@@ -33,7 +34,11 @@ impl Map {
         let owner = self.nodes.get_mut(&node).ok_or(Refusal::NoSuchNode(node))?;
         self.last_disk.0 += 1;
         let id = self.last_disk;
-        Arc::make_mut(owner).disks.push(id);
+        let owner = Arc::make_mut(owner);
+        owner.disks.push(id);
+        if owner.say == Say::WrittenOff {
+            owner.say = Say::Newcomer;
+        }
         self.disks.insert(Disk::new(id, node, path.into(), capacity_bytes));
         Ok(())
     }
@@ -74,6 +79,7 @@ impl Map {
     ) -> Applied {
         require(stamp > self.live_disk(id)?.stamp, Refusal::Overtaken)?;
         let now = self.epoch;
+        self.set_say(self.seated(id).node, Say::Established);
         let disk = self.disk_mut(id);
         // A disk that never opened never received a write, so it has none to have lost.
         let intact = disk.opened_at == Epoch(0) || (closed.is_some() && closed == disk.stopped);
@@ -109,6 +115,16 @@ impl Map {
         for partition in partitions.iter() {
             self.mourn(partition, id);
         }
+        let node = self.seated(id).node;
+        if loss == Loss::Declared && self.disks_of(node).all(Disk::is_lost) {
+            self.set_say(node, Say::WrittenOff);
+        }
         Ok(())
+    }
+
+    fn set_say(&mut self, node: NodeId, say: Say) {
+        if let Some(node) = self.nodes.get_mut(&node).filter(|node| node.say != say) {
+            Arc::make_mut(node).say = say;
+        }
     }
 }

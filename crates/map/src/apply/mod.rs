@@ -28,6 +28,14 @@ impl Map {
 
     /// Makes one more change within this map's epoch. A refusal leaves the map as it was.
     pub fn amend(&mut self, change: &Change) -> Applied {
+        self.make(change)?;
+        if change.reshapes() {
+            self.reshaped_at = self.epoch;
+        }
+        Ok(())
+    }
+
+    fn make(&mut self, change: &Change) -> Applied {
         match *change {
             Change::PutNode { ref name, ref zone, ref address } => {
                 self.put_node(name, zone, address)
@@ -67,6 +75,7 @@ impl Map {
             Change::CancelMove { partition } => self.cancel_move(partition),
             Change::Reseat { partition, seats } => self.reseat(partition, seats),
             Change::AcceptSurvivor { partition } => self.accept_survivor(partition),
+            Change::Ratify { through } => self.ratify(through),
             Change::CreateBucket { ref name, created_ms, grouping_depth, ref access } => {
                 self.create_bucket(name, created_ms, grouping_depth, access)
             }

@@ -8,8 +8,10 @@ impl Map {
         let disk = self.live_disk(id)?;
         let on_record = disk.catching_up_since.is_none() && disk.behind == disk.partitions;
         require(!on_record, Refusal::AlreadySo)?;
+        let now = self.epoch;
         let disk = self.disk_mut(id);
         disk.behind = disk.partitions.clone();
+        disk.fell_behind_at = now;
         disk.catching_up_since = None;
         Ok(())
     }

@@ -16,6 +16,7 @@ impl Map {
         let numbered = || (0..).map(PartitionId).zip(placement.iter().copied());
         numbered().try_for_each(|(id, seats)| self.check_seats(id, seats, &[]))?;
         self.partitions = placement.iter().map(|&it| Partition::new(it, self.epoch)).collect();
+        self.placed_at = self.epoch;
         let mut counts = BTreeMap::<_, usize>::new();
         placement.as_flattened().iter().for_each(|&seat| *counts.entry(seat).or_default() += 1);
         // Sets that grow as they go would end up twice as large, on every node.
@@ -46,6 +47,9 @@ impl Map {
         self.partitions = halves.collect();
         for id in self.disks().map(|disk| disk.id).collect::<Vec<_>>() {
             self.disk_mut(id).sets_mut().into_iter().for_each(|set| set.double(count));
+        }
+        for ((id, disk), since) in self.probation.clone() {
+            self.probation.insert((PartitionId(id.0 + count), disk), since);
         }
         for set in [&mut self.moving, &mut self.doubted] {
             set.extend(set.clone().into_iter().map(|id| PartitionId(id.0 + count)));
@@ -88,7 +92,9 @@ impl Map {
     }
 
     fn end_move(&mut self, id: PartitionId, leaving: DiskId) {
-        let now = self.epoch;
+        let (now, Some(Move { from, to })) = (self.epoch, self.placed(id).moving) else { return };
+        self.probation.insert((id, if leaving == from { to } else { from }), now);
+        self.reshaped_at = now;
         self.partitions.update(id, |partition| {
             partition.moving = None;
             partition.reseated(now);

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
-use cairn_map::registry::Snapshot;
+use cairn_map::registry::{Position, Snapshot};
 use cairn_map::{DiskId, Epoch, NodeId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -209,6 +209,7 @@ impl Machine {
 #[derive(Default)]
 struct SimArchive {
     map: Mutex<Option<Snapshot>>,
+    vow: Mutex<Option<Position>>,
     flush_counts: Mutex<FlushCounts>,
 }
 
@@ -221,6 +222,18 @@ impl Archive for SimArchive {
         Box::pin(async {
             executor::sleep(dice::up_to(ms(20))).await;
             *self.map.lock() = Some(snapshot);
+            Ok(())
+        })
+    }
+
+    fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {
+        Box::pin(async { *self.vow.lock() })
+    }
+
+    fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async move {
+            executor::sleep(dice::up_to(ms(20))).await;
+            *self.vow.lock() = Some(vow);
             Ok(())
         })
     }

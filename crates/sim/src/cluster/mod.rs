@@ -18,13 +18,11 @@ mod workload;
 mod world;
 
 use std::cell::Cell;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use cairn_map::Rule;
-use futures::TryFutureExt;
-use futures::future::{Either, join, select};
+use futures::future::join;
 
 pub use client::{Client, Upload};
 pub use large::simulate_large;
@@ -50,13 +48,27 @@ pub fn simulate(run: Run) -> Result<Counters, Violation> {
 
 /// The same, but with a rule of the protocol left out if one is given.
 pub fn simulate_without(omit: Option<Rule>, run: Run) -> Result<Passed, Violation> {
+    let duration = || dice::one_of([ms(3000), ms(8000), ms(15_000)]);
+    weather(omit, run, async move |world| Storm::rage(world, duration()).await)
+}
+
+/// One seed of `cairn-sim forks`, in which a restored registry is always kept from some nodes.
+pub fn simulate_fork(run: Run) -> Result<Counters, Violation> {
+    weather(None, run, Storm::rage_across_a_fork).map(|passed| passed.counters)
+}
+
+fn weather(
+    omit: Option<Rule>,
+    run: Run,
+    storm: impl AsyncFnOnce(Rc<World>) + 'static,
+) -> Result<Passed, Violation> {
     script(
         run,
         move || Layout { omit, ..Layout::draw() },
         async |world| {
             let raging = Cell::new(true);
             let storm = async {
-                Storm::rage(world.clone(), dice::one_of([ms(3000), ms(8000), ms(15_000)])).await;
+                storm(world.clone()).await;
                 raging.set(false);
             };
             let workload = Workload::draw();
@@ -74,11 +86,8 @@ pub fn script(
 ) -> Result<Passed, Violation> {
     let main = async {
         let world = World::found(layout()).await?;
-        let whole_run = play(world.clone()).and_then(|()| world.finale());
-        match select(pin!(world.allowances.until_all_is_void(&world)), pin!(whole_run)).await {
-            Either::Left(_) => world.history.check(&world.allowances),
-            Either::Right((verdict, _)) => verdict,
-        }
+        play(world.clone()).await?;
+        world.finale().await
     };
     executor::run(run, async {
         let verdict = executor::timeout(LONGEST_RUN, main).await;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::{NodeReport, Operation, Replica};
+use cairn_cluster::{Operation, Replica};
 use cairn_disk::Image;
 use cairn_map::registry::{Call, Position, Snapshot};
 use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Map, NodeId, PartitionId};
@@ -68,10 +68,6 @@ impl World {
         (0..world.layout.nodes).for_each(|_| world.add_machine(world.layout.drives).start());
         executor::spawn(oracle::watch(world.clone()));
         world.until_whole().await?;
-        // Until then, losing the registry and every node's memory would lose the cluster itself.
-        let placed_at = world.map().epoch();
-        let archived = || world.machines().iter().all(|machine| machine.archived() >= placed_at);
-        until("the nodes have saved the first placement", archived).await?;
         Ok(world)
     }
 
@@ -109,6 +105,14 @@ impl World {
     /// The last map that was written.
     pub fn map(&self) -> Arc<Map> {
         self.registry.map()
+    }
+
+    /// The last map of the history that `node` is in, which a restored registry may have left.
+    pub fn map_for(&self, node: NodeId) -> Arc<Map> {
+        let own = self.machine(node).host().map(|host| host.node().map());
+        let own = own.map(|map| map.landmark(map.epoch())).unwrap_or_default();
+        let history = self.registry.histories().into_iter().find(|map| map.has_passed(own));
+        history.expect("every map of a node was once the registry's")
     }
 
     /// The drive that `disk` was last seen on.
@@ -182,24 +186,12 @@ impl World {
         let kept = Autopsy::of(image.clone(), self.layout.geometry).map(|it| it.opened.flush_count);
         let disk = map.disk_at(node, &Machine::path(slot));
         let archived = disk.and_then(|disk| machine.archived_flush_count(disk.id));
-        let reported = disk.and_then(|disk| self.reported_flush_count(disk));
-        tracing::info!(?kept, ?archived, ?reported, "drive {slot} of n{} goes back", node.0);
+        tracing::info!(?kept, ?archived, "drive {slot} of n{} goes back", node.0);
         self.allowances.note_harm(self, node, slot);
         if kept.is_some() && kept >= archived {
-            self.allowances.note_told_only_by_report(node, slot);
-            // Rebuilding a registry drops its reports.
-            if kept >= reported || self.registry.has_amnesia() {
-                self.allowances.note_forgetful(node, slot);
-            }
+            self.allowances.note_forgetful(node, slot);
         }
         machine.drives()[slot].disk().roll_back(image);
-    }
-
-    /// The flush count that the registry has for `disk`.
-    fn reported_flush_count(&self, disk: &Disk) -> Option<u64> {
-        let report = self.registry.reports().into_iter().find(|report| report.node == disk.node)?;
-        let report = NodeReport::decode(&report.body)?;
-        report.disk(disk.id).map(|it| it.flush_count)
     }
 
     /// Why not every partition has three synced replicas that are being served, if it is so.

@@ -144,7 +144,7 @@ fn a_node_that_was_down_since_the_backup_does_not_go_on_from_a_restored_registry
         assert!(host.registry_problem().is_some() && host.node().replicas().is_empty());
         Ok(())
     });
-    assert_eq!(counters.get("excused: a restored registry passed for current"), 0);
+    assert_eq!(counters.get("a restored registry was written to"), 0);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod healing;
 mod late_news;
 mod rebuild;
 mod regressions;
+mod restored;
 mod rules;
 mod scale;
 mod seeds;

@@ -255,7 +255,11 @@ impl<'a> Admission<'a> {
                 if !host.node.map().may_erase(disk) {
                     host.set_state(&spec.path, DiskState::Kept(disk));
                     tracing::debug!(path = "lost-disk-kept");
-                    host.follower().until(|map| map.may_erase(disk)).await;
+                    let is_revived = |map: &Map| map.disk(disk).is_some_and(|it| !it.is_lost());
+                    let map = host.follower().until(|map| map.may_erase(disk) || is_revived(map));
+                    if is_revived(&*map.await) {
+                        return Err(Setback::Passing("a rebuilt registry lacks its loss".into()));
+                    }
                 }
             }
         }
@@ -284,7 +288,8 @@ impl<'a> Admission<'a> {
         let unused = map.disk_at(host.id(), path).filter(|disk| disk.opened_at == Epoch(0));
         let unused = unused.ok_or(cairn_map::Refusal::Overtaken)?;
         let disk = unused.id;
-        host.archive_through(map.epoch()).await.map_err(Setback::Passing)?;
+        let unratified = |_| Setback::Passing("most nodes must answer before it is added".into());
+        host.node.secure(map.shape()).await.map_err(unratified)?;
 
         tracing::info!(path = "format", "formatting {path} as {disk}");
         let label = label::write(map.cluster(), disk);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Map, PartitionId, Partitioner};
+use cairn_map::{Epoch, Map, PartitionId, Partitioner};
 use cairn_store::{Error, Handle, Key, Observer, Stat};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -58,6 +58,7 @@ pub(in crate::upkeep) struct Digests(tokio::sync::Mutex<Option<Arc<Table>>>);
 /// The digests for one number of partitions.
 pub(super) struct Table {
     pub partitioner: Partitioner,
+    made_at: Epoch,
     tally: Mutex<Tally>,
 }
 
@@ -89,11 +90,18 @@ impl Digests {
         damaged: impl FnMut(Key),
     ) -> Result<Arc<Table>, Error> {
         let mut current = self.0.lock().await;
-        if let Some(table) = current.as_ref().filter(|it| it.count() >= map.partition_count()) {
+        // A rebuilt registry may even have undone a split.
+        let fits =
+            |it: &&Arc<Table>| it.count() == map.partition_count() || it.made_at >= map.epoch();
+        if let Some(table) = current.as_ref().filter(fits) {
             return Ok(table.clone());
         }
         *current = None;
-        let table = Arc::new(Table { partitioner: map.partitioner(), tally: Mutex::default() });
+        let table = Arc::new(Table {
+            partitioner: map.partitioner(),
+            made_at: map.epoch(),
+            tally: Mutex::default(),
+        });
         store.observe(Box::new(Watcher(table.clone()))).await?;
         let found = {
             let mut tally = table.tally.lock();

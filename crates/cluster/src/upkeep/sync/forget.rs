@@ -47,7 +47,10 @@ impl Host {
 
         let mut from = worthwhile.then(Key::new);
         while let Some(start) = from {
-            self.archive_through(map.epoch()).await.ok()?;
+            if !entry.leftover.is_empty() {
+                self.node.secure(map.shape()).await.ok()?;
+            }
+            self.node.archive_through(map.epoch()).await.ok()?;
             let page = disk.replica.store.scan(start, None, PAGE_ENTRIES).await.ok()?;
             // An earlier word that they were forgotten may have reached the map only now, and the
             // disk have joined again. Whatever it took in since shows under a map that says so.

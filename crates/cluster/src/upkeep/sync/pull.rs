@@ -99,7 +99,7 @@ impl Pull<'_> {
             }
             let compare = Question::Compare {
                 disk: self.source,
-                epoch: self.map.epoch(),
+                under: self.map.landmark(self.map.epoch()),
                 partition_count: self.table.count(),
                 roots: left.iter().map(|&(id, _)| (id, self.table.root(id))).collect(),
             };

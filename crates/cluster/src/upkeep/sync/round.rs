@@ -124,7 +124,8 @@ impl Rounds<'_> {
         // So that a registry rebuilt from the nodes lacks at most the end of one move (after two,
         // none of the members that it knew of need have the latest writes), and knows who has copies.
         let seated = errands.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
-        host.archive_through(seated.max()?).await.ok()?;
+        host.node.secure(map.landmark(seated.max()?)).await.ok()?;
+        host.node.vow(map.landmark(map.epoch())).await.ok()?;
 
         let failures = self.pull(map, &table, &errands).await;
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_map::registry::{
-    Answer, Call, Error, Registry, Reply, Report, Service, State, WATCH_PATIENCE,
+    Answer, Call, Entry, Error, Registry, Reply, Report, Service, State, WATCH_PATIENCE,
 };
 use cairn_map::{Change, Map, NodeId};
 use parking_lot::Mutex;
@@ -34,25 +34,37 @@ struct Contents {
     state: State,
     /// The last map that was written, even if the registry has since lost it.
     latest: Arc<Map>,
+    /// The last maps of the histories that it has left, as some nodes may still go by them.
+    forsaken: Vec<Arc<Map>>,
+    /// Whether `latest` is not where its log ends.
+    has_jumped: bool,
     /// The maps written since [`SimRegistry::take_maps`] was last called.
     unseen: Vec<(Arc<Map>, Vec<Change>)>,
     controller: Option<NodeId>,
     amnesia: bool,
-    misled: bool,
     restorations: u32,
+}
+
+impl Contents {
+    fn record(&mut self, map: Map, changes: Vec<Change>) {
+        let previous = std::mem::replace(&mut self.latest, Arc::new(map));
+        self.forsaken.extend(std::mem::take(&mut self.has_jumped).then_some(previous));
+        self.unseen.push((self.latest.clone(), changes));
+    }
 }
 
 impl SimRegistry {
     /// One that holds no log yet. `first` is the map that is about to found it.
     pub fn new(network: Network, first: Map) -> Self {
-        let (state, unseen, controller, amnesia, misled, restorations) = Default::default();
+        let (state, unseen, controller, amnesia, forsaken, restorations) = Default::default();
         let contents = Contents {
             state,
             latest: first.into(),
             unseen,
             controller,
             amnesia,
-            misled,
+            forsaken,
+            has_jumped: false,
             restorations,
         };
         Self(Arc::new(Shared { network, contents: contents.into(), changed: Notify::new() }))
@@ -66,6 +78,12 @@ impl SimRegistry {
     /// The last map that was written.
     pub fn map(&self) -> Arc<Map> {
         self.0.contents.lock().latest.clone()
+    }
+
+    /// The last map of each history that it has had, the present one first.
+    pub fn histories(&self) -> Vec<Arc<Map>> {
+        let contents = self.0.contents.lock();
+        [&contents.latest].into_iter().chain(&contents.forsaken).cloned().collect()
     }
 
     /// Every map that was written since the last call, in order, with the changes that led to it.
@@ -106,7 +124,8 @@ impl SimRegistry {
     /// Makes it hold `state` instead. The default one is what a loss of its data leaves.
     pub fn restore(&self, state: State) {
         let mut contents = self.0.contents.lock();
-        contents.amnesia |= contents.state.head() != state.head();
+        contents.has_jumped |= contents.state.head() != state.head();
+        contents.amnesia |= contents.has_jumped;
         contents.restorations += 1;
         contents.state = state;
         self.0.changed.notify_waiters();
@@ -124,7 +143,7 @@ impl SimRegistry {
         }
         let (map, changes) = match (call, &answer) {
             (Call::Found { .. }, _) => {
-                contents.amnesia = false;
+                (contents.amnesia, contents.has_jumped) = (false, true);
                 (replay(&contents.state), Vec::new())
             }
             // A node that knows better ends a restored log like this.
@@ -132,36 +151,31 @@ impl SimRegistry {
                 contents.amnesia = true;
                 return Ok(answer);
             }
-            (Call::Append { after, delta }, _) if contents.amnesia => {
-                let changes = Change::decode(&delta);
-                tracing::info!("the restored log goes on after {}: {changes:?}", after.epoch);
-                contents.misled = true;
-                return Ok(answer);
+            (Call::Append { delta, .. }, _) if contents.has_jumped => {
+                tracing::info!(path = "a restored registry was written to");
+                (replay(&contents.state), Change::decode(&delta).expect("a delta is changes"))
             }
-            (Call::Append { delta, .. }, _) => advance(Map::clone(&contents.latest), &delta),
+            (Call::Append { after, delta }, _) => {
+                let position = after.after(&delta);
+                advance(Map::clone(&contents.latest), &Entry { position, delta })
+            }
             (_, Answer::Holder(holder)) => {
                 contents.controller = Some(*holder);
                 return Ok(answer);
             }
             _ => return Ok(answer),
         };
-        let map = Arc::new(map);
-        contents.unseen.push((map.clone(), changes));
-        contents.latest = map;
+        contents.record(map, changes);
         Ok(answer)
     }
 
-    /// Says that no node remembers more than the restored log has.
+    /// Says that no node remembers more than the restored log has, so that it is the truth.
     pub fn pass_for_current(&self) {
-        self.0.contents.lock().misled = true;
+        let mut contents = self.0.contents.lock();
+        contents.amnesia = false;
+        let map = replay(&contents.state);
+        contents.record(map, Vec::new());
         self.0.changed.notify_waiters();
-    }
-
-    /// Done when a restored log has been taken for the current one.
-    pub async fn until_misled(&self) {
-        while !self.0.contents.lock().misled {
-            self.next_change().await;
-        }
     }
 
     async fn exchange(self, from: NodeId, call: Call) -> Option<Result<Answer, Error>> {
@@ -186,14 +200,17 @@ impl SimRegistry {
 fn replay(state: &State) -> Map {
     let tail = state.read(None).expect("it was just written to");
     let snapshot = tail.snapshot.expect("a read from the start has a snapshot");
-    let map = Map::decode(&snapshot.map).expect("a snapshot is a map");
-    tail.entries.iter().fold(map, |map, entry| advance(map, &entry.delta).0)
+    let mut map = Map::decode(&snapshot.map).expect("a snapshot is a map");
+    map.leave_trail(snapshot.position.digest);
+    let changes = tail.entries.iter().filter(|entry| !entry.delta.is_empty());
+    changes.fold(map, |map, entry| advance(map, entry).0)
 }
 
-fn advance(mut map: Map, delta: &[u8]) -> (Map, Vec<Change>) {
+fn advance(mut map: Map, Entry { position, delta }: &Entry) -> (Map, Vec<Change>) {
     trace::absorb_bytes(delta);
     let changes = Change::decode(delta).expect("a delta is changes");
     map.apply(&changes).expect("what is appended applies to the head");
+    map.leave_trail(position.digest);
     tracing::info!("{}: {changes:?}", map.epoch());
     (map, changes)
 }

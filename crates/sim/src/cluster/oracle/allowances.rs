@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_bench::history::{Action, Operation, Outcome};
-use cairn_map::{Change, Disk, Map, NodeId};
+use cairn_map::{Change, Disk, DiskId, Loss, Map, NodeId, Presence};
 
 use crate::cluster::machinery::trace;
 use crate::cluster::{Machine, World};
@@ -22,8 +22,6 @@ pub struct Allowances {
     harmed: RefCell<BTreeSet<Bay>>,
     /// Drives that may come back without their latest flushed writes, and with no sign of it.
     forgetful: RefCell<BTreeSet<Bay>>,
-    /// Drives that went back so little that only the registry's report could tell.
-    told_only_by_report: RefCell<BTreeSet<Bay>>,
     /// Whether a disk may be harmed before the cluster has recovered from the last.
     reckless: Cell<bool>,
     /// For a name, the time from which its history proves nothing.
@@ -55,23 +53,6 @@ impl Allowances {
     /// would look the same, or goes back to a state that is no older than its last report.
     pub fn note_forgetful(&self, node: NodeId, slot: usize) {
         self.forgetful.borrow_mut().insert((node, Machine::path(slot)));
-    }
-
-    /// A drive went back to a state that is no older than its node's own note of it.
-    pub fn note_told_only_by_report(&self, node: NodeId, slot: usize) {
-        self.told_only_by_report.borrow_mut().insert((node, Machine::path(slot)));
-    }
-
-    /// The registry has lost the reports by which old disks are told.
-    pub fn note_lost_reports(&self) {
-        self.forgetful.borrow_mut().extend(self.told_only_by_report.borrow().iter().cloned());
-    }
-
-    /// A registry that was restored from a backup passes for current if a node that knows no better
-    /// gets to it before any that does. Done when that has happened: nothing is promised after it.
-    pub async fn until_all_is_void(&self, world: &World) {
-        world.registry.until_misled().await;
-        tracing::info!(path = "excused: a restored registry passed for current");
     }
 
     /// Whether a flush by `disk` may since have been undone.
@@ -112,6 +93,9 @@ impl Allowances {
     /// Must see every map as it is made.
     pub(super) fn review(&self, world: &World, map: &Map, changes: &[Change]) {
         self.review_votes(world, map);
+        if world.registry.has_amnesia() {
+            self.review_declarations(world, map);
+        }
         self.review_marks(world, map);
         for change in changes {
             // An operator takes a survivor that may have missed writes for the truth.
@@ -147,6 +131,22 @@ impl Allowances {
         }
         if map.disks().any(|disk| !disk.unsynced.is_empty()) {
             maps.push((map.clone(), u64::MAX));
+        }
+    }
+
+    /// Only the two members that flushed a write need know that the third is behind. If an operator
+    /// has a restored registry declare both lost, nobody is left to tell.
+    fn review_declarations(&self, world: &World, map: &Map) {
+        let declared = |seat: &DiskId| map.seated(*seat).presence == Presence::Lost(Loss::Declared);
+        for name in world.history.names() {
+            let seats = map.partition(world.partition(map, &name)).map(|it| it.seats);
+            if seats.into_iter().flatten().filter(declared).count() > 1 && !self.is_void(&name) {
+                tracing::info!(
+                    path = "excused: a restored registry declared two members lost",
+                    name
+                );
+                self.void(name, world.history.tick());
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Invariant: a put is acknowledged only once two disks have flushed it (P1, P5).
 
-use cairn_map::Disk;
+use cairn_map::{Disk, NodeId};
 use cairn_store::Version;
 
 use super::Autopsy;
@@ -10,12 +10,12 @@ use crate::cluster::machinery::{dice, executor, trace};
 /// The share of acknowledgements that is checked. Each check recovers two or three stores.
 const SHARE: f64 = 0.05;
 
-/// Called at the very instant at which `version` of `name` is acknowledged.
-pub fn check_acknowledgement(world: &World, name: &str, version: Version) {
+/// Called at the very instant at which `version` of `name` is acknowledged `by` a node.
+pub fn check_acknowledgement(world: &World, by: NodeId, name: &str, version: Version) {
     if !dice::chance(SHARE) {
         return;
     }
-    let map = world.map();
+    let map = world.map_for(by);
     let partition = map.partition(world.partition(&map, name)).expect("it is placed");
     // A coordinator may be paused between its quorum and its answer, for long enough that the
     // members change, or that the key is deleted and its tombstone dropped.

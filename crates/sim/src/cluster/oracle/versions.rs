@@ -4,9 +4,10 @@
 //! the floor, or because the disk has left the partition, and what comes after must still be newer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cairn_cluster::key;
-use cairn_map::{DiskId, Epoch, Map};
+use cairn_map::{Disk, DiskId, Epoch, Map};
 use cairn_store::{Key, Version};
 use futures::FutureExt;
 
@@ -38,11 +39,18 @@ impl Versions {
 
     /// Passes over keys whose answer is not ready at once: the next look will find them.
     pub fn check(&mut self, world: &World) {
-        let map = world.map();
+        let (map, histories) = (world.map(), world.registry.histories());
         for name in world.history.names() {
             let key = world.store_key(&name);
-            let Some(partition) = map.partition(world.partition(&map, &name)) else { continue };
-            for disk in partition.disks().map(|disk| map.seated(disk)) {
+            let Some(partition) = key::partition(&map, &key).and_then(|id| map.partition(id))
+            else {
+                continue;
+            };
+            let floors = histories.iter().filter_map(|it| it.partition(key::partition(it, &key)?));
+            let floor = floors.map(|it| it.floor).max().unwrap_or_default();
+            // In another history a disk may have left the partition.
+            let in_history = |disk: &&Disk| Arc::ptr_eq(&world.map_for(disk.node), &map);
+            for disk in partition.disks().map(|disk| map.seated(disk)).filter(in_history) {
                 let Some(replica) = world.replica(disk) else { continue };
                 let marks = self.0.entry(disk.id).or_default();
                 let reopened =
@@ -55,8 +63,7 @@ impl Versions {
                 };
                 let (now, before) =
                     (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
-                let dropped =
-                    now.is_none() && before.is_some_and(|it| it.epoch < partition.floor.0);
+                let dropped = now.is_none() && before.is_some_and(|it| it.epoch < floor.0);
                 if now < before && !dropped && !disk.is_lost() && !world.allowances.is_void(&name) {
                     executor::fail(format!(
                         "{name} went back on {}, from {before:?} to {now:?}",

@@ -4,11 +4,13 @@
 //! is what three replicas are promised to survive with no operator. A reckless run does not wait.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Operation, Replica};
 use cairn_disk::{Faults, Image};
 use cairn_map::NodeId;
 use cairn_store::Key;
+use futures::FutureExt;
 
 use super::Storm;
 use crate::cluster::Machine;
@@ -51,7 +53,10 @@ impl Storm {
         let recovered = |casualty: &Casualty| {
             let (map, registry) = (self.world.map(), &self.world.registry);
             let disk = map.disk_at(casualty.node, &Machine::path(casualty.slot));
-            let served = disk.is_some_and(|disk| self.world.replica(disk).is_some());
+            // A node that is slow to notice goes on serving a store that has failed.
+            let answer = |it: Arc<Replica>| it.store.stat(Key::new()).now_or_never();
+            let replica = disk.and_then(|disk| self.world.replica(disk));
+            let served = replica.is_some_and(|it| !matches!(answer(it), Some(Err(_))));
             casualty.faults == 0
                 && served
                 && !registry.has_amnesia()

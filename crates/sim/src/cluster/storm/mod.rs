@@ -60,6 +60,7 @@ const WIDER_FAULTS: &[Fault] = faults![
     registry_outage: 2,
     registry_loss: 1,
     registry_restore: 1,
+    registry_fork: 1,
     double_loss: 2,
     declared_loss: 1,
     growth: 1,
@@ -99,6 +100,20 @@ impl Storm {
         let storm = Self { climate, ..Self::new(world.clone(), duration) };
         storm.strike_with(LOCAL_FAULTS.iter().chain(WIDER_FAULTS)).await;
         world.network.set_weather(world.layout.weather);
+    }
+
+    /// Likewise, and for long enough that the map's history forks meanwhile.
+    pub async fn rage_across_a_fork(world: Rc<World>) {
+        let duration = ms(15_000);
+        let fork = Self::new(world.clone(), duration);
+        // Only a node that has a change to make writes to the registry.
+        let stir = async {
+            for _ in 0..6 {
+                fork.lull(dice::within(ms(0)..ms(4000))).await;
+                if dice::chance(0.5) { fork.crash().await } else { fork.drain().await }
+            }
+        };
+        futures::join!(Self::rage(world, duration), fork.registry_fork(), stir);
     }
 
     /// Likewise, but only over `node`, which the clients of the others should hardly notice.

@@ -1,5 +1,6 @@
 //! Faults of the network and of the registry.
 
+use cairn_map::NodeId;
 use cairn_map::registry::State;
 
 use super::Storm;
@@ -85,24 +86,61 @@ impl Storm {
     }
 
     pub(super) async fn registry_restore(&self) {
-        let registry = &self.world.registry;
-        let (backup, restorations) = (registry.backup(), registry.restorations());
-        self.endure().await;
-        // A backup from before another restoration could be ahead of the log that it replaces.
-        if registry.restorations() == restorations && !registry.has_amnesia() {
+        if let Some(backup) = self.aged_backup(self.endure()).await {
             self.restore_registry(backup).await;
         }
     }
 
+    /// Some nodes hear nothing after a backup, and then have the restored registry to themselves.
+    pub(super) async fn registry_fork(&self) {
+        let world = &self.world;
+        let (mut aware, mut unaware) = (Vec::new(), Vec::new());
+        for node in world.addresses().skip(1) {
+            if dice::chance(0.5) { aware.push(node) } else { unaware.push(node) }
+        }
+        let cut = |these: &[NodeId], those: &[NodeId]| -> Vec<_> {
+            these.iter().map(|&node| world.cut(node, those.iter().copied())).collect()
+        };
+        let (apart, deaf) = (cut(&unaware, &aware), cut(&unaware, &[REGISTRY]));
+        let Some(backup) = self.aged_backup(self.linger()).await else { return };
+        let deafened = cut(&aware, &[REGISTRY]);
+        let restored = self.put_back(backup);
+        drop(deaf);
+        let _apart = dice::chance(0.5).then_some(apart);
+        self.linger().await;
+        drop((deafened, _apart));
+        if restored {
+            operator::rebuild_registry(world).await;
+        }
+    }
+
+    /// Long enough for a side to elect a controller, give the other up and rebuild without it.
+    async fn linger(&self) {
+        self.lull(dice::within(ms(0)..ms(7000))).await;
+    }
+
+    async fn aged_backup(&self, ageing: impl Future) -> Option<State> {
+        let registry = &self.world.registry;
+        let (backup, restorations) = (registry.backup(), registry.restorations());
+        ageing.await;
+        // A backup from before another restoration could be ahead of the log that it replaces.
+        (registry.restorations() == restorations && !registry.has_amnesia()).then_some(backup)
+    }
+
     async fn restore_registry(&self, state: State) {
+        if self.put_back(state) {
+            self.endure().await;
+            operator::rebuild_registry(&self.world).await;
+        }
+    }
+
+    fn put_back(&self, state: State) -> bool {
         // A node whose joining is forgotten would be given an id that is not its machine's.
         if self.world.machines().len() > self.world.layout.nodes as usize {
-            return;
+            return false;
         }
         tracing::info!("the registry goes back to {:?}", state.head());
-        self.world.allowances.note_lost_reports();
         self.world.registry.restore(state);
-        self.endure().await;
-        operator::rebuild_registry(&self.world).await;
+        true
     }
 }

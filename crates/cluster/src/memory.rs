@@ -1,0 +1,91 @@
+//! What a node remembers of the map through a restart, whatever becomes of the registry.
+//!
+//! Its *vow* is a position in the registry's log: it will never follow a history that lacks it.
+//! That is a few bytes, saved before it vouches for a write that rests on a new epoch. Its copy of
+//! the whole map is what a lost registry is rebuilt from. That may lag, but is saved before anything
+//! is destroyed on the map's word, and before a disk takes keys of a partition that is new to it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use cairn_map::registry::Snapshot;
+use cairn_map::{Epoch, Landmark};
+use tokio::sync::Mutex;
+
+use crate::message::Refusal;
+use crate::{Archive, Node};
+
+/// The node's archive, and how far it is known to go.
+pub(crate) struct Memory {
+    pub archive: Arc<dyn Archive>,
+    vowed: AtomicU64,
+    /// What the archived map has as ratified.
+    secured: AtomicU64,
+    vowing: Mutex<()>,
+    /// The epoch of the archived map. Held while it is saved.
+    archived: Mutex<Epoch>,
+}
+
+impl Memory {
+    /// Over an archive that holds a vow of `vowed`, and a map that has `secured` as ratified.
+    pub fn new(archive: Arc<dyn Archive>, vowed: Epoch, secured: Epoch) -> Self {
+        let (vowing, archived) = Default::default();
+        Self { archive, vowed: vowed.0.into(), secured: secured.0.into(), vowing, archived }
+    }
+
+    pub fn vowed(&self) -> Epoch {
+        Epoch(self.vowed.load(SeqCst))
+    }
+
+    pub fn secured(&self) -> Epoch {
+        Epoch(self.secured.load(SeqCst))
+    }
+}
+
+impl Node {
+    /// Done when this node will never follow a history that lacks `landmark`.
+    pub(crate) async fn vow(self: &Arc<Self>, landmark: Landmark) -> Result<(), Refusal> {
+        self.catch_up(landmark.epoch).await;
+        let _turn = self.memory.vowing.lock().await;
+        let (position, map) = self.follower.head();
+        if !map.has_passed(landmark) {
+            return Err(Refusal::Unreachable);
+        }
+        if self.memory.vowed() < landmark.epoch {
+            self.memory.archive.save_vow(position).await.map_err(unsaved)?;
+            self.memory.vowed.fetch_max(position.epoch.0, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Done when the archived map is of `epoch` or later.
+    pub(crate) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
+        let mut archived = self.memory.archived.lock().await;
+        if *archived < epoch {
+            let (position, map) = self.follower.head();
+            self.memory.archive.save(Snapshot { position, map: map.encode() }).await?;
+            *archived = position.epoch;
+            self.memory.secured.store(map.ratified().0, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Done when any rebuilt registry will have the changes of shape up to `landmark`, which made
+    /// one: they are ratified, and the archived map says so.
+    pub(crate) async fn secure(&self, landmark: Landmark) -> Result<(), Refusal> {
+        let epoch = landmark.epoch;
+        if self.memory.secured() < epoch {
+            let ratified = self.map_where(|map| map.ratified() >= epoch);
+            let map = self.env.runtime.within(self.config.quorum_timeout, ratified).await;
+            let map = map.ok_or(Refusal::Unreachable)?;
+            self.archive_through(map.epoch()).await.map_err(unsaved)?;
+        }
+        // The registry may have been rebuilt meanwhile, from a history that lacks them.
+        (self.peek_map().landmark(epoch) == landmark).then_some(()).ok_or(Refusal::Unreachable)
+    }
+}
+
+fn unsaved(error: String) -> Refusal {
+    tracing::debug!("{error}");
+    Refusal::Unreachable
+}

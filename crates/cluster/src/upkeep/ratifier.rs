@@ -1,0 +1,46 @@
+//! Deciding which node has changes ratified: the controller, or failing that any other.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::Host;
+
+/// A canvass is followed by a rest of this long for each node, which bounds the calls that it makes.
+const REST_PER_NODE: Duration = Duration::from_micros(200);
+
+const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or disks or buckets \
+                           be added; start them, or declare the disks of dead ones lost";
+
+impl Host {
+    pub(super) async fn keep_ratifying(&self) {
+        let (follower, runtime) = (self.follower(), &self.node.env.runtime);
+        loop {
+            let map = follower.until(cairn_map::Map::awaits_ratification).await;
+            let (ratified, nodes) = (map.ratified(), map.nodes().count() as u32);
+            drop(map);
+            if !follower.is_controller() {
+                let progress = follower.until(|map| map.ratified() > ratified);
+                if runtime.within(self.deference(nodes), progress).await.is_some() {
+                    self.lacks_majority.store(false, Relaxed);
+                    continue;
+                }
+            }
+            let carried = self.node.ratify(self.upkeep.peer_timeout).await;
+            self.lacks_majority.store(!carried, Relaxed);
+            let retry = if carried { Duration::ZERO } else { self.upkeep.retry_after };
+            self.sleep(retry + REST_PER_NODE * nodes).await;
+        }
+    }
+
+    /// How long to leave it to others. They are so spread out that one or two step in, and the first
+    /// of them the later the more a canvass costs.
+    fn deference(&self, nodes: u32) -> Duration {
+        let spread = nodes * (1 + nodes / 20);
+        self.upkeep.retry_after * (4 + self.node.env.runtime.random() as u32 % spread.max(1))
+    }
+
+    pub(super) fn ratification_problem(&self) -> Option<String> {
+        let stuck = self.lacks_majority.load(Relaxed) && self.node.map().awaits_ratification();
+        stuck.then(|| NO_MAJORITY.into())
+    }
+}

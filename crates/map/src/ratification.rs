@@ -1,0 +1,70 @@
+//! Changes that count only once most nodes have vowed never to forget them.
+//!
+//! If a restored registry is written to, there are two histories of the map. Their marks need not be
+//! reconciled, as a rebuilt registry marks every disk. But their *shapes* could not be: who sits
+//! where, and what an id names. So nobody acts on a new shape before it is ratified by a majority,
+//! which only one of two histories can have. A rebuilt registry goes on from that one.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, Refusal, Rule};
+
+/// A node's part in ratifying.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Say {
+    /// It has never opened a disk, so its own joining may be unratified.
+    Newcomer,
+    /// It has opened a disk.
+    Established,
+    /// An operator declared all its disks lost, so it is not waited for.
+    WrittenOff,
+}
+
+impl Map {
+    /// The last epoch in which seats, disks, buckets or access keys changed.
+    pub fn shape(&self) -> Landmark {
+        self.landmark(self.reshaped_at)
+    }
+
+    /// The last epoch that is known to be ratified.
+    pub fn ratified(&self) -> Epoch {
+        self.ratified
+    }
+
+    /// Whether some change waits to be ratified.
+    pub fn awaits_ratification(&self) -> bool {
+        self.ratified < self.reshaped_at
+    }
+
+    /// Whether the vows of the chosen nodes ratify this map. They must be most of all nodes, and
+    /// most of the established ones, or a history could win by enrolling nodes of its own.
+    pub fn is_majority(&self, chosen: impl Fn(NodeId) -> bool) -> bool {
+        let carries = |says: &[Say]| {
+            let voters = self.nodes().filter(|node| says.contains(&node.say));
+            let (all, ayes) = voters
+                .fold((0, 0), |(all, ayes), node| (all + 1, ayes + usize::from(chosen(node.id))));
+            all == 0 || ayes > all / 2
+        };
+        carries(&[Say::Established]) && carries(&[Say::Established, Say::Newcomer])
+    }
+
+    /// Whether `disk` won or kept its seat by an end of a move that is not yet ratified. Another
+    /// history may have ended it the other way, so only the members that both have make a quorum.
+    pub(crate) fn is_on_probation(&self, partition: PartitionId, disk: DiskId) -> bool {
+        self.probation.contains_key(&(partition, disk)) && self.obeys(Rule::Probation)
+    }
+
+    pub(crate) fn ratify(&mut self, through: Epoch) -> Result<(), Refusal> {
+        if through <= self.ratified {
+            return Err(Refusal::AlreadySo);
+        }
+        // Those vows may have been for the history that was given up.
+        if through < self.rebuilt_at {
+            return Err(Refusal::Overtaken);
+        }
+        self.ratified = through;
+        let later = self.probation.iter().filter(|(_, since)| **since > through);
+        self.probation = later.map(|(&seat, &since)| (seat, since)).collect();
+        Ok(())
+    }
+}

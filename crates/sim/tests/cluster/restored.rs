@@ -1,0 +1,62 @@
+//! A registry that is restored from a backup, and written to before anybody who knows better can.
+
+use cairn_cluster::Operation;
+use cairn_map::Rule;
+use cairn_sim::cluster::machinery::REGISTRY;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{ms, simulate_fork, until};
+
+use crate::stage::*;
+
+#[test]
+fn a_survivor_is_not_promoted_because_its_behind_record_was_lost_with_the_registry() {
+    holds_thanks_to(Rule::Vows, async |stage| {
+        stage.let_reports_pass().await;
+        let away = [C, READER].map(|node| stage.isolate(node));
+        // The nodes save the map for this change, and then not for a while.
+        stage.operate(WRITER, Operation::GiveUp(vec![stage.disk(C).id])).await.ok();
+        sleep(ms(50)).await;
+        let backup = stage.registry.backup();
+        stage.put().await?;
+
+        let _gone = stage.isolate(WRITER);
+        stage.wipe_a_and_b();
+        stage.registry.restore(backup);
+        drop(away);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_that_is_finished_in_one_history_and_abandoned_in_another_makes_no_two_quorums() {
+    holds_thanks_to(Rule::Probation, async |stage| {
+        stage.add_newcomer().await?;
+        let record = stage.hold_change(D, "FinishRound");
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        stage.until_caught(&record, 1).await?;
+        let (backup, joining) = (stage.registry.backup(), stage.disk(D).id);
+
+        let (aware, unaware) = ([A, D, WRITER], [B, C, READER]);
+        let _apart = aware.map(|node| stage.cut(node, unaware));
+        let deaf = stage.cut(REGISTRY, unaware);
+        record.release();
+        until("the move ends", || stage.holders(KEY).len() == 3).await?;
+        stage.client(WRITER).hanging_up_after(ms(1000)).put(KEY, 100).await.ok();
+
+        let _deafened = stage.cut(REGISTRY, aware);
+        stage.registry.restore(backup);
+        drop(deaf);
+        stage.order(Operation::DeclareLost(vec![joining])).await?;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn storms_across_a_fork_break_no_promise() {
+    let counters = campaign(60).run(simulate_fork).expect_no_violation();
+    for path in ["a restored registry was written to", "other-history-refused"] {
+        assert!(counters.get(path) > 0, "no run reached: {path}");
+    }
+}
