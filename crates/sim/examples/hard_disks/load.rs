@@ -19,6 +19,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::report::Latencies;
 
+const FILL_ATTEMPTS: u32 = 8;
 const MIB: u64 = 1 << 20;
 const METADATA: Bytes = Bytes::from_static(b"content-type: application/octet-stream");
 static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
@@ -54,7 +55,13 @@ impl Load {
     pub async fn fill(&self, sizes: Vec<u64>) {
         self.ranks.replace(sizes.iter().map(|_| self.next_serial()).collect());
         let put = |(key, size_bytes)| async move {
-            assert!(self.put(key, size_bytes).await, "the objects do not fit");
+            for _ in 0..FILL_ATTEMPTS {
+                if self.put(key, size_bytes).await {
+                    return;
+                }
+                executor::sleep(Duration::from_secs(1)).await;
+            }
+            panic!("the objects do not fit");
         };
         let mut objects: Vec<_> = (0..).zip(sizes).collect();
         objects.shuffle(&mut Random::seed_from_u64(dice::bits()));
@@ -123,13 +130,16 @@ impl Load {
     async fn delete_displaced(&self) {
         let key = self.displaced.borrow_mut().pop_front().unwrap_or_else(|| self.next_serial());
         let bucket = self.world.bucket.clone();
-        self.ask(async move |node| node.delete(&bucket, &key.to_string()).await).await;
+        self.ask(Node::admits_write, async move |node| {
+            node.delete(&bucket, &key.to_string()).await
+        })
+        .await;
     }
 
     async fn put(&self, key: u64, size_bytes: u64) -> bool {
         let (bucket, began) = (self.world.bucket.clone(), executor::now());
         let tag = (u128::from(key) << 64 | u128::from(self.next_serial())).to_le_bytes();
-        let done = self.ask(async move |node| {
+        let done = self.ask(Node::admits_write, async move |node| {
             let mut put = node.put(&bucket, &key.to_string(), size_bytes);
             put.write(Bytes::copy_from_slice(&tag)).await?;
             for offset in (tag.len() as u64..size_bytes).step_by(MIB as usize) {
@@ -138,7 +148,9 @@ impl Load {
             }
             put.commit(tag, METADATA).await
         });
-        let done = done.await.is_some();
+        if done.await.is_none() {
+            return false;
+        }
         let latencies = &mut *self.latencies.borrow_mut();
         let class = if size_bytes > MIB { &mut latencies.large_puts } else { &mut latencies.puts };
         class.push(executor::now() - began);
@@ -146,12 +158,12 @@ impl Load {
             latencies.by_second.entry(began.as_secs()).or_default()[1]
                 .push(executor::now() - began);
         }
-        done
+        true
     }
 
     async fn get(&self, rank: usize) {
         let (bucket, key, began) = (self.world.bucket.clone(), self.key_at(rank), executor::now());
-        let got = self.ask(async move |node| {
+        let got = self.ask(Node::admits_read, async move |node| {
             let mut object = match node.get(&bucket, &key.to_string(), ByteRange::ALL.into()).await
             {
                 Err(Error::NoSuchKey) => return Ok(None),
@@ -179,15 +191,26 @@ impl Load {
         }
     }
 
-    /// `None`, and counted, if it fails.
+    /// `None`, and counted, if it fails or is not admitted.
     async fn ask<T: 'static>(
         &self,
+        admits: fn(&Node) -> bool,
         request: impl AsyncFnOnce(Arc<Node>) -> Result<T, Error> + 'static,
     ) -> Option<T> {
         let machine = self.world.machine(NodeId(dice::within(1..=self.doors)));
-        let answer = machine.perform(|host| request(host.node().clone())).await;
-        let answer = answer.and_then(Result::ok);
-        self.latencies.borrow_mut().failures += u64::from(answer.is_none());
-        answer
+        let answer = machine.perform(move |host| async move {
+            match admits(host.node()) {
+                true => request(host.node().clone()).await,
+                false => Err(Error::Overloaded),
+            }
+        });
+        let answer = answer.await.unwrap_or(Err(Error::Unavailable));
+        let latencies = &mut *self.latencies.borrow_mut();
+        match answer {
+            Ok(_) => latencies.served += 1,
+            Err(Error::Overloaded) => latencies.refusals += 1,
+            Err(_) => latencies.failures += 1,
+        }
+        answer.ok()
     }
 }

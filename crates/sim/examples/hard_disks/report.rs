@@ -12,6 +12,8 @@ pub struct Latencies {
     pub puts: Vec<Duration>,
     pub large_gets: Vec<Duration>,
     pub large_puts: Vec<Duration>,
+    pub served: u64,
+    pub refusals: u64,
     pub failures: u64,
     /// First bytes and puts again, by the second in which they were asked for.
     pub by_second: BTreeMap<u64, [Vec<Duration>; 2]>,
@@ -69,13 +71,23 @@ impl Reading {
 }
 
 pub fn print(latencies: Latencies, before: &Reading, after: &Reading) {
-    let Latencies { first_bytes, puts, large_gets, large_puts, failures, by_second } = latencies;
+    let Latencies {
+        first_bytes,
+        puts,
+        large_gets,
+        large_puts,
+        served,
+        refusals,
+        failures,
+        by_second,
+    } = latencies;
     let p99s = |kind: usize| by_second.values().map(move |it| percentile(&it[kind], 99));
     let [worst_get, worst_put] = [0, 1].map(|kind| p99s(kind).max().unwrap_or(0));
     let (gets, puts) = (percentiles(first_bytes), percentiles(puts));
     println!("  p50/p99 ms: first byte {gets}, put {puts}; worst second {worst_get}, {worst_put}");
     let (gets, puts) = (percentiles(large_gets), percentiles(large_puts));
-    println!("  over 1 MiB: whole get {gets}, put {puts}; {failures} requests failed");
+    println!("  over 1 MiB: whole get {gets}, put {puts}");
+    println!("  {served} requests served, {refusals} refused as overload, {failures} failed");
     let seconds = (after.at - before.at).as_secs_f64();
     let rates = after.rates.iter().zip(&before.rates);
     let rates =
