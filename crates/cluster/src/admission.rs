@@ -2,7 +2,7 @@
 //!
 //! Whether processors, disks or the network run short, the sign is the same: requests stand in line
 //! for their quorums. Refusing is the last resort. A long line first makes background copies yield.
-//! Only when it has been slow for a whole second, and is not getting shorter, is it cut to what
+//! Only when it has been slow for most of a second, and is not getting shorter, is it cut to what
 //! the recent pace of answers gets through in good time (Little's law).
 //!
 //! All of this goes by the requests that were *served*. Those that wait for a quorum which is not
@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::{Instant, Node};
+use crate::budget::Share;
+use crate::counters::Event;
+use crate::{Error, Instant, Node};
 
 /// What clients are promised of the worst second of a fault. Nobody is refused for less.
 const SLOW_INQUIRY: Duration = Duration::from_millis(100);
@@ -22,7 +24,7 @@ const SLOW_COMMIT: Duration = Duration::from_millis(500);
 
 /// A line is slow if more than one request in this many is. Not most: a hard disk's queue does
 /// not hold up what is cached.
-const SLOW_SHARE: u64 = 4;
+const SLOW_SHARE: u64 = 8;
 
 /// A line this short is never refused, however slow: batching and seeking need some depth, and a
 /// few clients that wait for their answers slow down by themselves.
@@ -32,13 +34,21 @@ const ALWAYS_ADMITTED: u64 = 256;
 const STRAINING: u64 = 64;
 
 const TICK: Duration = Duration::from_millis(100);
-const STANDING_TICKS: usize = 10;
+
+/// A line stands if it was crowded in so many of the last so many ticks. Not in all: a hard disk
+/// answers in batches.
+const CROWDED_TICKS: usize = 8;
+const WATCHED_TICKS: usize = 10;
 
 /// A line that has lost one part in this many during those ticks will be gone without help.
 const DRAINING_SHARE: u64 = 10;
 
 /// A line stays limited for so long after the last refusal.
 const WARINESS: Duration = Duration::from_millis(500);
+
+/// An overloaded node begins a long body only while one part in this many of its memory for
+/// bodies is in use.
+const OVERLOADED_TRANSFER_SHARE: u64 = 32;
 
 const UNLIMITED: u64 = u64::MAX;
 
@@ -65,6 +75,30 @@ impl Node {
         self.admits_read() && self.admission.commits.has_room(|| self.now())
     }
 
+    /// Sets memory aside for a body.
+    ///
+    /// Later windows are in no line, and wait behind all that is. So an overloaded cluster that went
+    /// on beginning long bodies would finish none of them, and be busy with them long afterwards.
+    pub(crate) fn reserve(&self, bytes: u64) -> Result<Share, Error> {
+        let hopeless = bytes > self.config.window_bytes
+            && self.transfers.used() > self.config.transfer_bytes / OVERLOADED_TRANSFER_SHARE
+            && self.is_overloaded();
+        self.transfers.take(bytes).filter(|_| !hopeless).ok_or_else(|| {
+            self.counters.note(Event::Overload);
+            Error::Overloaded
+        })
+    }
+
+    /// Why no quorum answered in time, as far as this node can tell.
+    pub(crate) fn excuse(&self) -> Error {
+        if self.is_overloaded() { Error::Overloaded } else { Error::Unavailable }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        let (Admission { inquiries, commits }, now) = (&self.admission, self.now());
+        inquiries.is_limited(now) || commits.is_limited(now)
+    }
+
     /// Whether this node's clients are queueing, so that other work should make way.
     pub(crate) fn is_strained(&self) -> bool {
         self.admission.inquiries.is_strained(self.now())
@@ -83,8 +117,8 @@ pub(crate) struct Line {
     served_slowly: AtomicU64,
     waited_us: AtomicU64,
     tick_began_us: AtomicU64,
-    /// The length at the end of each tick since the line was last short or quick.
-    standing: Mutex<VecDeque<u64>>,
+    /// The length at the end of each of the last ticks, if it was crowded.
+    history: Mutex<VecDeque<Option<u64>>>,
 }
 
 /// A place in a [`Line`], which is left when dropped.
@@ -105,7 +139,7 @@ impl Line {
             served_slowly: AtomicU64::new(0),
             waited_us: AtomicU64::new(0),
             tick_began_us: AtomicU64::new(0),
-            standing: Mutex::default(),
+            history: Mutex::default(),
         }
     }
 
@@ -158,18 +192,14 @@ impl Line {
 
     /// Notes a tick, and says whether the line has been crowded for long and is not draining.
     fn stands(&self, crowded: bool) -> bool {
-        let (mut lengths, length) = (self.standing.lock(), self.length.load(Relaxed));
-        if !crowded {
-            lengths.clear();
-            return false;
+        let (mut history, length) = (self.history.lock(), self.length.load(Relaxed));
+        if history.len() == WATCHED_TICKS {
+            history.pop_front();
         }
-        lengths.push_back(length);
-        if lengths.len() < STANDING_TICKS {
-            return false;
-        }
-        let stands = lengths.iter().all(|&earlier| earlier - earlier / DRAINING_SHARE <= length);
-        lengths.pop_front();
-        stands
+        history.push_back(crowded.then_some(length));
+        let mut lengths = history.iter().flatten();
+        lengths.clone().count() >= CROWDED_TICKS
+            && lengths.all(|&earlier| earlier - earlier / DRAINING_SHARE <= length)
     }
 }
 

@@ -59,6 +59,7 @@ impl<'a> Attempts<'a> {
     pub async fn recover(&mut self, refusal: Refusal) -> Result<(), Error> {
         let left = self.deadline - self.node.now();
         match refusal {
+            Refusal::Unreachable if left.is_zero() => Err(self.node.excuse()),
             _ if left.is_zero() => Err(refusal.into()),
             Refusal::Stale(epoch) => {
                 self.node.counters.note(Event::Restart);

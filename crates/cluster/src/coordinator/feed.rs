@@ -142,7 +142,7 @@ impl Feed {
             let limit =
                 if needed { node.config.quorum_timeout } else { self.grace(laggard, since) };
             match self.calls.next(since + limit).await {
-                News::Alarm if needed => return Err(Error::Unavailable),
+                News::Alarm if needed => return Err(node.excuse()),
                 News::Alarm => {
                     node.counters.note(Event::Laggard);
                     if !self.lagging[laggard] {

@@ -8,7 +8,6 @@ use cairn_store::{Attributes, BLOCK_BYTES, Block, Key};
 
 use super::feed::Feed;
 use crate::budget::Share;
-use crate::counters::Event;
 use crate::key::{self, Kind, Parsed};
 use crate::message::{Content, Source};
 use crate::{Error, Instant, Node, ObjectInfo};
@@ -69,13 +68,6 @@ impl Node {
             version: self.write(key, content, size_bytes).await?,
             size_bytes,
             attributes,
-        })
-    }
-
-    pub(super) fn reserve(&self, bytes: u64) -> Result<Share, Error> {
-        self.transfers.take(bytes).ok_or_else(|| {
-            self.counters.note(Event::Overload);
-            Error::Overloaded
         })
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 
-use super::stage::{Stage, body};
+use super::stage::{Stage, WINDOW, body};
 use super::world::{Fate, HOP};
-use crate::{Config, key};
+use crate::{Config, Error, key};
 
 const RUN: Duration = Duration::from_secs(12);
 
@@ -61,4 +61,31 @@ async fn a_stall_of_every_disk_delays_requests_and_fails_none() {
     };
     join(stall, join_all((0..200).map(client))).await;
     assert!(stage.count("overloads") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwards() {
+    let config = Config { transfer_bytes: 32 * WINDOW as u64, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    let (short, long) = (body(0, 100), body(1, 3 * WINDOW));
+    stage.put("k", &short).await.unwrap();
+    let _begun = stage.client.put(&stage.bucket, "begun", long.len() as u64);
+
+    (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(200)));
+    let end = Instant::now() + RUN / 4;
+    let client = async |nth: u64| {
+        sleep(Duration::from_millis(nth / 2)).await;
+        while Instant::now() < end {
+            stage.get("k").await.unwrap();
+        }
+    };
+    let puts = async {
+        sleep(RUN / 6).await;
+        assert!(!stage.client.admits_read());
+        assert_eq!(stage.put("long", &long).await, Err(Error::Overloaded));
+        stage.put("short", &short).await.unwrap();
+    };
+    join(join_all((0..400).map(client)), puts).await;
+    sleep(Duration::from_secs(1)).await;
+    stage.put("long", &long).await.unwrap();
 }
