@@ -65,37 +65,30 @@ pub struct Operation {
     pub action: Action,
 }
 
-/// Why a history did not pass.
+/// No order explains these operations, which are a small part of those on their key.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Violation {
-    /// No order explains these operations, which are a small part of those on their key.
-    NotLinearizable(Vec<Operation>),
-    /// So many writes to this key overlap that the search was given up.
-    Undecided {
-        /// The key.
-        key: u64,
-    },
-}
+pub struct Violation(pub Vec<Operation>);
 
 /// Checks that `history`, which may be in any order, is linearizable.
 pub fn check(history: &[Operation]) -> Result<(), Violation> {
     let mut history = history.to_vec();
     history.sort_by_key(|operation| (operation.key, operation.start));
-    let mut undecided = Ok(());
     for of_key in history.chunk_by(|a, b| a.key == b.key) {
         let essentials = reduce::essentials(of_key);
         for stretch in reduce::stretches(&essentials) {
-            match search::judge(stretch) {
-                Verdict::Linearizable => {}
-                Verdict::Illegal => {
-                    return Err(Violation::NotLinearizable(search::witness(stretch, &essentials)));
-                }
-                Verdict::Undecided if zones::passes(stretch) => {}
-                Verdict::Undecided => undecided = Err(Violation::Undecided { key: of_key[0].key }),
+            if !is_legal(stretch) {
+                return Err(Violation(search::witness(stretch, &essentials)));
             }
         }
     }
-    undecided
+    Ok(())
+}
+
+fn is_legal(stretch: &[Operation]) -> bool {
+    match search::judge(stretch) {
+        Verdict::Undecided => zones::passes(stretch),
+        verdict => verdict == Verdict::Linearizable,
+    }
 }
 
 impl fmt::Display for Operation {
@@ -113,16 +106,8 @@ impl fmt::Display for Operation {
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::NotLinearizable(witness) => {
-                write!(f, "not linearizable: no order explains these operations")?;
-                witness.iter().try_for_each(|operation| write!(f, "\n{operation}"))
-            }
-            Self::Undecided { key } => write!(
-                f,
-                "too many writes to key {key} overlap to check it; record with fewer clients a key"
-            ),
-        }
+        write!(f, "not linearizable: no order explains these operations")?;
+        self.0.iter().try_for_each(|operation| write!(f, "\n{operation}"))
     }
 }
 

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use cairn_model::register::{Register, Step};
 
-use super::{Action, Operation, Outcome, ValueId};
+use super::{Action, Operation, Outcome, ValueId, zones};
 
 /// The search remembers each state that it reaches; this bounds the memory for them.
-const SEARCH_BUDGET_BYTES: u64 = 4 << 30;
+const SEARCH_BUDGET_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -106,7 +106,7 @@ fn shrink(mut history: Vec<Operation>, removable: impl Fn(Action) -> bool) -> Ve
             let stays = history[begin..end].iter().filter(|operation| !removable(operation.action));
             let smaller: Vec<_> =
                 history[..begin].iter().chain(stays).chain(&history[end..]).copied().collect();
-            if smaller.len() < history.len() && judge(&smaller) == Verdict::Illegal {
+            if smaller.len() < history.len() && !zones::passes(&smaller) {
                 history = smaller;
             }
             end = begin;

@@ -85,7 +85,7 @@ fn one_stale_read_among_a_million_is_found_and_shown_in_three_lines() {
     }
     assert_eq!(check(&history), Ok(()));
     history.push(at(15_000_015, 15_000_016, got(14_999)));
-    let Err(Violation::NotLinearizable(witness)) = check(&history) else { panic!("not found") };
+    let Err(Violation(witness)) = check(&history) else { panic!("not found") };
     let actions: Vec<_> = witness.iter().map(|operation| operation.action).collect();
     assert_eq!(actions, [put(14_999, Acknowledged), put(15_000, Acknowledged), got(14_999)]);
 }
@@ -104,11 +104,11 @@ fn unreduced_verdict(history: &[Operation]) -> Verdict {
 }
 
 /// Histories of a register that is nearly right, so that both verdicts are common.
-fn nearly_linearizable() -> impl Strategy<Value = Vec<Operation>> {
+fn nearly_linearizable(length: usize, overlap: u64) -> impl Strategy<Value = Vec<Operation>> {
     let outcome = prop_oneof![6 => Just(Acknowledged), 3 => Just(Unknown), 1 => Just(Refused)];
     let staleness = prop_oneof![4 => Just(0), 1 => 1..3usize];
-    let operation = (0..6u8, outcome, staleness, 0..6u64, 0..6u64);
-    prop::collection::vec(operation, 1..14).prop_map(|operations| {
+    let operation = (0..6u8, outcome, staleness, 0..overlap, 0..overlap);
+    prop::collection::vec(operation, 1..length).prop_map(move |operations| {
         let mut values = vec![None];
         let build = |(i, (kind, outcome, staleness, before, after))| {
             let action = match kind {
@@ -121,7 +121,7 @@ fn nearly_linearizable() -> impl Strategy<Value = Vec<Operation>> {
                 Action::Delete(_) => values.push(None),
                 Action::Get(_) => {}
             }
-            at(10 + 4 * i - before, 10 + 4 * i + after, action)
+            at(overlap + 4 * i - before, overlap + 4 * i + after, action)
         };
         (0u64..).zip(operations).map(build).collect()
     })
@@ -131,19 +131,28 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(50_000))]
 
     #[test]
-    fn reducing_a_history_never_changes_its_verdict(history in nearly_linearizable()) {
+    fn reducing_a_history_never_changes_its_verdict(history in nearly_linearizable(14, 6)) {
         let expected = unreduced_verdict(&history) == Verdict::Linearizable;
         prop_assert_eq!(check(&history).is_ok(), expected);
     }
 
     #[test]
-    fn zones_pass_no_more_than_the_search_and_as_much_where_they_apply(
-        mut history in nearly_linearizable(),
+    fn zones_and_the_search_give_the_same_verdict(
+        mut history in prop_oneof![nearly_linearizable(14, 6), nearly_linearizable(24, 16)],
     ) {
         history.sort_by_key(|operation| operation.start);
-        let passes = |history: &[Operation]| zones::passes(&reduce::essentials(history));
-        prop_assert!(!passes(&history) || check(&history).is_ok());
-        history.retain(|it| matches!(it.action, Action::Put(..) | Action::Get(Some(_))));
-        prop_assert_eq!(passes(&history), check(&history).is_ok());
+        let essentials = reduce::essentials(&history);
+        let expected = search::judge(&essentials) == Verdict::Linearizable;
+        prop_assert_eq!(zones::passes(&essentials), expected);
     }
+}
+
+#[test]
+fn a_history_in_which_too_much_overlaps_for_the_search_is_still_decided() {
+    let mut history: Vec<_> = (1..=60).map(|value| at(0, 10, put(value, Acknowledged))).collect();
+    history.extend([at(0, 10, Action::Delete(Acknowledged)), at(11, 12, MISS), at(13, 14, got(1))]);
+    assert_eq!(search::judge(&history), Verdict::Undecided);
+    assert!(check(&history).is_err());
+    history.pop();
+    assert_eq!(check(&history), Ok(()));
 }

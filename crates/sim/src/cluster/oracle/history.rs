@@ -10,7 +10,7 @@ use cairn_map::NodeId;
 use super::Allowances;
 use crate::Violation;
 use crate::cluster::Value;
-use crate::cluster::machinery::{executor, trace};
+use crate::cluster::machinery::executor;
 
 /// Every write that was begun, and every read that was answered.
 #[derive(Default)]
@@ -105,11 +105,8 @@ impl History {
         let by_key: BTreeMap<u64, &[Operation]> =
             operations.chunk_by(|a, b| a.key == b.key).map(|run| (run[0].key, run)).collect();
         for (name, key) in self.keys.borrow().iter() {
-            match history::check(&allowances.binding(name, by_key[key])) {
-                Ok(()) => {}
-                Err(history::Violation::Undecided { .. }) => trace::count("undecided histories"),
-                Err(violation) => return Err(Violation(format!("{name} is {violation}"))),
-            }
+            history::check(&allowances.binding(name, by_key[key]))
+                .map_err(|violation| Violation(format!("{name} is {violation}")))?;
         }
         Ok(())
     }
