@@ -13,6 +13,7 @@ struct Package {
 }
 
 const PACKAGES: &[Package] = &[
+    Package { name: "etcd-client", probe: "etcdctl --help" },
     Package { name: "etcd-server", probe: "etcd --version" },
     Package { name: "chromium", probe: "chromium --version" },
     Package { name: "prometheus", probe: "promtool --version" },

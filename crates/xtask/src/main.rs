@@ -28,14 +28,23 @@ enum Task {
     /// Measures a fresh Cairn cluster, and any other stores, on both public workloads.
     Compare(compare::Compare),
     /// Runs random faults against real processes under load, and checks every promise.
-    Soak {
-        /// How long to go on injecting faults.
-        #[arg(long, default_value = "1h")]
-        duration: String,
-        /// Decides the faults. By default a new one is drawn, and printed.
-        #[arg(long)]
-        seed: Option<u64>,
-    },
+    Soak(Soak),
+}
+
+#[derive(Parser)]
+struct Soak {
+    /// How long to go on injecting faults.
+    #[arg(long, default_value = "1h")]
+    duration: String,
+    /// Decides the faults. By default a new one is drawn, and printed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Keep the map in a real etcd of three members.
+    #[arg(long)]
+    etcd: bool,
+    /// Give the disks the timing of hard disks.
+    #[arg(long)]
+    hdd: bool,
 }
 
 fn main() -> Result<()> {
@@ -44,7 +53,7 @@ fn main() -> Result<()> {
         Task::Tools => install_tools(),
         Task::Bench(bench) => bench.run(),
         Task::Compare(compare) => compare.run(),
-        Task::Soak { duration, seed } => debian::install().and_then(|()| soak(&duration, seed)),
+        Task::Soak(options) => debian::install().and_then(|()| soak(options)),
     }
 }
 
@@ -80,9 +89,11 @@ fn test(arguments: &[String]) -> Result<()> {
     test("--no-fail-fast")
 }
 
-fn soak(duration: &str, seed: Option<u64>) -> Result<()> {
+fn soak(Soak { duration, seed, etcd, hdd }: Soak) -> Result<()> {
     run(cargo()
         .args(["test", "--package", "cairn", "--test", "faults", "--", "soak", "--nocapture"])
         .env("CAIRN_SOAK_DURATION", duration)
+        .env("CAIRN_SOAK_ETCD", etcd.to_string())
+        .env("CAIRN_SOAK_HDD", hdd.to_string())
         .env("CAIRN_SOAK_SEED", seed.unwrap_or_else(rand::random).to_string()))
 }

@@ -14,5 +14,6 @@ mod firewall;
 mod histories;
 mod isolation;
 mod outages;
+mod restored;
 mod rig;
 mod soak;

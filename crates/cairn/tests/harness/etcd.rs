@@ -9,9 +9,11 @@ use cairn_map::registry::{Error, Etcd, EtcdConfig, EtcdTls, Registry};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tempfile::TempDir;
 
-use super::{Ports, Process, Signal, eventually};
+use super::{Ports, Process, Signal, eventually, succeeded};
 
 pub const MEMBERS: usize = 3;
+/// Where `cairn dev` has its embedded registry, so that the same firewall rules cut either off.
+const HOST: &str = "127.0.0.10";
 
 pub struct EtcdCluster {
     members: [Option<Process>; MEMBERS],
@@ -45,7 +47,7 @@ impl EtcdCluster {
 
     pub fn endpoints(&self) -> Vec<String> {
         let scheme = if self.tls { "https" } else { "http" };
-        let url = |member| format!("{scheme}://127.0.0.1:{}", self.ports.first + member as u16);
+        let url = |member| format!("{scheme}://{HOST}:{}", self.ports.first + member as u16);
         (0..MEMBERS).map(url).collect()
     }
 
@@ -74,23 +76,12 @@ impl EtcdCluster {
 
     /// Starts the members that are down, and waits until all serve.
     pub fn start_all(&mut self) {
-        let peer_url =
-            |member| format!("http://127.0.0.1:{}", self.ports.first + 10 + member as u16);
-        let peers: Vec<_> =
-            (0..MEMBERS).map(|member| format!("m{member}={}", peer_url(member))).collect();
         for (member, url) in self.endpoints().iter().enumerate() {
             let mut command = Command::new("etcd");
             command.current_dir(self.folder.path()).env("GOMAXPROCS", "2");
-            command.args([
-                "--name",
-                &format!("m{member}"),
-                "--data-dir",
-                &format!("data/{member}"),
-            ]);
+            command.args(self.identity(member));
             command.args(["--listen-client-urls", url, "--advertise-client-urls", url]);
-            command.args(["--listen-peer-urls", &peer_url(member)]);
-            command.args(["--initial-advertise-peer-urls", &peer_url(member)]);
-            command.args(["--initial-cluster", &peers.join(",")]);
+            command.args(["--listen-peer-urls", &self.peer_url(member)]);
             if self.tls {
                 command.args(["--cert-file", "member.pem", "--key-file", "member.key"]);
                 command.args(["--client-cert-auth", "--trusted-ca-file", "authority.pem"]);
@@ -102,6 +93,20 @@ impl EtcdCluster {
             let config = EtcdConfig { endpoints: vec![url], ..self.config("/probe") };
             eventually("etcd to serve", || probe(&config));
         }
+    }
+
+    fn peer_url(&self, member: usize) -> String {
+        format!("http://{HOST}:{}", self.ports.first + 10 + member as u16)
+    }
+
+    fn identity(&self, member: usize) -> [String; 4] {
+        let peers: Vec<_> = (0..MEMBERS).map(|it| format!("m{it}={}", self.peer_url(it))).collect();
+        [
+            format!("--name=m{member}"),
+            format!("--data-dir=data/{member}"),
+            format!("--initial-advertise-peer-urls={}", self.peer_url(member)),
+            format!("--initial-cluster={}", peers.join(",")),
+        ]
     }
 
     pub fn kill(&mut self, member: usize) {
@@ -133,6 +138,26 @@ impl EtcdCluster {
         self.copy_while_stopped("backup", "data");
     }
 
+    /// Backs up as etcd's manual says to, while it serves.
+    pub fn save_snapshot(&self) {
+        self.snapshot_command("save", &[format!("--endpoints={}", self.endpoints()[0])]);
+    }
+
+    /// Starts anew from the last [`save_snapshot`](Self::save_snapshot).
+    pub fn restore_snapshot(&mut self) {
+        self.kill_all();
+        fs::remove_dir_all(self.file("data")).unwrap();
+        (0..MEMBERS).for_each(|member| self.snapshot_command("restore", &self.identity(member)));
+        self.start_all();
+    }
+
+    fn snapshot_command(&self, verb: &str, options: &[String]) {
+        let mut command = Command::new("etcdctl");
+        command.current_dir(self.folder.path()).env("ETCDCTL_API", "3");
+        let output = command.args(["snapshot", verb, "snapshot.db"]).args(options).output();
+        succeeded(output.expect("etcdctl; `cargo xtask tools` installs it")).unwrap();
+    }
+
     fn copy_while_stopped(&mut self, from: &str, to: &str) {
         self.kill_all();
         let _ = fs::remove_dir_all(self.file(to));
@@ -161,7 +186,7 @@ fn issue_certificates(folder: &Path) {
     fs::write(folder.join("authority.pem"), authority.pem()).unwrap();
     for name in ["member", "client"] {
         let key = KeyPair::generate().unwrap();
-        let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        let mut params = CertificateParams::new([HOST.to_owned()]).unwrap();
         params.distinguished_name.push(DnType::CommonName, name);
         let certificate = params.signed_by(&key, &authority).unwrap();
         fs::write(folder.join(format!("{name}.pem")), certificate.pem()).unwrap();

@@ -12,6 +12,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::firewall::{self, Party};
+use crate::harness::EtcdCluster;
 use crate::isolation::isolated;
 use crate::rig::{A, ALL, Rig, load_plan};
 use fault::{Fault, LOSSES, OUTAGES, linger};
@@ -55,13 +56,18 @@ fn random_faults_on_four_nodes() {
 
 fn soak(nodes: u64) {
     let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
+    let is_set = |name| setting(name, "false") == "true";
     let duration = humantime::parse_duration(&setting("CAIRN_SOAK_DURATION", "40s")).unwrap();
     let seed: u64 = setting("CAIRN_SOAK_SEED", "1").parse().unwrap();
     println!("{nodes} nodes: faults for {duration:?}, seed {seed}");
 
     let count = nodes.to_string();
-    let options: Vec<_> =
+    let mut options: Vec<_> =
         SETTINGS.iter().flat_map(|&set| ["--set", set]).chain(["--nodes", &count]).collect();
+    let etcd = is_set("CAIRN_SOAK_ETCD").then(EtcdCluster::start);
+    let endpoints = etcd.as_ref().map(|etcd| etcd.endpoints().join(","));
+    options.extend(endpoints.iter().flat_map(|endpoints| ["--etcd", endpoints]));
+    options.extend(is_set("CAIRN_SOAK_HDD").then_some(["--disk-profile", "hdd"]).iter().flatten());
     let random = StdRng::seed_from_u64(seed ^ (nodes << 56));
     let mut soak = Soak { rig: Rig::idle(&options), random, longest_silence: Duration::ZERO };
     soak.start_loads();
