@@ -37,6 +37,7 @@ fn run_with(tests: &str, cluster: &Cluster, variables: &[(&str, OsString)]) {
         .envs(variables.iter().cloned())
         .env("HOME", home.path())
         .env("LANG", "C.UTF-8")
+        .envs(std::env::vars().filter(|(name, _)| name == "CAIRN_FUZZ_SEEDS"))
         .env("CAIRN_CLUSTER", cluster.manifest_path())
         .env("CAIRN_AWS_CLI", Client::AwsCli.programs().unwrap().join("aws"))
         .env("CAIRN_CACHE_MIB", CACHE_MIB.to_string())
@@ -128,6 +129,22 @@ fn s3s_e2e_passes_but_for_session_tokens() {
 #[test]
 fn bad_input_is_refused_and_the_earlier_value_stays() {
     run("bad_input", &cluster(&[]));
+}
+
+#[test]
+fn no_intruder_gets_in() {
+    run("intruders", &cluster(&[]));
+}
+
+#[test]
+fn no_client_can_use_a_port_up() {
+    let settings = ["s3.max_connections_per_address=10", "s3.idle_timeout_s=600"];
+    run("crowds", &cluster(&settings.map(|setting| ["--set", setting]).concat()));
+}
+
+#[test]
+fn fuzzing_the_front_door_ends_no_node_and_grows_none() {
+    run("fuzz", &cluster(&[]));
 }
 
 #[test]

@@ -13,12 +13,6 @@ MAX_CONNECTIONS = 20
 
 
 class Settings(BucketTest):
-    def wait_for(self, what, condition):
-        deadline = time.monotonic() + 120
-        while not condition():
-            self.assertLess(time.monotonic(), deadline, f"gave up waiting for {what}")
-            time.sleep(0.05)
-
     def begin_upload(self, key):
         """Returns once the node has admitted it and asks for the body, which is not sent."""
         request = Signed("PUT", f"/{self.bucket}/{key}", bytes(4 * MIB), {"Expect": "100-continue"})
@@ -59,6 +53,15 @@ class Settings(BucketTest):
         for connection in idle:
             with connection:
                 self.assertEqual(connection.recv(1), b"")
+
+    def test_a_head_that_trickles_is_ended_on_both_ports(self):
+        for port in "s3", "admin":
+            address = Request("GET", CLUSTER["nodes"][0][port]).address
+            with socket.create_connection(address, 120) as slow, self.assertRaises(ConnectionError):
+                slow.sendall(b"GET / HTTP/1.1\r\nName: ")
+                for _ in range(1200):
+                    slow.sendall(b"v")
+                    time.sleep(0.1)
 
     def test_requests_are_counted(self):
         self.put("key")

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import os
+import time
 import unittest
 import uuid
 
@@ -78,6 +79,12 @@ class BucketTest(unittest.TestCase):
     def keys(self):
         pages = self.third.get_paginator("list_objects_v2").paginate(Bucket=self.bucket)
         return [entry["Key"] for page in pages for entry in page.get("Contents", [])]
+
+    def wait_for(self, what, condition):
+        deadline = time.monotonic() + 120
+        while not condition():
+            self.assertLess(time.monotonic(), deadline, f"gave up waiting for {what}")
+            time.sleep(0.05)
 
     def assert_holds(self, key, body):
         self.assertTrue(self.read(key) == body, f"{key!r} has other bytes")

@@ -1,0 +1,86 @@
+"""One request that works for every S3 operation, and the least that its sender needs.
+
+`intruders` and `fuzz` go through these, and fail if the node has an operation that is not here.
+"""
+
+import re
+import uuid
+
+from support import CLUSTER, BucketTest
+from wire import Answer, Request
+
+RIGHTS = READ, WRITE, OWNER = "read", "write", "owner"
+ANY_KEY, CREATION = "any key", "creation"
+
+
+class Scene:
+    """A bucket with an object and an open upload, an empty bucket, and a name that is free."""
+
+    def __init__(self, acl="private"):
+        s3 = BucketTest.s3
+        self.names = full, empty, free = [f"test-{uuid.uuid4()}" for _ in range(3)]
+        self.bucket, self.empty, self.free = ({"Bucket": name} for name in self.names)
+        self.object = self.bucket | {"Key": "key"}
+        self.source = {"CopySource": f"{full}/key"}
+        for name in full, empty:
+            s3.create_bucket(Bucket=name, ACL=acl)
+        s3.put_object(**self.object, Body=b"confidential")
+        upload_id = s3.create_multipart_upload(**self.object)["UploadId"]
+        self.upload = self.object | {"UploadId": upload_id}
+        self.part = self.upload | {"PartNumber": 1}
+        etag = s3.upload_part(**self.part, Body=b"part")["ETag"]
+        self.parts = {"MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": etag}]}}
+
+    def state(self):
+        """All that an operation could change."""
+        s3 = BucketTest.s3
+        answers = [
+            s3.list_buckets(),
+            s3.get_bucket_acl(**self.bucket),
+            s3.list_objects_v2(**self.bucket),
+            s3.get_object_tagging(**self.object),
+            s3.list_multipart_uploads(**self.bucket),
+            s3.list_parts(**self.upload),
+        ]
+        return [answer | {"ResponseMetadata": None} for answer in answers]
+
+
+# What each needs, and its arguments in a scene.
+OPERATIONS = {
+    "ListBuckets": (ANY_KEY, lambda it: {}),
+    "CreateBucket": (CREATION, lambda it: it.free),
+    "DeleteBucket": (OWNER, lambda it: it.empty),
+    "GetBucketAcl": (OWNER, lambda it: it.bucket),
+    "PutBucketAcl": (OWNER, lambda it: it.bucket | {"ACL": "public-read"}),
+    "HeadBucket": (READ, lambda it: it.bucket),
+    "GetBucketLocation": (READ, lambda it: it.bucket),
+    "ListObjects": (READ, lambda it: it.bucket | {"Delimiter": "/", "Marker": "a"}),
+    "ListObjectsV2": (READ, lambda it: it.bucket | {"Prefix": "k", "MaxKeys": 5}),
+    "GetObject": (READ, lambda it: it.object | {"Range": "bytes=1-5"}),
+    "HeadObject": (READ, lambda it: it.object),
+    "GetObjectTagging": (READ, lambda it: it.object),
+    "PutObject": (WRITE, lambda it: it.object | {"Body": b"new", "Metadata": {"a": "b"}}),
+    "CopyObject": (WRITE, lambda it: it.bucket | it.source | {"Key": "copy"}),
+    "DeleteObject": (WRITE, lambda it: it.object),
+    "DeleteObjects": (WRITE, lambda it: it.bucket | {"Delete": {"Objects": [{"Key": "key"}]}}),
+    "CreateMultipartUpload": (WRITE, lambda it: it.object | {"ChecksumAlgorithm": "CRC32"}),
+    "UploadPart": (WRITE, lambda it: it.part | {"Body": b"other"}),
+    "UploadPartCopy": (WRITE, lambda it: it.part | it.source | {"CopySourceRange": "bytes=0-5"}),
+    "CompleteMultipartUpload": (WRITE, lambda it: it.upload | it.parts),
+    "AbortMultipartUpload": (WRITE, lambda it: it.upload),
+    "ListParts": (WRITE, lambda it: it.upload),
+    "ListMultipartUploads": (WRITE, lambda it: it.bucket),
+}
+
+
+def perform(name, s3, scene):
+    method = re.sub(r"(?<=.)(?=[A-Z])", "_", name).lower()
+    return getattr(s3, method)(**OPERATIONS[name][1](scene))
+
+
+def successes():
+    """How many of each of its operations the first node has carried out."""
+    with Request("GET", CLUSTER["nodes"][0]["admin"] + "/metrics").begin() as connection:
+        text = Answer(connection, "GET").body.decode()
+    series = re.findall(r'cairn_s3_requests_total{operation="(\w+)",status="2xx"} (\d+)', text)
+    return {name: int(count) for name, count in series if name != "Unknown"}
