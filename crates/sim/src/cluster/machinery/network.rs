@@ -68,7 +68,10 @@ struct State {
     servers: FxHashMap<NodeId, (Process, Arc<Node>)>,
     /// Indexed by [`Hold`].
     traps: Vec<Option<Trap>>,
+    forger: Option<Forger>,
 }
+
+type Forger = Box<dyn FnMut(Frame) -> Frame + Send>;
 
 struct Trap {
     catches: Box<dyn Fn(&Message) -> bool + Send>,
@@ -85,8 +88,8 @@ pub struct Hold {
 impl Network {
     /// Wires with nobody listening.
     pub fn new(weather: Weather) -> Self {
-        let (cuts, servers, traps) = Default::default();
-        Self(Arc::new(Mutex::new(State { weather, cuts, servers, traps })))
+        let (cuts, servers, traps, forger) = Default::default();
+        Self(Arc::new(Mutex::new(State { weather, cuts, servers, traps, forger })))
     }
 
     /// Applies to what is sent from now on.
@@ -109,6 +112,19 @@ impl Network {
         let traps = &mut self.0.lock().traps;
         traps.push(Some(Trap { catches: Box::new(catches), caught: Vec::new() }));
         Hold { network: self.clone(), index: traps.len() - 1 }
+    }
+
+    /// Puts every request and response between nodes through `forger`. Real wires cannot do this,
+    /// so no promise holds afterwards, except that no node stops.
+    pub fn forge(&self, forger: impl FnMut(Frame) -> Frame + Send + 'static) {
+        self.0.lock().forger = Some(Box::new(forger));
+    }
+
+    fn forged(&self, frame: Frame) -> Frame {
+        match &mut self.0.lock().forger {
+            Some(forger) => forger(frame),
+            None => frame,
+        }
     }
 
     /// Has `node` serve the calls to `id`, in `process`.
@@ -164,11 +180,16 @@ impl Network {
     }
 
     async fn exchange(&self, from: NodeId, to: NodeId, request: Frame) -> Option<Frame> {
+        let request = self.forged(request);
         let text = || request.describe_request().unwrap_or_default();
         self.carry_request(from, to, text).await.then_some(())?;
         let (process, node) = self.0.lock().servers.get(&to).cloned()?;
         let response = process.perform(async move { node.serve(request).await }).await?;
-        let response = response.expect("the wires never garble a request");
+        assert!(
+            response.is_some() || self.0.lock().forger.is_some(),
+            "a request was not understood"
+        );
+        let response = self.forged(response?);
         trace::absorb_bytes(&response.header);
         let arrived = self.carry(to, from).await;
         let way = Way { from: to, to: from, arrived };
