@@ -359,7 +359,8 @@ impl Wire for Response {
     fn blocks(&mut self) -> Option<&mut Vec<Block>> {
         match self {
             Ok(Reply::Window(window) | Reply::Opened(_, Some(Contents { window, .. }))) => {
-                Some(&mut window.blocks)
+                // No object is that long, and the blocks' places could not be counted.
+                (window.offset <= u64::MAX / 2).then_some(&mut window.blocks)
             }
             _ => None,
         }

@@ -30,11 +30,12 @@ impl Node {
         let began = self.now();
         let bound = self.bound(key).await?;
         let round_trip = self.now() - began;
+        let highest = bound.holding.map_or(0, |stat| stat.version.counter);
         // From here on the version never changes. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
         let version = Version {
             epoch: bound.route.epoch.0,
-            counter: bound.holding.map_or(0, |stat| stat.version.counter) + 1,
+            counter: highest.checked_add(1).ok_or(Error::Damaged)?,
             writer: self.env.runtime.random(),
             step: 0,
         };

@@ -71,6 +71,9 @@ impl Visit<'_> {
     }
 
     pub(super) async fn read(&self, lease: LeaseId, range: Range<u64>) -> Response {
+        if range.start > range.end {
+            return Err(Refusal::Missing);
+        }
         let opened = self.replica.readers.renew(lease, self.node.now())?;
         let surplus = opened.surplus.lock().take_if(|(window, _)| window.covers(&range));
         Ok(Reply::Window(match surplus {

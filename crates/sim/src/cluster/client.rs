@@ -189,13 +189,13 @@ impl Client {
             let value = Value::of(&object.info);
             history.read(client.node, &name, start, Some(&object.info));
             let wanted = range.clip(value.size_bytes);
-            let mut rest = value.bytes(wanted.clone());
+            let mut at = wanted.start;
             let mut right = object.metadata == value.metadata() && object.range == wanted;
             while right && let Some(piece) = object.body.next().await? {
-                right = rest.starts_with(&piece);
-                rest = rest.slice(piece.len().min(rest.len())..);
+                let end = at + piece.len() as u64;
+                (right, at) = (end <= wanted.end && piece == value.bytes(at..end), end);
             }
-            if !right || !rest.is_empty() {
+            if !right || at != wanted.end {
                 executor::fail(format!("a get of {range:?} of {name} garbled {value:?}"));
             }
             trace::count("answered gets");
