@@ -15,5 +15,6 @@ mod histories;
 mod isolation;
 mod outages;
 mod restored;
+mod revocation;
 mod rig;
 mod soak;

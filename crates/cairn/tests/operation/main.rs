@@ -12,6 +12,7 @@ mod harness;
 mod inspection;
 mod membership;
 mod runbook;
+mod secrets;
 
 /// What [`harness::Load`] gives when no request failed.
 const NO_FAILURES: [String; 0] = [];

@@ -2,8 +2,7 @@
 
 use std::fs;
 
-use cairn::{DiskState, WHOLE_PATH};
-use cairn_net::Secret;
+use cairn::DiskState;
 
 use crate::NO_FAILURES;
 use crate::disks::{state, wait_until_in_service};
@@ -80,29 +79,4 @@ fn a_survivor_that_missed_writes_answers_only_once_it_is_accepted() {
     cluster.admin(&["accept-survivors", "--yes"]).unwrap();
     cluster.wait_until_whole();
     assert_eq!(s3.get("key"), Ok(Some(b"first".into())));
-}
-
-#[test]
-fn the_clusters_secret_is_changed_by_rolling_restarts() {
-    let etcd = EtcdCluster::start();
-    let mut cluster = Cluster::on_etcd(&etcd, 3);
-    let file = cluster.config_path(0).with_file_name("cluster.secret");
-    let (old, new) = (fs::read_to_string(&file).unwrap(), Secret::generate().to_hex() + "\n");
-    cluster.s3(0, "photos").create_bucket().unwrap();
-    for secrets in [format!("{old}{new}"), format!("{new}{old}"), new] {
-        fs::write(&file, secrets).unwrap();
-        for node in 0..3 {
-            cluster.end(node, Signal::TERM);
-            cluster.s3((node + 1) % 3, "photos").put("key", &[node as u8]).unwrap();
-            cluster.start(node);
-            cluster.wait_until_whole();
-            assert_eq!(cluster.s3(node, "photos").get("key"), Ok(Some(vec![node as u8])));
-        }
-    }
-
-    fs::write(&file, old).unwrap();
-    cluster.end(2, Signal::TERM);
-    cluster.start(2);
-    cluster.wait_for_complaint(0, WHOLE_PATH, "n3 does not answer");
-    cluster.s3(2, "photos").get("key").unwrap_err();
 }

@@ -8,11 +8,9 @@ use crate::harness::{Cluster, Load, S3, Signal};
 
 type Answer = Result<Option<Vec<u8>>, String>;
 
-#[test]
-fn a_rolling_restart_fails_no_request_from_a_client_that_tries_the_next_node() {
-    let mut cluster = Cluster::dev(&[]);
-    let load = Load::start(&cluster, &[0, 1, 2]);
-    let nodes = [0, 1, 2].map(|node| cluster.s3(node, "retried"));
+/// Restarts each of three nodes in turn. No request may fail for a client that tries the next node.
+pub fn restart_in_turn(cluster: &mut Cluster, load: &Load, bucket: &str) {
+    let nodes = [0, 1, 2].map(|node| cluster.s3(node, bucket));
     nodes[0].create_bucket().unwrap();
     let (done, mut restarted) = (AtomicBool::new(false), Ok(()));
 
@@ -43,6 +41,13 @@ fn a_rolling_restart_fails_no_request_from_a_client_that_tries_the_next_node() {
         done.store(true, SeqCst);
     });
     restarted.unwrap();
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request_from_a_client_that_tries_the_next_node() {
+    let mut cluster = Cluster::dev(&[]);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    restart_in_turn(&mut cluster, &load, "retried");
     // These clients stay with their node, so some requests fail. None may be answered wrongly.
     load.finish(&cluster, 0);
 }

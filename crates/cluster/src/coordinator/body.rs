@@ -282,7 +282,7 @@ impl Body {
             }
             let open = Op::Open { key: self.key.clone(), range, background };
             match self.node.ask_once(&route, seat, open).await {
-                Ok(Reply::Opened(Some(stat), contents)) if stat.version == self.version => {
+                Ok(Reply::Opened(Some(stat), contents)) if self.continues_in(&stat) => {
                     match contents {
                         Some(contents) => return Ok(self.start(route, seat, contents)),
                         None => verdict.note(Refusal::Damaged),
@@ -298,6 +298,13 @@ impl Body {
             }
         }
         Err(verdict.refusal())
+    }
+
+    /// Whether the rest can be had from what `stat` describes. A shorter object of this version
+    /// would be opened over and over.
+    fn continues_in(&self, stat: &Stat) -> bool {
+        let size_bytes = stat.object.map_or(0, |object| object.size_bytes);
+        stat.version == self.version && self.unread.end <= size_bytes
     }
 
     /// Takes what `window` has of the unread bytes. Only a block that is cut is checksummed anew.

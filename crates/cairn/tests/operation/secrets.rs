@@ -1,0 +1,114 @@
+//! The cluster's secret, and keeping every secret out of sight.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use cairn::{Done, WHOLE_PATH};
+use cairn_net::{Client, Credentials, Lane, Message, Secret, Timing};
+
+use crate::harness::{Cluster, EtcdCluster, Load, Process, Signal, agent, body, cairn, eventually};
+use crate::runbook::restart_in_turn;
+
+#[test]
+fn the_clusters_secret_is_changed_without_a_failed_request() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let file = cluster.config_path(0).with_file_name("cluster.secret");
+    let (old, new) = (fs::read_to_string(&file).unwrap(), Secret::generate().to_hex() + "\n");
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    for (pass, secrets) in [format!("{old}{new}"), format!("{new}{old}"), new].iter().enumerate() {
+        fs::write(&file, secrets).unwrap();
+        restart_in_turn(&mut cluster, &load, &format!("pass-{pass}"));
+    }
+    load.finish(&cluster, 0);
+    cluster.s3(0, "pass-0").put("key", b"value").unwrap();
+
+    fs::write(&file, old).unwrap();
+    cluster.end(2, Signal::TERM);
+    cluster.start(2);
+    cluster.wait_for_complaint(0, WHOLE_PATH, "n3 does not answer");
+    cluster.s3(2, "pass-0").get("key").unwrap_err();
+}
+
+#[tokio::test]
+async fn a_node_without_the_secret_can_neither_join_nor_call() {
+    let cluster = Cluster::dev(&[]);
+    let config: toml::Table = fs::read_to_string(cluster.config_path(0)).unwrap().parse().unwrap();
+    let address = |table: &str, name: &str| config[table][name].as_str().unwrap().parse().unwrap();
+    let own = fs::read_to_string(cluster.folder().join("cluster.secret")).unwrap();
+    let look = || Message { payload: vec![r#""Look""#.into()], ..Message::default() };
+    let call = async |secret: Secret, address| {
+        let client = Client::new(Credentials::new(&secret, &[]), None, Timing::default());
+        client.peer(address).call(Lane::Small, look()).await
+    };
+    for port in [address("listen", "nodes"), address("registry", "embedded")] {
+        call(Secret::generate(), port).await.unwrap_err();
+    }
+    call(own.trim().parse().unwrap(), address("listen", "nodes")).await.unwrap();
+
+    let folder = cluster.folder().join("stranger");
+    fs::create_dir(&folder).unwrap();
+    let secret = tempfile::NamedTempFile::new_in(&folder).unwrap();
+    fs::write(&secret, Secret::generate().to_hex()).unwrap();
+    let text = config.to_string().replace("127.0.0.11", "127.0.0.14").replace("\"n1\"", "\"n4\"");
+    let text = text.replace("../cluster.secret", secret.path().to_str().unwrap());
+    fs::write(folder.join("cairn.toml"), text).unwrap();
+    let mut node = cairn();
+    node.args(["node", "--config"]).arg(folder.join("cairn.toml"));
+    let _stranger = Process::spawn(&mut node, &folder.join("log"));
+    eventually("the stranger to be turned away", || {
+        let log = fs::read_to_string(folder.join("log")).unwrap();
+        if log.contains("another cluster's secret") { Ok(()) } else { Err(log) }
+    });
+    assert!(!cluster.admin(&["nodes"]).unwrap().contains("n4") && !folder.join("map").exists());
+}
+
+#[test]
+fn no_secret_is_in_the_fullest_log_or_in_a_file_that_others_can_read() {
+    let mut cluster = Cluster::dev(&[]);
+    cluster.end(0, Signal::TERM);
+    let (mut node, log) = (cairn(), cluster.folder().join("full.log"));
+    node.args(&cluster.manifest.nodes[0].command[1..]).env("CAIRN_LOG", "trace");
+    let mut node = Process::spawn(&mut node, &log);
+    cluster.wait_until_ready(0);
+
+    let made = cluster.admin(&["create-key", "other", "--create-buckets", "--json"]).unwrap();
+    let key = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
+    let s3 = cluster.s3(0, "photos").with_key(&key.id, &key.secret);
+    s3.create_bucket().unwrap();
+    let url = s3.put_url("key");
+    body(agent().put(&url).send("value")).unwrap();
+    cluster.admin(&["revoke-key", &key.id, "--yes"]).unwrap();
+    body(agent().put(&url).send_empty()).unwrap_err();
+    assert!(node.terminate().success());
+
+    assert!(fs::read_to_string(&log).unwrap().contains(&key.id), "the log is not the fullest");
+    let cluster_secret = fs::read_to_string(cluster.folder().join("cluster.secret")).unwrap();
+    let signature = &url.split_once("X-Amz-Signature=").unwrap().1[..64];
+    let manifest = &cluster.manifest;
+    // What `dev` prints for its user, and not a log.
+    fs::remove_file(cluster.folder().join("dev.log")).unwrap();
+    let secrets = [
+        cluster_secret.trim(),
+        &manifest.admin_token,
+        &manifest.secret_key,
+        &key.secret,
+        signature,
+    ];
+    search(cluster.folder(), &secrets);
+}
+
+/// Fails if a log, or a file that is not its owner's alone, has one of `secrets`.
+fn search(folder: &Path, secrets: &[&str]) {
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        // A node's draft of a file may have been renamed since.
+        let Ok(metadata) = fs::metadata(&path) else { continue };
+        if metadata.is_dir() {
+            search(&path, secrets);
+        } else if metadata.mode() & 0o077 != 0 || path.to_string_lossy().ends_with("log") {
+            let text = String::from_utf8_lossy(&fs::read(&path).unwrap()).into_owned();
+            assert!(!secrets.iter().any(|secret| text.contains(secret)), "{}", path.display());
+        }
+    }
+}
