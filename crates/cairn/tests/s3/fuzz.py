@@ -14,7 +14,7 @@ from urllib.parse import parse_qsl, quote, urlencode, urlsplit
 
 import bad_input
 from botocore.config import Config
-from operations import OPERATIONS, Scene, perform, successes
+from operations import OPERATIONS, Scene, form, perform, successes
 from support import MIB, BucketTest, client, memory_growth
 from wire import SIGNED_CHUNKS, SIGNED_CHUNKS_AND_TRAILER, UNSIGNED_CHUNKS, Chunked, Request, Signed
 
@@ -50,7 +50,7 @@ def specimens(scene):
     found = []
     handler = "before-sign.s3", capture
     RECORDER.meta.events.register(*handler)
-    for name in OPERATIONS:
+    for name in (name for name in OPERATIONS if name != "PostObject"):
         with contextlib.suppress(Captured):
             perform(name, RECORDER, scene)
     RECORDER.meta.events.unregister(*handler)
@@ -109,6 +109,9 @@ class Vandal(random.Random):
             request.body = self.damage(request.body)
         elif kind == 1:
             request = Request("GET", self.choice(PRESIGNERS).generate_presigned_url("get_object", scene.object))
+        elif kind == 3:
+            request = form(self.choice(PRESIGNERS), scene)
+            request.body = self.damage(request.body)
         else:
             request = self.before_signing(self.choice(specimens), specimens)
         wire = request.head() + request.body

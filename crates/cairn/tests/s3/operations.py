@@ -6,11 +6,21 @@
 import re
 import uuid
 
+from botocore.exceptions import ClientError
 from support import CLUSTER, BucketTest
-from wire import Answer, Request
+from wire import Answer, Form, Request
 
 RIGHTS = READ, WRITE, OWNER = "read", "write", "owner"
 ANY_KEY, CREATION = "any key", "creation"
+
+
+TAGS = {"Tagging": {"TagSet": [{"Key": "a", "Value": "b"}]}}
+ATTRIBUTES = {"ObjectAttributes": ["ETag", "ObjectParts"], "MaxParts": 5}
+
+
+def cors(origin):
+    rule = {"AllowedOrigins": [origin], "AllowedMethods": ["GET"], "AllowedHeaders": ["*"]}
+    return {"CORSConfiguration": {"CORSRules": [rule]}}
 
 
 class Scene:
@@ -24,7 +34,8 @@ class Scene:
         self.source = {"CopySource": f"{full}/key"}
         for name in full, empty:
             s3.create_bucket(Bucket=name, ACL=acl)
-        s3.put_object(**self.object, Body=b"confidential")
+        s3.put_object(**self.object, Body=b"confidential", Tagging="from=put")
+        s3.put_bucket_cors(**self.bucket, **cors("https://*.example"))
         upload_id = s3.create_multipart_upload(**self.object)["UploadId"]
         self.upload = self.object | {"UploadId": upload_id}
         self.part = self.upload | {"PartNumber": 1}
@@ -37,6 +48,7 @@ class Scene:
         answers = [
             s3.list_buckets(),
             s3.get_bucket_acl(**self.bucket),
+            s3.get_bucket_cors(**self.bucket),
             s3.list_objects_v2(**self.bucket),
             s3.get_object_tagging(**self.object),
             s3.list_multipart_uploads(**self.bucket),
@@ -52,14 +64,23 @@ OPERATIONS = {
     "DeleteBucket": (OWNER, lambda it: it.empty),
     "GetBucketAcl": (OWNER, lambda it: it.bucket),
     "PutBucketAcl": (OWNER, lambda it: it.bucket | {"ACL": "public-read"}),
+    "GetBucketCors": (OWNER, lambda it: it.bucket),
+    "PutBucketCors": (OWNER, lambda it: it.bucket | cors("*")),
+    "DeleteBucketCors": (OWNER, lambda it: it.bucket),
+    "GetBucketVersioning": (READ, lambda it: it.bucket),
     "HeadBucket": (READ, lambda it: it.bucket),
     "GetBucketLocation": (READ, lambda it: it.bucket),
     "ListObjects": (READ, lambda it: it.bucket | {"Delimiter": "/", "Marker": "a"}),
     "ListObjectsV2": (READ, lambda it: it.bucket | {"Prefix": "k", "MaxKeys": 5}),
+    "ListObjectVersions": (READ, lambda it: it.bucket | {"KeyMarker": "a"}),
     "GetObject": (READ, lambda it: it.object | {"Range": "bytes=1-5"}),
-    "HeadObject": (READ, lambda it: it.object),
+    "HeadObject": (READ, lambda it: it.object | {"PartNumber": 1}),
     "GetObjectTagging": (READ, lambda it: it.object),
+    "GetObjectAttributes": (READ, lambda it: it.object | ATTRIBUTES),
+    "PutObjectTagging": (WRITE, lambda it: it.object | TAGS),
+    "DeleteObjectTagging": (WRITE, lambda it: it.object),
     "PutObject": (WRITE, lambda it: it.object | {"Body": b"new", "Metadata": {"a": "b"}}),
+    "PostObject": (WRITE, lambda it: it.object | {"Conditions": [["content-length-range", 1, 9]]}),
     "CopyObject": (WRITE, lambda it: it.bucket | it.source | {"Key": "copy"}),
     "DeleteObject": (WRITE, lambda it: it.object),
     "DeleteObjects": (WRITE, lambda it: it.bucket | {"Delete": {"Objects": [{"Key": "key"}]}}),
@@ -73,7 +94,15 @@ OPERATIONS = {
 }
 
 
+def form(s3, scene):
+    return Form(s3.generate_presigned_post(**OPERATIONS["PostObject"][1](scene)))
+
+
 def perform(name, s3, scene):
+    if name == "PostObject":
+        if (status := form(s3, scene).send().status) >= 400:
+            raise ClientError({"ResponseMetadata": {"HTTPStatusCode": status}}, name)
+        return None
     method = re.sub(r"(?<=.)(?=[A-Z])", "_", name).lower()
     return getattr(s3, method)(**OPERATIONS[name][1](scene))
 
