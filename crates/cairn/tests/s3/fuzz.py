@@ -100,7 +100,7 @@ class Vandal(random.Random):
         return Signed(method, f"{path}?{urlencode(query, quote_via=quote)}", body, headers)
 
     def request(self, scene, specimens):
-        """The bytes to send, and where."""
+        """Where to send it, its bytes, and whether it is a stranger's."""
         kind, path = self.randrange(10), f"/{scene.names[0]}/key"
         if kind == 0:
             chunks = [self.randbytes(self.choice([1, 10, 9000])) for _ in range(self.randrange(3))]
@@ -108,14 +108,17 @@ class Vandal(random.Random):
             request = Chunked(path, chunks, self.choice(MODES), declared_bytes)
             request.body = self.damage(request.body)
         elif kind == 1:
-            request = Request("GET", self.choice(PRESIGNERS).generate_presigned_url("get_object", scene.object))
+            url = self.choice(PRESIGNERS).generate_presigned_url("get_object", scene.object)
+            request = Request("GET", url)
         elif kind == 3:
             request = form(self.choice(PRESIGNERS), scene)
             request.body = self.damage(request.body)
         else:
             request = self.before_signing(self.choice(specimens), specimens)
+        if kind == 4:
+            del request.headers["Authorization"]
         wire = request.head() + request.body
-        return request.address, self.damage(wire) if kind in (1, 2) else wire
+        return request.address, self.damage(wire) if kind in (1, 2) else wire, kind == 4
 
 
 PRESIGNERS = [client(config=Config(signature_version=version)) for version in ("s3", "s3v4")]
@@ -145,14 +148,16 @@ class Fuzz(BucketTest):
                 for count in range(REQUESTS_A_SEED):
                     # Requests that still work wear a scene out.
                     if count % 50 == 0:
-                        scene = Scene()
+                        scene = Scene(vandal.choice(["private", "public-read"]))
                         originals = specimens(scene)
-                    address, wire = vandal.request(scene, originals)
+                    address, wire, is_unsigned = vandal.request(scene, originals)
                     try:
                         status = exchange(address, wire)
                     except ConnectionRefusedError:
                         self.fail(f"seed {seed} ended the node, with {last[:2000]}")
                     self.assertNotEqual(status, 500, f"seed {seed}: {wire[:2000]}")
+                    if is_unsigned and not wire.startswith((b"GET", b"HEAD", b"OPTIONS")):
+                        self.assertNotIn(status, range(400), f"seed {seed}: {wire[:2000]}")
                     statuses[status] += 1
                     last = wire
         print(f"{statuses.most_common()}; nodes grew by {[it // MIB for it in growth]} MiB")
