@@ -138,6 +138,9 @@ impl Visit<'_> {
 
     /// Each part reached some two replicas, so it may be that none has all of them.
     async fn link(&self, header: Header, upload: &[u8], parts: Vec<(u16, Version)>) -> Response {
+        key::Parsed::of(upload)
+            .filter(|it| it.kind == key::Kind::Upload)
+            .ok_or(Refusal::Missing)?;
         let parts: Vec<(Key, Version)> = parts
             .into_iter()
             .map(|(number, version)| (key::part(upload, number), version))
