@@ -1,10 +1,14 @@
 //! Entries of `docs/operation.md`, carried out as written. The others are in `disks`, `etcd` and
 //! `membership`, and among the fault tests.
 
+use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use cairn::WHOLE_PATH;
+
 use crate::NO_FAILURES;
-use crate::harness::{Cluster, Load, S3, Signal};
+use crate::disks::wait_until_in_service;
+use crate::harness::{Cluster, EtcdCluster, Load, S3, Signal, eventually};
 
 type Answer = Result<Option<Vec<u8>>, String>;
 
@@ -67,4 +71,57 @@ fn a_dead_machine_is_given_up_rebuilt_and_forgotten() {
         status.nodes.len() == 3 && status.troubles.is_empty()
     });
     assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
+}
+
+#[test]
+fn a_full_cluster_takes_puts_again_once_each_node_has_another_disk() {
+    let cluster = Cluster::dev(&["--disks", "1", "--disk-size", "128MiB"]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    let body = |number: u8| vec![number; 1 << 20];
+    let put = |number| s3.put(&format!("{number}"), &body(number));
+    let is_refused = |&number: &u8| {
+        eventually("a put to be taken, or refused for want of room", || match put(number) {
+            Err(refusal) if refusal.contains("InsufficientStorage") => Ok(true),
+            other => other.map(|()| false),
+        })
+    };
+    let fitted = (0..=128).find(is_refused).unwrap();
+    assert!(s3.get("0") == Ok(Some(body(0))));
+
+    let mut added = Vec::new();
+    for (node, name) in ["n1", "n2", "n3"].into_iter().enumerate() {
+        let (path, disk) = (cluster.config_path(node), cluster.folder().join(name).join("disk2"));
+        let longer = format!("disk1\", {disk:?}");
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("disk1\"", &longer)).unwrap();
+        cluster.admin(&["add", name, disk.to_str().unwrap(), "--yes"]).unwrap();
+        added.push(disk);
+    }
+    added.iter().for_each(|disk| wait_until_in_service(&cluster, disk));
+    cluster.admin(&["wait"]).unwrap();
+    let more = fitted + fitted / 4;
+    (fitted..more).for_each(|number| eventually("a put to fit", || put(number)));
+    for number in 0..more {
+        assert!(s3.get(&format!("{number}")) == Ok(Some(body(number))), "{number}");
+    }
+}
+
+#[test]
+fn lost_etcd_is_rebuilt_without_a_machine_that_died_with_it() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 4);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    load.wait_for_progress();
+    etcd.wipe();
+    cluster.end(3, Signal::KILL);
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
+
+    assert!(cluster.admin(&["rebuild-registry", "--yes"]).unwrap_err().contains("n4"));
+    cluster.admin(&["rebuild-registry", "--without", "n4", "--yes"]).unwrap();
+    load.wait_for_progress();
+    for command in [&["give-up", "n4"][..], &["wait"], &["forget", "n4", "--yes"]] {
+        cluster.admin(command).unwrap();
+    }
+    cluster.wait_until_whole();
+    load.finish(&cluster, 0);
 }
