@@ -62,3 +62,10 @@ a disk or the registry.
   log, which moved the head that the rebuild was about to swap. It now tries again.
 - **A rebuild that had worked was reported as failed**, in 2 of 60 runs. Two reads of the registry were under way; one took
   the node to the new log, and the other's answer was then judged against that, and not against where it had asked from.
+
+## Carrying out the runbook as written
+
+Two entries had no test on real processes: adding disks to a full cluster, and rebuilding the registry without a dead node. The first worked. The
+second did not: the runbook says that requests fail "for a moment", and they were still failing two minutes later. After a rebuild no disk votes until it
+has had a round, and a round with one peer gives the vote back only if the third member has been given up, which by default takes ten minutes.
+The operator has just said that those nodes will never return, so `rebuild-registry --without` now gives their disks up itself.

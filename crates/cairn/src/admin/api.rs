@@ -60,7 +60,7 @@ pub enum Command {
     AcceptSurvivors,
     /// Makes the map anew from the nodes' copies, after the registry was lost or restored
     RebuildRegistry {
-        /// Nodes that will never return, and need not be asked
+        /// Nodes that will never return, and need not be asked. Their disks are given up
         #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
         #[serde(default)]
         without: Vec<String>,
