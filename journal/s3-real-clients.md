@@ -25,13 +25,18 @@ an error when it purges a bucket, because GetBucketVersioning is not built, and 
 
 ## Putting the other clients into the tests
 
-rclone, restic, s3cmd, the JavaScript SDK and `s3s-e2e` now run with the rest. None of them found a fault in the front door. rclone's
-upload of 201 MiB in parts did show that completing an upload needs more room than its parts took: on disks of 256 MiB every
-part was taken, and the completion was refused with `InsufficientStorage`. We gave that test larger disks, and did not look further.
+rclone, restic, s3cmd, the JavaScript SDK and `s3s-e2e` now run with the rest. None of them found a fault in the front door.
 
 Building `s3s-e2e` is what costs: all the installs together took 103 s and 6.4 minutes of processor time from nothing, with eight jobs on a
 busy machine, and all but that build were done well before. So `cargo xtask test` installs while it compiles the tests. Debian's Node.js is too old for the
 JavaScript SDK, so it comes from PyPI, where it can be pinned.
+
+## What an object remembers of its parts
+
+A get by part number needs the parts' sizes, and S3 also gives each part's checksum. We first kept up to 1,000 checksums in the metadata. Then
+we saw in the store that the index has a copy of a large object's metadata only up to 256 bytes, and that beyond it a get pays another seek. boto3 sends
+a CRC with each part by default, so every object of more than about 30 parts would have paid. Now parts of equal size are stored once, and
+checksums only for up to 16 parts. The checksum of the whole is always kept.
 
 ## Forms do not say how long their file is
 

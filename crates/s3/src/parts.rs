@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
 
-/// The checksums of more parts might not fit beside an object.
-const MAX_CHECKSUMS: usize = 1000;
+/// The SDKs send a CRC with every part unasked. More of them would make an object's metadata too
+/// long for the index, and every get of it would pay a seek for what hardly anyone reads.
+const MAX_CHECKSUMS: usize = 16;
 
-/// As it is stored. Every get of the object reads it from the disk, so it is kept short.
+/// As it is stored. Every get of the object fetches it, so it is kept short.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     /// The sizes of the last parts. All before them are as long as the first of these.
@@ -55,6 +56,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn many_equal_parts_take_a_few_bytes() {
+        let checksum = Checksum::parse(crate::checksum::Algorithm::Crc32, "AAAAAA==").unwrap();
+        let sizes = [vec![8 << 20; 9999], vec![77]].concat();
+        let layout = Layout::new(sizes, vec![checksum; 10_000]);
+        assert!(postcard::to_stdvec(&layout).unwrap().len() < 10);
+    }
 
     proptest! {
         #[test]
