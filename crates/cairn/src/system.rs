@@ -20,6 +20,19 @@ const BACKLOG: u32 = 4096;
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
+/// The machine's memory, or what this process's control groups allow it if that is less.
+pub fn memory_bytes() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limit = |group: &Path| {
+        let file = Path::new("/sys/fs/cgroup").join(group).join("memory.max");
+        fs::read_to_string(file).ok()?.trim().parse().ok()
+    };
+    let limits = Path::new(group).ancestors().filter_map(limit);
+    limits.fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+}
+
 /// Logs to standard error, as much as `CAIRN_LOG` says.
 pub fn start_logging() {
     let filter = EnvFilter::try_from_env("CAIRN_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());

@@ -43,10 +43,9 @@ impl Driver {
                 if rank >= population.len() {
                     return Ok(());
                 }
-                let key = put_patiently(worker, client).await.inspect_err(|_| {
+                put_patiently(worker, client, rank).await.inspect_err(|_| {
                     next.store(population.len(), Relaxed);
                 })?;
-                population.displace(rank, key);
                 progress.inc(1);
             }
         })
@@ -159,17 +158,17 @@ impl Driver {
     }
 }
 
-async fn put_patiently(worker: &Worker, client: &mut Client) -> Result<u64> {
+async fn put_patiently(worker: &Worker, client: &mut Client, rank: usize) -> Result<()> {
     for attempt in 1..FILL_ATTEMPTS {
-        if let Ok((key, _)) = worker.put_new(client).await {
-            return Ok(key);
+        if worker.overwrite(client, rank).await.is_ok() {
+            return Ok(());
         }
         tokio::time::sleep(PAUSE_AFTER_FAILURE * (1 << attempt)).await;
     }
-    let (key, _) = worker.put_new(client).await.with_context(|| {
+    worker.overwrite(client, rank).await.with_context(|| {
         format!("{} keeps refusing puts: if it is full, use fewer --objects", client.node_name())
     })?;
-    Ok(key)
+    Ok(())
 }
 
 /// One thread's connections to one node. Each node has its own, so that one which hangs cannot take

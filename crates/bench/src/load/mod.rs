@@ -67,6 +67,9 @@ pub struct BenchArgs {
     /// Leave the objects in the bucket
     #[arg(long)]
     keep: bool,
+    /// Do not fill: a run with the same --seed and --objects left them, and deleted none
+    #[arg(long, requires = "seed", conflicts_with = "history")]
+    filled: bool,
     /// The number of disks in the store, if no cluster.json says so
     #[arg(long)]
     disks: Option<NonZeroUsize>,
@@ -120,7 +123,9 @@ fn run(args: &BenchArgs) -> Result<Report> {
     ensure!(args.duration.as_secs() > 0, "--duration must be at least 1s");
     let driver = prepare(args)?;
     let run = &driver.run;
-    driver.fill(&progress_bar("filling", args.workload.objects))?;
+    if !args.filled {
+        driver.fill(&progress_bar("filling", args.workload.objects))?;
+    }
 
     let window = schedule(args)?;
     let (loaded, (server_core_seconds, load_core_seconds)) = std::thread::scope(|scope| {

@@ -15,7 +15,7 @@ pub struct Population {
     next_key: AtomicU64,
 }
 
-/// One key. Its puts are numbered as they begin, and the one that created it has generation 0.
+/// One key. Its puts are numbered as they begin: from 1, or from 0 if it displaced another.
 #[derive(Clone, Default)]
 struct Object {
     key: u64,
@@ -50,12 +50,10 @@ impl Read {
 }
 
 impl Population {
-    /// Every rank must be filled before it is read.
+    /// Every rank has the same key in every run, and must be written before it is read.
     pub fn new(objects: u64) -> Self {
-        Self {
-            ranks: (0..objects).map(|_| Mutex::default()).collect(),
-            next_key: AtomicU64::new(1),
-        }
+        let ranks = (1..=objects).map(|key| Mutex::new(Object { key, ..Object::default() }));
+        Self { ranks: ranks.collect(), next_key: AtomicU64::new(objects + 1) }
     }
 
     pub fn len(&self) -> usize {
@@ -136,12 +134,6 @@ mod tests {
     use super::*;
     use crate::object::Value;
 
-    fn one_object() -> Population {
-        let population = Population::new(1);
-        population.displace(0, population.new_key());
-        population
-    }
-
     /// The generations, up to 3, that a get which begins now may return.
     fn allowed(population: &Population) -> Vec<u32> {
         let read = population.begin_read(0);
@@ -153,7 +145,7 @@ mod tests {
 
     #[test]
     fn either_of_two_overlapping_puts_may_win_but_nothing_before_them() {
-        let population = one_object();
+        let population = Population::new(1);
         let (first, second) = (population.begin_overwrite(0), population.begin_overwrite(0));
         assert_eq!(allowed(&population), [0, 1, 2, 3]);
         population.end_overwrite(second, true);
@@ -163,7 +155,7 @@ mod tests {
 
     #[test]
     fn a_failed_put_may_land_after_later_ones() {
-        let population = one_object();
+        let population = Population::new(1);
         for acknowledged in [false, true, true] {
             population.end_overwrite(population.begin_overwrite(0), acknowledged);
         }
@@ -172,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_miss_is_right_only_once_the_key_is_displaced() {
-        let population = one_object();
+        let population = Population::new(1);
         let read = population.begin_read(0);
         assert!(population.end_read(&read, &Seen::Absent).is_err());
         assert_eq!(population.displace(0, population.new_key()), read.key());

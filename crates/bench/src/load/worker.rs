@@ -103,7 +103,7 @@ impl Worker {
         Ok(Success { size_bytes, first_byte: Some(first_byte) })
     }
 
-    async fn overwrite(&self, client: &mut Client, rank: usize) -> Result<Success, Failure> {
+    pub async fn overwrite(&self, client: &mut Client, rank: usize) -> Result<Success, Failure> {
         let put = self.run.population.begin_overwrite(rank);
         let result = self.put(client, put.key, put.generation).await;
         self.run.population.end_overwrite(put, result.is_ok());
@@ -112,19 +112,15 @@ impl Worker {
 
     /// The rank is drawn evenly, so rank is independent of age, and deletes pick evenly.
     async fn put_at_any_rank(&self, client: &mut Client) -> Result<Success, Failure> {
-        let (key, success) = self.put_new(client).await?;
-        let rank = self.random.borrow_mut().random_range(0..self.run.population.len());
-        self.displaced.borrow_mut().push(self.run.population.displace(rank, key));
-        Ok(success)
-    }
-
-    pub async fn put_new(&self, client: &mut Client) -> Result<(u64, Success), Failure> {
         let key = self.run.population.new_key();
         let result = self.put(client, key, 0).await;
         if result.as_ref().is_err_and(|failure| failure.sent) {
             self.run.strays.lock().push(key);
         }
-        Ok((key, result?))
+        let success = result?;
+        let rank = self.random.borrow_mut().random_range(0..self.run.population.len());
+        self.displaced.borrow_mut().push(self.run.population.displace(rank, key));
+        Ok(success)
     }
 
     async fn put(

@@ -22,9 +22,10 @@ use serde::Deserialize;
 pub use self::draft::{Draft, Setting};
 pub use self::registry::RegistrySettings;
 use self::tls::TlsSettings;
-use crate::secrets;
+use crate::{secrets, system};
 
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
+const INDEX_MEMORY_SHARE: u64 = 4;
 
 /// Paths in it are absolute, and its settings agree with each other.
 #[derive(Deserialize)]
@@ -217,8 +218,11 @@ impl Storage {
         Geometry::new(disk_bytes, self.extent_size.map(|size| size.0 as u32))
     }
 
-    pub fn store(&self) -> cairn_store::Config {
-        let mut config = cairn_store::Config::default();
+    /// For each of a node's `disks`. Memory is taken only as an index grows, and a get costs a
+    /// second read once it no longer fits, so by default they may have a good part of the machine's.
+    pub fn store(&self, disks: usize) -> cairn_store::Config {
+        let index_cache_bytes = system::memory_bytes() / INDEX_MEMORY_SHARE / disks as u64;
+        let mut config = cairn_store::Config { index_cache_bytes, ..Default::default() };
         set(&mut config.index_cache_bytes, self.index_cache_size.map(|size| size.0));
         config
     }

@@ -84,7 +84,7 @@ impl Daemon {
             path: path.to_string_lossy().into(),
             geometry: storage.geometry(device.size_bytes()),
             device,
-            store: storage.store(),
+            store: storage.store(self.config.disks.len()),
             format,
         })
     }
