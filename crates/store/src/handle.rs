@@ -98,6 +98,12 @@ impl Handle {
         self.request(|store| store.scan(start, end, limit))
     }
 
+    /// The same, but it may leave out any key that was not among the last written. It looks at no
+    /// more than one `share`th of the index on disk, and at what is not there yet.
+    pub fn scan_newest(&self, share: u64, start: Key, limit: usize) -> Pending<Page> {
+        self.request(|store| store.scan_newest(share, start, limit))
+    }
+
     /// Writes an object that is small enough to be in memory.
     pub fn put(&self, header: Header, body: Vec<Block>) -> Pending<Written> {
         self.put_at(Priority::Foreground, header, body)

@@ -28,8 +28,15 @@ pub(crate) enum Question {
     },
     /// The entries in these slices that were written lately. Gives [`Answer::Entries`].
     ListRecent { disk: DiskId, partition_count: u32, slices: Vec<(PartitionId, Slices)> },
-    /// The entries in these slices, from a key on. Gives [`Answer::Entries`].
-    List { disk: DiskId, partition_count: u32, slices: Vec<(PartitionId, Slices)>, from: Key },
+    /// The entries in these slices, from a key on: all of them, or those in the newest `share`th of
+    /// the index. Gives [`Answer::Entries`].
+    List {
+        disk: DiskId,
+        partition_count: u32,
+        slices: Vec<(PartitionId, Slices)>,
+        share: Option<u64>,
+        from: Key,
+    },
     /// Gives [`Answer::Report`].
     Report,
     /// Scrub every disk now. Gives [`Answer::Done`].
@@ -83,9 +90,9 @@ impl Host {
                 let entries = self.list_recent(&*serving(disk)?, partition_count, slices).await?;
                 Ok(Answer::Entries(entries, None))
             }
-            Question::List { disk, partition_count, slices, from } => {
+            Question::List { disk, partition_count, slices, share, from } => {
                 let (entries, next) =
-                    self.list(&*serving(disk)?, partition_count, slices, from).await?;
+                    self.list(&*serving(disk)?, partition_count, slices, share, from).await?;
                 Ok(Answer::Entries(entries, next))
             }
             Question::Report => Ok(Answer::Report(self.report())),

@@ -53,6 +53,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "round-merged",
         "round-promoted",
         "sealed_commits",
+        "short-index-pass",
         "write_backs",
     ];
     for path in rare_paths {

@@ -15,6 +15,8 @@ use crate::scheduler::Dependency;
 #[derive(Clone, Copy)]
 pub enum Layers<'a> {
     All,
+    /// The memtables, and as many of the newest runs as make up so many bytes at most.
+    Newest(u64),
     Frozen,
     Runs(&'a [Arc<Run>]),
 }
@@ -71,6 +73,15 @@ impl Index {
     ) -> Result<Stop, Miss> {
         let (memtables, runs) = match layers {
             Layers::All => ([Some(&self.memtable), self.frozen.as_ref()], &self.runs[..]),
+            Layers::Newest(most_bytes) => {
+                let mut bytes = 0;
+                let fits = |run: &&Arc<Run>| {
+                    bytes += run.bytes;
+                    bytes <= most_bytes
+                };
+                let runs = self.runs.iter().take_while(fits).count();
+                ([Some(&self.memtable), self.frozen.as_ref()], &self.runs[..runs])
+            }
             Layers::Frozen => ([self.frozen.as_ref(), None], &[][..]),
             Layers::Runs(runs) => ([None, None], runs),
         };

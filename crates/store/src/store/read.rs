@@ -67,22 +67,36 @@ impl Store {
     }
 
     pub fn scan(&mut self, start: Key, end: Option<Key>, limit: usize) -> Outcome<Page> {
+        self.scan_layers(Layers::All, start, end, limit)
+    }
+
+    pub fn scan_newest(&mut self, share: u64, start: Key, limit: usize) -> Outcome<Page> {
+        let bytes = self.index.runs.iter().map(|run| run.bytes).sum::<u64>() / share.max(1);
+        self.scan_layers(Layers::Newest(bytes), start, None, limit)
+    }
+
+    fn scan_layers(
+        &mut self,
+        layers: Layers<'static>,
+        start: Key,
+        end: Option<Key>,
+        limit: usize,
+    ) -> Outcome<Page> {
         self.request(Kind::Read, move |store, pocket| {
             let (mut entries, mut from) = (Vec::new(), start.to_vec());
             let (mut visited, mut newest, mut past_end) = (0, Dependency::NONE, false);
-            let stop =
-                store.index.walk(Layers::All, &mut from, pocket, |key, value, dependency| {
-                    past_end = end.as_ref().is_some_and(|end| key >= &end[..]);
-                    if past_end {
-                        return ControlFlow::Break(());
-                    }
-                    let stat = Entry::decode(value).map(|entry| entry.stat(&store.medium.geometry));
-                    entries.extend(stat.map(|stat| (Bytes::copy_from_slice(key), stat)));
-                    // A batch is durable only with all before it, so the newest stands for the rest.
-                    (visited, newest) = (visited + 1, newest.max(dependency));
-                    let full = entries.len() >= limit || visited == PAGE_ENTRIES;
-                    if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-                });
+            let stop = store.index.walk(layers, &mut from, pocket, |key, value, dependency| {
+                past_end = end.as_ref().is_some_and(|end| key >= &end[..]);
+                if past_end {
+                    return ControlFlow::Break(());
+                }
+                let stat = Entry::decode(value).map(|entry| entry.stat(&store.medium.geometry));
+                entries.extend(stat.map(|stat| (Bytes::copy_from_slice(key), stat)));
+                // A batch is durable only with all before it, so the newest stands for the rest.
+                (visited, newest) = (visited + 1, newest.max(dependency));
+                let full = entries.len() >= limit || visited == PAGE_ENTRIES;
+                if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
             let next = match stop {
                 // A page is one moment's view, so it ends where it would have had to wait.
                 Stop::Missed(miss) if visited == 0 => return Err(miss.into()),

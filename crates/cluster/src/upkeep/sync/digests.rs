@@ -147,8 +147,8 @@ impl Table {
         }
     }
 
-    pub fn has_entries(&self, partition: PartitionId) -> bool {
-        self.tally.lock().partitions.contains_key(&partition)
+    pub fn entries(&self, partition: PartitionId) -> u64 {
+        self.tally.lock().partitions.get(&partition).map_or(0, |summary| summary.entries)
     }
 
     pub fn has_tombstones(&self, partition: PartitionId) -> bool {

@@ -43,7 +43,7 @@ impl Host {
             *floor > dropped.get(id).copied().unwrap_or_default() && table.has_tombstones(*id)
         };
         let worthwhile =
-            floors.iter().any(risen) || entry.leftover.iter().any(|id| table.has_entries(id));
+            floors.iter().any(risen) || entry.leftover.iter().any(|id| table.entries(id) > 0);
 
         let mut from = worthwhile.then(Key::new);
         while let Some(start) = from {

@@ -20,6 +20,9 @@ use crate::upkeep::{Answer, Host, Question};
 
 /// Writes in flight make digests differ for a moment. A slice that agrees once is done.
 const COMPARISONS: usize = 4;
+/// What a disk has missed lies at the top of its source's index, however large that is. So these
+/// shares of it are listed first, until the digests agree.
+const SHARES: [u64; 3] = [256, 32, 4];
 /// So many keys are gathered, and then read in the order in which they lie on the source.
 const SORTED_KEYS: usize = 64 * 1024;
 /// Each copy waits for a flush, so small objects need many at once.
@@ -47,7 +50,7 @@ impl Pull<'_> {
         let everything = partitions.iter().map(|&id| (id, Slices::ALL)).collect();
         let mut slices = self.differences(everything).await?;
 
-        if slices.iter().any(|(id, _)| self.table.has_entries(*id)) {
+        if slices.iter().any(|(id, _)| self.table.entries(*id) > 0) {
             let list = Question::ListRecent { disk, partition_count, slices: slices.clone() };
             let mut newer = Vec::new();
             self.gather(list, &mut newer).await?;
@@ -56,11 +59,30 @@ impl Pull<'_> {
             slices = self.differences(slices).await?;
         }
 
+        let entries: u64 = partitions.iter().map(|&id| self.table.entries(id)).sum();
+        for share in SHARES {
+            if !slices.is_empty() && entries / share >= self.host.upkeep.short_pass_entries {
+                self.pass(&slices, Some(share)).await?;
+                slices = self.differences(slices).await?;
+            }
+        }
+        self.pass(&slices, None).await
+    }
+
+    /// Copies what a pass over the source's index, or over its newest `share`th, finds in `slices`.
+    async fn pass(
+        &self,
+        slices: &[(PartitionId, Slices)],
+        share: Option<u64>,
+    ) -> Option<Shortfalls> {
+        let (disk, partition_count) = (self.source, self.table.count());
         let (mut newer, shortfalls) = (Vec::new(), Mutex::default());
         let mut next = (!slices.is_empty()).then(Key::new);
         while let Some(from) = next {
-            tracing::debug!(path = "index-pass", "listing {disk} from {from:?}");
-            let list = Question::List { disk, partition_count, slices: slices.clone(), from };
+            let path = if share.is_some() { "short-index-pass" } else { "index-pass" };
+            tracing::debug!(path, "listing {disk} from {from:?}");
+            let list =
+                Question::List { disk, partition_count, slices: slices.to_vec(), share, from };
             next = self.gather(list, &mut newer).await?;
             if next.is_none() || newer.len() >= SORTED_KEYS {
                 self.copy_all(std::mem::take(&mut newer), &shortfalls).await;

@@ -74,6 +74,7 @@ impl Host {
         disk: &ServingDisk,
         partition_count: u32,
         slices: Vec<(PartitionId, Slices)>,
+        share: Option<u64>,
         from: Key,
     ) -> Result<(Vec<(Key, Stat)>, Option<Key>), Refusal> {
         let table = self.table_of(disk, partition_count).await?;
@@ -81,7 +82,10 @@ impl Host {
         let (mut entries, mut key_bytes, mut next) = (Vec::new(), 0, Some(from));
         for _ in 0..PAGES_PER_CALL {
             let Some(from) = next.take_if(|_| key_bytes < KEY_BYTES_PER_CALL) else { break };
-            let page = disk.replica.store.scan(from, None, PAGE_ENTRIES).await?;
+            let page = match share {
+                Some(share) => disk.replica.store.scan_newest(share, from, PAGE_ENTRIES).await?,
+                None => disk.replica.store.scan(from, None, PAGE_ENTRIES).await?,
+            };
             for (key, stat) in page.entries.into_iter().filter(|(key, _)| wanted(key)) {
                 key_bytes += key.len();
                 entries.push((key, stat));
