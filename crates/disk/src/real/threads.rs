@@ -25,7 +25,10 @@ struct Pool {
 struct State {
     queue: Queue,
     threads: usize,
+    /// Those that are in a call to the kernel.
     busy_threads: usize,
+    /// Those that are in a sink, and will look at the queue next.
+    returning_threads: usize,
     closed: bool,
 }
 
@@ -45,6 +48,10 @@ impl Driver for Threads {
     fn submit(&self, io: Io, sink: &Sink) {
         let mut state = self.0.state.lock();
         state.queue.push(io, sink);
+        // A sink's usual answer to a write is a flush, and to a flush the next write.
+        if state.queue.ready() <= state.returning_threads {
+            return;
+        }
         let wanted = MAX_THREADS.min(state.busy_threads + state.queue.ready());
         if state.threads < wanted
             && let Err(error) = self.0.grow(&mut state)
@@ -76,12 +83,13 @@ impl Pool {
         loop {
             if let Some((Io { id, command, priority }, sink)) = state.queue.pop() {
                 state.busy_threads += 1;
-                // The sink is also dropped unlocked: it may own the last handle to this pool.
-                MutexGuard::unlocked(&mut state, move || {
-                    sink(Completion { id, result: (self.execute)(&command) });
-                });
+                let result = MutexGuard::unlocked(&mut state, move || (self.execute)(&command));
                 state.busy_threads -= 1;
                 state.queue.finished(priority);
+                state.returning_threads += 1;
+                // The sink is also dropped unlocked: it may own the last handle to this pool.
+                MutexGuard::unlocked(&mut state, move || sink(Completion { id, result }));
+                state.returning_threads -= 1;
             } else if state.closed {
                 return;
             } else {
