@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_map::registry::{Answer, Call, Error, Reply, Service, WATCH_PATIENCE};
-use cairn_net::{Client, Credentials, Lane, Message, Peer, Responder, Server, Timing};
+use cairn_net::{Client, Credentials, Lane, Message, Peer, Server, Timing};
 
 /// Long enough for a flush on a busy disk. A dead or paused server is noticed sooner.
 const TIMEOUT: Duration = Duration::from_secs(8);
@@ -29,10 +29,12 @@ impl RemoteRegistry {
         credentials: Credentials,
     ) -> io::Result<Server> {
         let registry = Arc::new(registry);
-        let handler = move |request: Message, responder: Responder| {
-            let Ok(call) = postcard::from_bytes(&request.header) else { return };
+        let handler = move |request: Message| {
             let registry = registry.clone();
-            tokio::spawn(async move { responder.reply(encode(&registry.call(call).await)) });
+            async move {
+                let call = postcard::from_bytes(&request.header).ok()?;
+                tokio::spawn(async move { encode(&registry.call(call).await) }).await.ok()
+            }
         };
         Server::bind(address, credentials, Timing::default(), handler).await
     }

@@ -31,6 +31,7 @@ pub use config::Config;
 pub use coordinator::{Body, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
 pub use follower::ProposeError;
+pub use message::Call;
 pub use node::Node;
 pub use replica::Replica;
 pub use upkeep::{

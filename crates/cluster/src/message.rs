@@ -26,9 +26,26 @@ const SMALL_LANE_KEYS: usize = 16;
 
 /// A request, and who makes it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Envelope {
-    pub from: NodeId,
-    pub request: Request,
+pub struct Call {
+    pub(crate) from: NodeId,
+    pub(crate) request: Request,
+}
+
+impl Call {
+    /// `None` if the frame is of another format, malformed, or fails a checksum.
+    pub fn decode(frame: Frame) -> Option<Self> {
+        Wire::decode(frame)
+    }
+
+    /// Whether serving it is a step or two of one store, and so needs no task of its own.
+    pub fn is_brief(&self) -> bool {
+        let Request::Replica(_, op) = &self.request else { return false };
+        let links = matches!(
+            op,
+            Op::Commit { content: Content::Object { body: Source::Parts(..), .. }, .. }
+        );
+        !links && !matches!(op, Op::Pull { .. } | Op::Scan(_))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -321,7 +338,7 @@ pub(crate) trait Wire: Serialize + DeserializeOwned {
 impl Frame {
     /// A request in words, for traces. It starts with what is asked, such as `Commit` or `Stat`.
     pub fn describe_request(&self) -> Option<String> {
-        Some(match Envelope::decode(self.clone())?.request {
+        Some(match Call::decode(self.clone())?.request {
             Request::Replica(target, op) => {
                 format!("{op:?} to {} in {}", target.disk, target.epoch)
             }
@@ -340,7 +357,7 @@ impl Frame {
 
 type Checksums = SmallVec<[[u8; 8]; 4]>;
 
-impl Wire for Envelope {
+impl Wire for Call {
     fn blocks(&mut self) -> Option<&mut Vec<Block>> {
         match &mut self.request {
             Request::Replica(_, Op::Append { blocks, .. })

@@ -18,7 +18,7 @@ use crate::counters::Counters;
 use crate::follower::{Follower, ProposeError};
 use crate::health::Health;
 use crate::memory::Memory;
-use crate::message::{Envelope, Refusal, Reply, Request, Response, Wire};
+use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
 use crate::route::Route;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
 
@@ -190,16 +190,12 @@ impl Node {
         self.cache.used_bytes()
     }
 
-    /// Answers another node's call; `None` if it cannot be decoded. Run it to its end.
-    pub fn serve(
-        self: &Arc<Self>,
-        request: Frame,
-    ) -> impl Future<Output = Option<Frame>> + Send + use<> {
-        let (node, envelope) = (self.clone(), Envelope::decode(request));
-        async move { Some(node.dispatch(envelope?).await.encode()) }
+    /// Answers another node's call. Run it to its end.
+    pub async fn serve(self: &Arc<Self>, call: Call) -> Frame {
+        self.dispatch(call).await.encode()
     }
 
-    async fn dispatch(self: &Arc<Self>, Envelope { from, request }: Envelope) -> Response {
+    async fn dispatch(self: &Arc<Self>, Call { from, request }: Call) -> Response {
         match request {
             Request::Replica(target, op) => self.serve_replica(from, target, op).await,
             Request::Deltas(after) => Ok(Reply::Deltas(self.follower.deltas_after(after))),
@@ -222,12 +218,12 @@ impl Node {
         to: NodeId,
         request: Request,
     ) -> BoxFuture<'static, Response> {
-        let envelope = Envelope { from: self.id, request };
+        let call = Call { from: self.id, request };
         if to == self.id {
             let node = self.clone();
-            return Box::pin(async move { node.dispatch(envelope).await });
+            return Box::pin(async move { node.dispatch(call).await });
         }
-        let answer = self.env.transport.call(to, envelope.request.lane(), envelope.encode());
+        let answer = self.env.transport.call(to, call.request.lane(), call.encode());
         let decode = |frame: Result<Frame, _>| frame.ok().and_then(Response::decode);
         Box::pin(answer.map(move |frame| decode(frame).unwrap_or(Err(Refusal::Unreachable))))
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cairn_net::{Client, Credentials, Lane, Message, Peer, Responder, Secret, Server, Timing};
+use cairn_net::{Client, Credentials, Lane, Message, Peer, Secret, Server, Timing};
 use tokio::runtime::{Builder, Runtime};
 
 const RUN: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ fn main() -> std::io::Result<()> {
     let runtime = || Builder::new_multi_thread().worker_threads(2).enable_all().build();
     let (serving, calling): (Runtime, Runtime) = (runtime()?, runtime()?);
     let credentials = Credentials::new(&Secret::generate(), &[]);
-    let acknowledge = |request: Message, to: Responder| to.reply(Message::new(request.header));
+    let acknowledge = |request: Message| async { Some(Message::new(request.header)) };
     let address = ([127, 0, 0, 1], 0).into();
     let bind = Server::bind(address, credentials.clone(), Timing::default(), acknowledge);
     let server = serving.block_on(bind)?;

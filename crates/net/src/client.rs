@@ -27,7 +27,7 @@ pub enum CallError {
     /// The request may or may not have been handled.
     #[error("lost the connection to {0}")]
     Broken(Arc<str>),
-    /// The handler dropped its responder, or its reply was too large to send.
+    /// The handler gave no reply, or its reply was too large to send.
     #[error("the peer took the call and did not answer it")]
     Unanswered,
     /// The request has too many bytes or pieces, and was not sent.

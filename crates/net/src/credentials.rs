@@ -212,10 +212,10 @@ impl ClientCertVerifier for Members {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{CallError, Client, Lane, Message, Responder, Server, Timing};
+    use crate::{CallError, Client, Lane, Message, Server, Timing};
 
     async fn call(client: Credentials, server: Credentials) -> Result<Message, CallError> {
-        let echo = |request, responder: Responder| responder.reply(request);
+        let echo = async |request| Some(request);
         let address = ([127, 0, 0, 1], 0).into();
         let server = Server::bind(address, server, Timing::default(), echo).await.unwrap();
         let peer = Client::new(client, None, Timing::default()).peer(server.local_addr());

@@ -20,5 +20,5 @@ mod timing;
 pub use client::{CallError, Client, Lane, Peer};
 pub use credentials::{Credentials, MalformedSecret, Secret};
 pub use message::{MAX_MESSAGE_BYTES, MAX_PIECES, Message, WINDOW_BYTES, WINDOW_CALLS};
-pub use server::{Handler, Responder, Server};
+pub use server::{Handler, Server};
 pub use timing::Timing;

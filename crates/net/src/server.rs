@@ -5,15 +5,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{CallId, Frame, Kind, violation};
 use crate::link::Link;
 use crate::timing::{Pulse, Tick};
-use crate::{Credentials, Message, Timing, WINDOW_BYTES, WINDOW_CALLS};
+use crate::{Credentials, Message, Timing, WINDOW_BYTES};
 
 /// Bounds the sockets and memory that strangers can hold.
 const MAX_HANDSHAKES: usize = 256;
@@ -26,48 +28,21 @@ const MAX_BACKLOG_BYTES: usize = 16 << 20;
 
 /// What a [`Server`] does with requests.
 pub trait Handler: Send + Sync + 'static {
-    /// Takes one request. This runs on the connection's task, in the order of sending, so it must
-    /// not block: it answers at once, or passes `responder` on to whatever will.
-    fn handle(&self, request: Message, responder: Responder);
+    /// Takes one request, in the order of sending. Giving no reply fails the call.
+    ///
+    /// The connection's own task runs the future, so that replies which one flush releases cost
+    /// one wake-up and one write between them. Work that computes for long needs a task of its
+    /// own. The future runs to its end even if the connection breaks.
+    fn handle(&self, request: Message) -> impl Future<Output = Option<Message>> + Send + 'static;
 }
 
-impl<F: Fn(Message, Responder) + Send + Sync + 'static> Handler for F {
-    fn handle(&self, request: Message, responder: Responder) {
-        self(request, responder);
-    }
-}
-
-/// The way back to one caller. Dropping it fails the call.
-pub struct Responder {
-    call: CallId,
-    window_bytes: usize,
-    reply: Option<Message>,
-    /// Bounded by the window: there is one answer for each call.
-    answers: mpsc::UnboundedSender<Answer>,
-}
-
-struct Answer {
-    frame: Frame,
-    window_bytes: usize,
-}
-
-impl Responder {
-    /// Answers the call. Never blocks, and works from any thread.
-    pub fn reply(mut self, message: Message) {
-        if message.is_too_large() {
-            tracing::error!("dropped a reply of {} bytes as too large", message.size_bytes());
-        } else {
-            self.reply = Some(message);
-        }
-    }
-}
-
-impl Drop for Responder {
-    fn drop(&mut self) {
-        let kind = if self.reply.is_some() { Kind::Reply } else { Kind::Unanswered };
-        let frame = Frame { kind, call: self.call, message: self.reply.take().unwrap_or_default() };
-        // If the connection has closed, the caller already knows.
-        let _ = self.answers.send(Answer { frame, window_bytes: self.window_bytes });
+impl<H, F> Handler for H
+where
+    H: Fn(Message) -> F + Send + Sync + 'static,
+    F: Future<Output = Option<Message>> + Send + 'static,
+{
+    fn handle(&self, request: Message) -> impl Future<Output = Option<Message>> + Send + 'static {
+        self(request)
     }
 }
 
@@ -153,25 +128,22 @@ impl<H: Handler> Service<H> {
         self.converse(link).await
     }
 
-    /// Hands out requests and sends replies until the connection is idle or fails.
+    /// Takes requests and sends replies until the connection is idle or fails.
     async fn converse(&self, mut link: Link) -> io::Result<()> {
         // The client should be the one to close: only it knows that no request is on its way.
         let mut pulse = Pulse::new(Timing { idle: 2 * self.timing.idle, ..self.timing });
-        let (answers, mut answered) = mpsc::unbounded_channel::<Answer>();
-        let (mut batch, mut frames) = (Vec::new(), Vec::new());
+        let (mut answers, mut frames) = (FuturesUnordered::new(), Vec::new());
         let (mut owed_bytes, mut has_replied) = (0, false);
-        loop {
+        let ended = 'open: loop {
             tokio::select! {
                 biased;
-                _ = answered.recv_many(&mut batch, WINDOW_CALLS) => {
-                    for Answer { frame, window_bytes } in batch.drain(..) {
-                        owed_bytes -= window_bytes;
-                        link.push(frame);
-                    }
+                Some((frame, window_bytes)) = answers.next() => {
+                    owed_bytes -= window_bytes;
+                    link.push(frame);
                     has_replied = true;
                 }
                 tick = pulse.tick() => {
-                    let Tick::Beat = tick else { return Ok(()) };
+                    let Tick::Beat = tick else { break Ok(()) };
                     if owed_bytes > 0 || link.backlog_bytes() > 0 {
                         pulse.stir();
                     }
@@ -182,20 +154,37 @@ impl<H: Handler> Service<H> {
                     }
                 }
                 result = link.exchange(&mut frames, MAX_BACKLOG_BYTES) => {
-                    result?;
+                    if result.is_err() {
+                        break result;
+                    }
                     pulse.stir();
                     for Frame { kind, call, message } in frames.drain(..) {
                         let window_bytes = message.window_bytes();
                         owed_bytes += window_bytes;
                         if kind != Kind::Request || owed_bytes > WINDOW_BYTES {
-                            return Err(violation("more than requests within the window"));
+                            break 'open Err(violation("more than requests within the window"));
                         }
-                        let answers = answers.clone();
-                        let responder = Responder { call, window_bytes, reply: None, answers };
-                        self.handler.handle(message, responder);
+                        let reply = self.handler.handle(message);
+                        answers.push(reply.map(move |reply| (ending(call, reply), window_bytes)));
                     }
                 }
             }
+        };
+        if !answers.is_empty() {
+            tokio::spawn(answers.count());
         }
+        ended
+    }
+}
+
+/// The frame that ends a call.
+fn ending(call: CallId, reply: Option<Message>) -> Frame {
+    match reply {
+        Some(message) if message.is_too_large() => {
+            tracing::error!("dropped a reply of {} bytes as too large", message.size_bytes());
+            ending(call, None)
+        }
+        Some(message) => Frame { kind: Kind::Reply, call, message },
+        None => Frame { kind: Kind::Unanswered, call, message: Message::default() },
     }
 }

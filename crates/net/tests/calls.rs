@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -23,8 +23,8 @@ fn any_port() -> SocketAddr {
     ([127, 0, 0, 1], 0).into()
 }
 
-fn echo(request: Message, responder: Responder) {
-    responder.reply(request);
+async fn echo(request: Message) -> Option<Message> {
+    Some(request)
 }
 
 fn hello() -> Message {
@@ -38,7 +38,20 @@ fn carrying(size_bytes: usize) -> Message {
 /// A handler that leaves the answering to the test.
 fn inbox() -> (impl Handler, mpsc::UnboundedReceiver<(Message, Responder)>) {
     let (sender, receiver) = mpsc::unbounded_channel();
-    (move |request, responder| drop(sender.send((request, responder))), receiver)
+    let handler = move |request| {
+        let (responder, reply) = oneshot::channel();
+        drop(sender.send((request, Responder(responder))));
+        reply.map(Result::ok)
+    };
+    (handler, receiver)
+}
+
+struct Responder(oneshot::Sender<Message>);
+
+impl Responder {
+    fn reply(self, message: Message) {
+        self.0.send(message).expect("the server waits for it");
+    }
 }
 
 async fn eventually<F: Future<Output = bool>>(mut condition: impl FnMut() -> F) {
@@ -144,7 +157,7 @@ impl Relay {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn concurrent_calls_of_every_size_each_get_their_own_reply_on_one_connection_a_lane() {
     let cluster = Cluster::new();
-    let later = |request, responder| drop(tokio::spawn(async { echo(request, responder) }));
+    let later = |request| tokio::spawn(echo(request)).map(Result::unwrap);
     let server = cluster.serve(later).await;
     let relay = Relay::to(&server).await;
     let peer = cluster.peer(relay.address);
@@ -200,9 +213,9 @@ async fn calls_that_queue_up_share_tls_records_and_cannot_be_read_on_the_wire() 
 #[tokio::test]
 async fn the_largest_message_passes_and_a_larger_one_fails_only_its_own_call() {
     let cluster = Cluster::new();
-    let grow = |request: Message, responder: Responder| match request.header.is_empty() {
-        true => responder.reply(request),
-        false => responder.reply(carrying(MAX_MESSAGE_BYTES + 1)),
+    let grow = async |request: Message| match request.header.is_empty() {
+        true => Some(request),
+        false => Some(carrying(MAX_MESSAGE_BYTES + 1)),
     };
     let server = cluster.serve(grow).await;
     let peer = cluster.peer(server.local_addr());
@@ -221,11 +234,27 @@ async fn the_largest_message_passes_and_a_larger_one_fails_only_its_own_call() {
 }
 
 #[tokio::test]
-async fn a_dropped_responder_fails_its_call() {
+async fn a_handler_that_gives_no_reply_fails_its_call() {
     let cluster = Cluster::new();
-    let server = cluster.serve(|_, _| ()).await;
+    let server = cluster.serve(async |_| None).await;
     let outcome = cluster.peer(server.local_addr()).call(Lane::Small, hello()).await;
     assert_eq!(outcome, Err(CallError::Unanswered));
+}
+
+#[tokio::test]
+async fn a_call_is_served_to_its_end_although_its_connection_breaks() {
+    let cluster = Cluster::new();
+    let (handler, mut inbox) = inbox();
+    let server = cluster.serve(handler).await;
+    let relay = Relay::to(&server).await;
+    let peer = cluster.peer(relay.address);
+    assert!(peer.call(Lane::Small, hello()).now_or_never().is_none());
+    let (request, responder) = inbox.recv().await.unwrap();
+
+    relay.flip_bits.store(1, SeqCst);
+    assert!(peer.call(Lane::Small, hello()).await.is_err());
+    eventually(|| async { relay.open.load(SeqCst) == 0 }).await;
+    responder.reply(request);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use cairn_cluster::{DiskState, Format};
 use cairn_map::DiskId;
-use cairn_net::{Lane, Message, Responder};
+use cairn_net::{Lane, Message};
 use cairn_store::Key;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -68,9 +68,9 @@ impl Daemon {
         outcome.map_err(|why| anyhow!("{}: {why}", node.name))
     }
 
-    pub(super) async fn run_errand(self: Arc<Self>, errand: Errand, responder: Responder) {
+    pub(super) async fn run_errand(self: Arc<Self>, errand: Errand) -> Message {
         let outcome = self.carry_out(errand).await.map_err(|error| format!("{error:#}"));
-        responder.reply(to_message(&outcome));
+        to_message(&outcome)
     }
 
     async fn carry_out(&self, errand: Errand) -> Result<Value> {

@@ -12,8 +12,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_cluster::{Env, Host, Setup};
-use cairn_net::{Client, Message, Responder, Timing};
+use cairn_cluster::{Call, Env, Host, Setup};
+use cairn_net::{Client, Message, Timing};
 use cairn_s3::{Limits, Listener};
 use futures::FutureExt;
 
@@ -94,12 +94,20 @@ impl Daemon {
         Ok(troubles)
     }
 
-    fn answer(self: &Arc<Self>, request: Message, responder: Responder) {
+    /// Answers a call from another node. Only what is brief runs on the connection's task.
+    async fn answer(self: Arc<Self>, request: Message) -> Option<Message> {
         if let Some(errand) = Errand::from_message(&request) {
-            tokio::spawn(self.clone().run_errand(errand, responder));
-        } else if let Some(host) = self.host.get() {
-            transport::serve(host.node(), request, responder);
+            return tokio::spawn(self.run_errand(errand)).await.ok();
         }
+        let node = self.host.get()?.node();
+        let call = Call::decode(transport::frame(request))?;
+        let response = if call.is_brief() {
+            node.serve(call).await
+        } else {
+            let node = node.clone();
+            tokio::spawn(async move { node.serve(call).await }).await.ok()?
+        };
+        Some(transport::message(response))
     }
 }
 
@@ -151,7 +159,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         .with_context(refused("admin", listen.admin))?;
     let _node_port = patiently(async || {
         let daemon = daemon.clone();
-        let handler = move |request, responder| daemon.answer(request, responder);
+        let handler = move |request| daemon.clone().answer(request);
         cairn_net::Server::bind(listen.nodes, credentials.clone(), Timing::default(), handler).await
     })
     .await

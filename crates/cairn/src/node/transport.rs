@@ -2,11 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
-use std::task::{Context, Poll, Waker};
 
 use cairn_cluster::{Frame, Lane, Node, Transport, Unreachable};
 use cairn_map::NodeId;
-use cairn_net::{Client, Message, Peer, Responder};
+use cairn_net::{Client, Message, Peer};
 use futures::future::BoxFuture;
 
 pub struct Network {
@@ -62,24 +61,10 @@ impl Transport for Network {
     }
 }
 
-/// Has `node` serve a call from another.
-pub fn serve(node: &Arc<Node>, request: Message, responder: Responder) {
-    let served = node.serve(frame(request));
-    let mut answering = Box::pin(async move {
-        if let Some(response) = served.await {
-            responder.reply(message(response));
-        }
-    });
-    // Most calls are answered from memory, and need no task.
-    if answering.as_mut().poll(&mut Context::from_waker(Waker::noop())) == Poll::Pending {
-        tokio::spawn(answering);
-    }
-}
-
-fn frame(Message { header, payload }: Message) -> Frame {
+pub fn frame(Message { header, payload }: Message) -> Frame {
     Frame { header, payload }
 }
 
-fn message(Frame { header, payload }: Frame) -> Message {
+pub fn message(Frame { header, payload }: Frame) -> Message {
     Message { header, payload }
 }

@@ -13,7 +13,7 @@ use cairn_map::{Change, Map, NodeId};
 use super::propose::Verdicts;
 use super::{Follower, LONGEST_RETRY};
 use crate::Instant;
-use crate::message::{Envelope, Reply, Request, Response, Wire};
+use crate::message::{Call, Reply, Request, Response, Wire};
 
 /// A single lost race is chance; so many in a row are a crowd.
 const CROWDED_AFTER_LOSSES: u32 = 2;
@@ -74,7 +74,7 @@ impl Follower {
 
         tracing::debug!(path = "proposal-relayed");
         let request = Request::Propose(head, changes.cloned().collect());
-        let (lane, frame) = (request.lane(), Envelope { from, request }.encode());
+        let (lane, frame) = (request.lane(), Call { from, request }.encode());
         let answer = runtime.within(PATIENCE, self.env.transport.call(controller, lane, frame));
         let answer = answer.await.and_then(Result::ok).and_then(Response::decode);
         let Some(Ok(Reply::Verdicts(judged_by, verdicts))) = answer else {

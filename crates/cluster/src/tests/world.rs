@@ -100,7 +100,7 @@ impl Transport for World {
             (self.nodes.lock()[to.0 as usize - 1].upgrade().unwrap(), self.log.clone());
         let served = tokio::spawn(async move {
             sleep(delay).await;
-            let answer = node.serve(frame).await.unwrap();
+            let answer = node.serve(crate::Call::decode(frame).unwrap()).await;
             let answer_bytes = answer.payload.iter().map(Bytes::len).sum();
             log.lock().push(Exchange { to, request, answer_bytes });
             answer

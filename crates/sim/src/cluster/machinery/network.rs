@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::{Frame, Lane, Node, Transport, Unreachable};
+use cairn_cluster::{Call, Frame, Lane, Node, Transport, Unreachable};
 use cairn_map::NodeId;
 use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
@@ -184,7 +184,8 @@ impl Network {
         let text = || request.describe_request().unwrap_or_default();
         self.carry_request(from, to, text).await.then_some(())?;
         let (process, node) = self.0.lock().servers.get(&to).cloned()?;
-        let response = process.perform(async move { node.serve(request).await }).await?;
+        let response =
+            process.perform(async move { Some(node.serve(Call::decode(request)?).await) }).await?;
         assert!(
             response.is_some() || self.0.lock().forger.is_some(),
             "a request was not understood"
