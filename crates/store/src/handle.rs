@@ -226,6 +226,14 @@ impl Handle {
         }
     }
 
+    /// Only [`Stats::flush_count`], which costs less.
+    pub fn flush_count(&self) -> u64 {
+        match &*self.0.state.lock() {
+            State::Running(store) => store.flush_count(),
+            State::Stopped(_, stats) => stats.flush_count,
+        }
+    }
+
     /// Has the store take one step, and then passes on what came of it, with the lock released.
     fn step<T>(&self, step: impl FnOnce(&mut Store) -> T) -> Result<T, Error> {
         let mut state = self.0.state.lock();

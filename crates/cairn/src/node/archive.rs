@@ -5,14 +5,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cairn_cluster::{Archive, FlushCounts};
-use cairn_map::Epoch;
 use cairn_map::registry::{Position, Snapshot};
+use cairn_map::{DiskId, Epoch};
 use futures::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::flush_notes::FlushNotes;
 use crate::secrets;
 
 /// Then come a checksum of the rest, and the value.
@@ -22,6 +23,7 @@ pub struct Files {
     map: File,
     vow: File,
     flush_counts: File,
+    flush_notes: FlushNotes,
 }
 
 /// Locked for each write, so that one whose caller gave up cannot land after a later one.
@@ -30,7 +32,12 @@ struct File(Arc<Mutex<PathBuf>>);
 impl Files {
     pub fn in_folder(folder: &Path) -> Self {
         let file = |name| File(Arc::new(Mutex::new(folder.join(name))));
-        Self { map: file("map"), vow: file("vow"), flush_counts: file("flush-counts") }
+        Self {
+            map: file("map"),
+            vow: file("vow"),
+            flush_counts: file("flush-counts"),
+            flush_notes: FlushNotes::open(&folder.join("flush-notes")),
+        }
     }
 }
 
@@ -56,11 +63,17 @@ impl Archive for Files {
     }
 
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
-        Box::pin(async { self.flush_counts.read().await.unwrap_or_default() })
+        Box::pin(async {
+            [self.flush_counts.read().await.unwrap_or_default(), self.flush_notes.read()].concat()
+        })
     }
 
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(self.flush_counts.write(counts))
+    }
+
+    fn note_flush_count(&self, disk: DiskId, flush_count: u64) {
+        self.flush_notes.write(disk, flush_count);
     }
 }
 

@@ -3,6 +3,7 @@
 mod archive;
 mod disks;
 mod errand;
+mod flush_notes;
 mod runtime;
 mod transport;
 

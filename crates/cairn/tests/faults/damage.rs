@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cairn::WHOLE_PATH;
 use cairn_bench::Probe;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -57,12 +58,33 @@ fn an_old_disk_and_a_node_that_was_cut_off_never_serve_the_old_value() {
     isolated(|| two_without_the_writes_are_no_quorum(&[], Duration::ZERO, roll_back_a));
 }
 
-/// A disk that had merely crashed would now be let back in, so A's must be known to be old. That is
-/// promised once it has reported a flush that the image lacks, which it does every second.
+/// A disk that had merely crashed would now be let back in, so A's must be known to be old.
 #[test]
 fn an_old_disk_never_serves_the_old_value_even_once_the_only_holder_is_given_up_for_dead() {
     let soon = ["--set", "cluster.rebuild_after=3s"];
     isolated(|| two_without_the_writes_are_no_quorum(&soon, Duration::from_secs(3), roll_back_a));
+}
+
+/// The image is so fresh that the counts which are saved once a second mostly miss the difference.
+#[test]
+fn a_disk_that_lacks_only_its_last_few_writes_is_known_to_be_old() {
+    isolated(|| {
+        let mut rig = Rig::idle(&["--set", "cluster.rebuild_after=3s"]);
+        firewall::cut_off(C);
+        rig.expect_soon(B, Probe::Put, ALL);
+        rig.pause(A);
+        rig.disks(A).iter().for_each(|disk| disks::take_image(disk));
+        rig.resume(A);
+        rig.expect_soon(B, Probe::Put, FEW);
+        rig.kill(&[A]);
+        roll_back_a(&rig);
+
+        firewall::cut_off_instead(B);
+        rig.start_nodes(&[A]);
+        rig.cluster.wait_for_complaint(C, WHOLE_PATH, "came back old");
+        rig.cluster.wait_for_complaint(C, WHOLE_PATH, "away too long");
+        rig.attempt(C, Probe::Get, FEW);
+    });
 }
 
 fn roll_back_a(rig: &Rig) {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Stat, Version};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use self::leases::Leases;
 pub(crate) use self::pace::Way;
@@ -33,6 +33,7 @@ pub struct Replica {
     pub store: Handle,
     /// Held shared from checking a request against the map until the store has it.
     fence: RwLock<()>,
+    noted_flush_count: Mutex<u64>,
     pub(crate) pace: pace::Pace,
     backlog: backlog::Backlog,
     readers: Leases<Arc<read::Opened>>,
@@ -49,6 +50,7 @@ impl Replica {
             disk,
             store,
             fence: RwLock::new(()),
+            noted_flush_count: Mutex::new(0),
             pace: pace::Pace::default(),
             backlog: backlog::Backlog::new(config),
             readers: Leases::new(),
@@ -127,11 +129,11 @@ impl Visit<'_> {
                 Reply::Done
             }
             Op::Commit { key, version, content } => {
-                self.vowing(self.commit(key, version, content)).await?
+                self.vouching(self.commit(key, version, content)).await?
             }
             Op::Received { key, version } => self.received(&key, version).await?,
             Op::Pull { key, version, from } => {
-                Box::pin(self.vowing(self.pull(key, version, from))).await?
+                Box::pin(self.vouching(self.pull(key, version, from))).await?
             }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
@@ -199,14 +201,27 @@ impl Visit<'_> {
 
     /// Has `write` answered only when this node cannot forget the map that it rests on. Any later
     /// quorum then has a member that refuses to go on from an older backup of the registry.
-    async fn vowing(&self, write: impl Future<Output = Response>) -> Response {
-        let basis = self.target.basis;
-        if self.node.memory.vowed() < basis.epoch && self.node.peek_map().obeys(Rule::Vows) {
-            let vow = Box::pin(self.node.vow(basis));
-            let (response, vowed) = futures::join!(write, vow);
-            return response.and_then(|reply| vowed.map(|()| reply));
+    async fn vouching(&self, write: impl Future<Output = Response>) -> Response {
+        let (node, basis) = (self.node, self.target.basis);
+        let reply = if node.memory.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
+            let (response, vowed) = futures::join!(write, Box::pin(node.vow(basis)));
+            response.and_then(|reply| vowed.map(|()| reply))?
+        } else {
+            write.await?
+        };
+        self.note_flush();
+        Ok(reply)
+    }
+
+    /// From here on, a disk that comes back without what it has flushed is known to be old.
+    fn note_flush(&self) {
+        let Replica { disk, store, noted_flush_count, .. } = &**self.replica;
+        let flush_count = store.flush_count();
+        let mut noted = noted_flush_count.lock();
+        if *noted < flush_count {
+            self.node.memory.archive.note_flush_count(*disk, flush_count);
+            *noted = flush_count;
         }
-        write.await
     }
 
     /// The key's version, once all that was admitted in earlier epochs has been written.

@@ -15,7 +15,7 @@ pub struct Upkeep {
     /// How many partitions each disk should be in, at least. The count doubles to keep it so.
     pub partitions_per_disk: u32,
     /// How often a node reports its flush counts, which also shows that it is alive. A disk that
-    /// is rolled back by less than this may pass for current.
+    /// loses less than this in a power cut may pass for current.
     pub report_every: Duration,
     /// How long a disk goes unreported before the map calls it silent.
     pub silent_after: Duration,

@@ -1,6 +1,7 @@
 //! One machine: its drives, and the node that it may be running.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
@@ -88,9 +89,9 @@ impl Machine {
         self.archive.map.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
     }
 
-    /// The flush count that it has saved for `disk`.
+    /// The flush count that it has saved or noted for `disk`.
     pub fn archived_flush_count(&self, disk: DiskId) -> Option<u64> {
-        self.archive.flush_counts.lock().iter().find(|(id, _)| *id == disk).map(|(_, count)| *count)
+        self.archive.counts().into_iter().filter(|it| it.0 == disk).map(|it| it.1).max()
     }
 
     /// The disks that its node serves.
@@ -196,6 +197,9 @@ impl Machine {
             self.network.hang_up(self.id);
             life.process.kill();
         }
+        if crash == Crash::Power {
+            self.archive.flush_notes.lock().clear();
+        }
         for drive in self.drives() {
             match crash {
                 Crash::Process => drive.disk().kill_process(),
@@ -211,6 +215,14 @@ struct SimArchive {
     map: Mutex<Option<Snapshot>>,
     vow: Mutex<Option<Position>>,
     flush_counts: Mutex<FlushCounts>,
+    /// Lost with the power.
+    flush_notes: Mutex<BTreeMap<DiskId, u64>>,
+}
+
+impl SimArchive {
+    fn counts(&self) -> FlushCounts {
+        self.flush_counts.lock().iter().copied().chain(self.flush_notes.lock().clone()).collect()
+    }
 }
 
 impl Archive for SimArchive {
@@ -239,7 +251,11 @@ impl Archive for SimArchive {
     }
 
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
-        Box::pin(async { self.flush_counts.lock().clone() })
+        Box::pin(async { self.counts() })
+    }
+
+    fn note_flush_count(&self, disk: DiskId, flush_count: u64) {
+        self.flush_notes.lock().insert(disk, flush_count);
     }
 
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {

@@ -179,10 +179,12 @@ impl World {
         done
     }
 
-    /// Cuts a machine's power, and puts `image` on one of its drives. The default image is blank.
+    /// Cuts a machine's power if it runs, and puts `image` on one of its drives. The default image is blank.
     pub fn roll_back(&self, node: NodeId, slot: usize, image: Image) {
         let (machine, map) = (self.machine(node), self.map());
-        machine.crash(Crash::Power);
+        if machine.life().is_some() {
+            machine.crash(Crash::Power);
+        }
         let kept = Autopsy::of(image.clone(), self.layout.geometry).map(|it| it.opened.flush_count);
         let disk = map.disk_at(node, &Machine::path(slot));
         let archived = disk.and_then(|disk| machine.archived_flush_count(disk.id));

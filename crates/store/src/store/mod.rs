@@ -182,10 +182,14 @@ impl Store {
         }
     }
 
+    pub fn flush_count(&self) -> u64 {
+        self.log.durable_through()
+    }
+
     pub fn stats(&self) -> Stats {
         let Medium { extents, scheduler, .. } = &self.medium;
         Stats {
-            flush_count: self.log.durable_through(),
+            flush_count: self.flush_count(),
             capacity_bytes: self.capacity_bytes(),
             used_bytes: self.used_bytes(),
             live_bytes: extents.live_bytes,

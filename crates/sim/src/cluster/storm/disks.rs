@@ -13,9 +13,9 @@ use cairn_store::Key;
 use futures::FutureExt;
 
 use super::Storm;
-use crate::cluster::Machine;
 use crate::cluster::layout::{WINDOW_BYTES, ms};
 use crate::cluster::machinery::{Drive, dice, executor};
+use crate::cluster::{Crash, Machine};
 
 /// The one drive that may be harmed for now.
 #[derive(Debug, Clone, Copy)]
@@ -195,6 +195,7 @@ impl Storm {
         if dice::chance(0.3) {
             victim.machine.stop().await;
         }
+        victim.machine.crash(dice::one_of([Crash::Process, Crash::Power]));
         self.world.roll_back(victim.machine.id, victim.slot, image);
         self.endure().await;
         victim.machine.start();
