@@ -314,11 +314,9 @@ def two_are_rolled_back_and_the_third_had_stopped(rig, client, _seconds):
 
 @scenario()
 def two_are_rolled_back_with_no_node_to_spare(rig, client, _seconds):
-    """An old disk is kept untouched, so here new writes have nowhere to go until the operator decides."""
+    """The old disks have nothing that the third lacks, so they are erased to take new writes."""
     roll_two_back_while_the_third_is_stopped(rig)
-    probe(rig, client, WITNESSES, rig.nodes, rig.rebuild_after_s + 12)
-    accept_survivors(rig, KEPT)
-    put_all(rig, B, witnesses("fresh"))
+    doubt_is_an_error(rig, client)
 
 
 @scenario()

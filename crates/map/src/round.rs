@@ -142,15 +142,19 @@ impl Map {
     /// members or a promoted survivor.
     pub fn may_erase(&self, disk: DiskId) -> bool {
         let Some(disk) = self.disk(disk) else { return disk <= self.last_disk };
-        let safe_without = |id| {
+        disk.is_lost() && self.wanting(disk).next().is_none()
+    }
+
+    /// The partitions of a lost disk that have neither two voting members nor a promoted survivor.
+    pub fn wanting<'a>(&'a self, disk: &'a Disk) -> impl Iterator<Item = PartitionId> {
+        let safe_without = move |id| {
             self.members(id).is_some_and(|members| {
                 members.disks[..REPLICAS].iter().filter(|seat| seat.votes).count() > REPLICAS / 2
             })
         };
-        disk.is_lost()
-            && self
-                .partitions_of(disk)
-                .all(|(id, partition)| partition.promoted || safe_without(id))
+        let unsafe_ones =
+            self.partitions_of(disk).filter(move |(id, it)| !it.promoted && !safe_without(*id));
+        unsafe_ones.map(|(id, _)| id)
     }
 
     /// Whether `disk` may join a partition in place of `from`: it is in service, has no keys left

@@ -102,6 +102,38 @@ fn nobody_is_given_up_for_having_been_silent_while_the_registry_was_down() {
     campaign.expect_no_violation();
 }
 
+/// C misses a write. A and B come back as they were after it, or before it, less a later one.
+async fn bring_back_two_old_disks(stage: &Stage, with_the_write: bool) -> Played {
+    let (_rounds, before) = (stage.hold_rounds(C), [A, B].map(|node| stage.snapshot(node)));
+    stage.put_without(C).await?;
+    let after = [A, B].map(|node| stage.snapshot(node));
+    stage.put_without(C).await?;
+    stage.let_reports_pass().await;
+    stage.allowances.become_reckless();
+    let images = if with_the_write { after } else { before };
+    [A, B].into_iter().zip(images).for_each(|(node, image)| stage.bring_back(node, image));
+    Ok(())
+}
+
+#[test]
+fn two_old_disks_with_nothing_that_the_survivor_lacks_make_room_for_new_writes() {
+    holds(async |stage| {
+        bring_back_two_old_disks(&stage, false).await?;
+        until("the partition is in doubt", || stage.map().doubted().next().is_some()).await?;
+        stage.put().await
+    });
+}
+
+#[test]
+fn an_old_disk_with_the_last_copy_of_an_object_is_kept_for_the_operator() {
+    holds(async |stage| {
+        bring_back_two_old_disks(&stage, true).await?;
+        stage.probe().await;
+        assert!([A, B].map(|node| stage.disk(node)).iter().any(|disk| disk.is_lost()));
+        Ok(())
+    });
+}
+
 #[test]
 fn two_disks_that_were_given_up_are_believed_when_they_return() {
     holds(async |stage| {

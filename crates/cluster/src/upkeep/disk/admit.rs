@@ -7,7 +7,7 @@ use cairn_store::{Event, Handle, OpenError, Opened, Start, Tail};
 use tokio::sync::mpsc;
 
 use super::stamp::Stamp;
-use super::{DiskSpec, DiskState, Format, label};
+use super::{DiskSpec, Format, label};
 use crate::Instant;
 use crate::upkeep::Host;
 
@@ -52,8 +52,8 @@ struct Remains {
 }
 
 pub(super) struct Admission<'a> {
-    host: &'a Arc<Host>,
-    spec: &'a DiskSpec,
+    pub host: &'a Arc<Host>,
+    pub spec: &'a DiskSpec,
     /// What may be overwritten now. An operator's leave ends when the disk opens.
     format: Format,
     unreadable_since: Option<Instant>,
@@ -120,6 +120,11 @@ impl<'a> Admission<'a> {
             },
         };
         self.replace(remains).await
+    }
+
+    /// The store on the device, for looking at only.
+    pub async fn reopen(&self) -> Option<Handle> {
+        Some(self.start(Start::Existing).await.ok()?.store)
     }
 
     async fn start(&self, start: Start) -> Result<Candidate, OpenError> {
@@ -251,16 +256,10 @@ impl<'a> Admission<'a> {
             let map = host.node.map();
             let earlier = map.disks_of(host.id()).filter(|it| it.is_lost() && it.path == spec.path);
             lost.extend(earlier.map(|disk| disk.id));
+            lost.sort_unstable();
+            lost.dedup();
             for disk in lost {
-                if !host.node.map().may_erase(disk) {
-                    host.set_state(&spec.path, DiskState::Kept(disk));
-                    tracing::debug!(path = "lost-disk-kept");
-                    let is_revived = |map: &Map| map.disk(disk).is_some_and(|it| !it.is_lost());
-                    let map = host.follower().until(|map| map.may_erase(disk) || is_revived(map));
-                    if is_revived(&*map.await) {
-                        return Err(Setback::Passing("a rebuilt registry lacks its loss".into()));
-                    }
-                }
+                self.keep_lost(disk, remains.disk == Some(disk)).await?;
             }
         }
         self.format().await

@@ -8,6 +8,7 @@
 //! ```
 
 mod admit;
+mod kept;
 mod label;
 mod scrub;
 mod serving;
