@@ -40,3 +40,10 @@ a listing that showed an object 1 ms after its delete was acknowledged, and a ge
 returned while the put was in flight.
 
 **A cost.** `porcupine-rs` 0.3 lists the benchmark library `criterion` as an ordinary dependency, so we build that for nothing.
+
+**Histories that it gave up on.** The search ran out of budget on about 40 key histories in 100,000 simulated runs, all with many
+overlapping writes and some deletes, and the simulator passed over them. The second judge, Gibbons and Korach's zones, could only
+pass histories without deletes. It turned out that deletes need no search either. Outside the stretches that the zones fix, a miss only
+needs the latest write to be a delete, so it is never worse to put each write off until its window closes, and to spend the delete
+whose window closes first. That sweep is exact, so there is no third verdict any more. It is ours, so Porcupine still judges first,
+and a property test compares the two; they agreed on 3 million histories.

@@ -1,0 +1,46 @@
+# Two histories of the map
+
+**The problem.** A node that had been away since a backup could reach the restored registry first, and write to it. Epochs then had two
+meanings, and we promised nothing. The simulator stopped such runs early: 173 in 100,000.
+
+**Options.** Only the last was built; the others fell to reasoning.
+
+| | Why not |
+|---|---|
+| Have etcd say that it was restored. | `snapshot restore` leaves traces, but a copied data folder looks like any restart. |
+| Treat each restart of the registry as a restore, until all nodes have vouched for it. | Every election in etcd would freeze the map while two nodes are dead, which among 150 is common. With a mere majority there are two histories again. |
+| Let no change count until most nodes have saved it. | That is a second consensus, with a canvass of the cluster on the way to each behind record, for which puts wait. |
+| Let the histories part, and merge the two maps afterwards. | Both would have given out the same disk and bucket ids, and moved the same partitions. |
+| **Let them part in their marks, but not in their shape.** | Chosen. |
+
+A rebuilt registry throws all marks away, so marks need only never mislead a quorum while the two histories run. For that it is enough
+that whoever flushed a write cannot forget the epoch that it rested on (the vow), and that requests name their history. The shape changes
+seldom and nothing urgent waits for it, so it can afford a majority. [healing.md](../docs/healing.md#the-registry) has the rules.
+
+**What thinking found.** A behind record was known only to the coordinator that wrote it, so the put now starts over under the record.
+And ratifying what a disk *does* was not enough. If one history finishes a move from C to D and the other cancels it, A and D are a
+quorum in one, and B and C in the other, and nobody has done anything new. Making the partition wait would have stopped it whenever etcd
+went down just after a move. Instead only A and B count until the end is ratified. Each of the two rules has a scene that breaks a promise without it.
+
+**What the simulator found.** The usual storms wrote to a restored registry in 3 runs of 1,500, which proves little. `cairn-sim forks`
+splits the nodes around a backup in every run, and about a third of its runs have two histories. Its first 6,500 runs gave no wrong
+answer, but showed that a node can now see the map go *back*, which three places had assumed it never does:
+
+- A node formatted its disk under an id from the losing history, because "epoch 23 is ratified" had become true of the other one.
+- Digests were kept for the highest number of partitions ever seen, and a split had been undone.
+- An old disk waited for ever to be erased, after its loss had been forgotten. It had also been dropped from the node's own notes, so it would
+  have passed for current.
+
+**What it costs.** A get or a put looks up one digest at each end. The first write after an epoch waits for a flush of 48 bytes, beside
+its own. Each change of shape takes one more delta and a call to every node. And a cluster with half of its nodes away no longer rebuilds
+until an operator writes them off. We did not measure the first three on a quiet machine.
+
+**What is left** cannot be removed. If both nodes that hold a write are destroyed and the registry is restored, the third sees exactly
+what it would have seen had the write never been made.
+
+## The last second of an old disk
+
+Flush counts were saved once a second, so a disk that was rolled back by less passed for one that had crashed. The count is now also written,
+unflushed, before each acknowledgement that raises it: one `pwrite` of 16 bytes for each batch. That outlasts a killed process, which leaves
+only a disk that lies during a power cut. The registry's copy used to run ahead of the node's own, and the simulator excused the
+difference whenever the registry was lost. A node now reports only what it has saved, and the excuse is gone.
