@@ -24,6 +24,7 @@ mod replica;
 mod route;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod upkeep;
 
 pub use api::*;

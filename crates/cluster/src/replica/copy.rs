@@ -4,14 +4,12 @@
 //! data. What remains to guard against is a slow copy that arrives after the key was deleted and
 //! the tombstone dropped. So a copy is written only in an epoch in which the source still had it.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::DiskId;
 use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
-use parking_lot::Mutex;
 
 use super::{Replica, Visit, holds, is_damaged};
 use crate::coordinator::Body;
@@ -23,28 +21,11 @@ use crate::{ByteRange, Node};
 /// How many changes of epoch one copy follows before it leaves the retrying to its caller.
 const MAX_EPOCHS: usize = 8;
 
-/// The keys being copied to a disk. Many gets of one key may all ask for its write-back.
-#[derive(Default)]
-pub(super) struct InFlight(Mutex<BTreeMap<Key, Weak<tokio::sync::Mutex<()>>>>);
-
-impl InFlight {
-    async fn turn(&self, key: &Key) -> tokio::sync::OwnedMutexGuard<()> {
-        let lock = {
-            let mut locks = self.0.lock();
-            locks.retain(|_, lock| lock.strong_count() > 0);
-            let lock = locks.get(key).and_then(Weak::upgrade).unwrap_or_default();
-            locks.insert(key.clone(), Arc::downgrade(&lock));
-            lock
-        };
-        lock.lock_owned().await
-    }
-}
-
 pub(super) type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
 
 impl Visit<'_> {
     pub(super) async fn pull(&self, key: Key, version: Version, from: DiskId) -> Response {
-        let _turn = self.replica.copies.turn(&key).await;
+        let _turn = self.replica.copies.wait_for(&key).await;
         let mut stat = self.stat(&key).await?;
         if !holds(stat, version) {
             self.node.copy(self.replica, &key, from, Priority::Foreground).await?;

@@ -23,6 +23,7 @@ pub(crate) use self::pace::Way;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::route::Route;
+use crate::turns::Turns;
 use crate::{Config, Node, key};
 
 /// A disk that this node serves.
@@ -38,7 +39,8 @@ pub struct Replica {
     backlog: backlog::Backlog,
     readers: Leases<Arc<read::Opened>>,
     uploads: Leases<write::Incoming>,
-    copies: copy::InFlight,
+    /// Many gets of one key may all ask for its write-back.
+    copies: Turns,
     damage: repair::Damage,
     /// Told when the node stops serving it.
     pub(crate) detached: tokio::sync::Notify,
@@ -55,7 +57,7 @@ impl Replica {
             backlog: backlog::Backlog::new(config),
             readers: Leases::new(),
             uploads: Leases::new(),
-            copies: copy::InFlight::default(),
+            copies: Turns::default(),
             damage: repair::Damage::default(),
             detached: tokio::sync::Notify::new(),
         }

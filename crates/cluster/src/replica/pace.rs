@@ -15,6 +15,8 @@ use crate::{Config, Instant, Node};
 const ADJUST_EVERY: Duration = Duration::from_millis(100);
 /// One request in this many may be slow.
 const TOLERATED: u32 = 20;
+/// Requests are judged so many at a time. A hard disk serves too few in one period.
+const SAMPLE: u32 = 100;
 /// What a copy costs however small it is.
 const OVERHEAD_BYTES: u64 = 4096;
 /// A shorter wait is carried over to the next copy, rather than cost a timer.
@@ -70,6 +72,17 @@ impl Pace {
         }
     }
 
+    /// Judges the requests since the last verdict, if they are enough for one.
+    fn were_too_slow(&self) -> bool {
+        let (all, slow) = (self.requests.load(Relaxed), self.slow_requests.load(Relaxed));
+        let too_slow = slow > all.max(SAMPLE) / TOLERATED;
+        if too_slow || all >= SAMPLE {
+            self.requests.store(0, Relaxed);
+            self.slow_requests.store(0, Relaxed);
+        }
+        too_slow
+    }
+
     fn spend(
         &self,
         way: Way,
@@ -88,10 +101,9 @@ impl Pace {
         let Allowance { bytes_per_second: rate, adjusted_at, spent_until, spent_bytes } =
             allowance.get_or_insert(fresh);
         if now - *adjusted_at >= ADJUST_EVERY {
-            let (all, slow) = (self.requests.swap(0, Relaxed), self.slow_requests.swap(0, Relaxed));
             let [bytes_in, bytes_out] = std::mem::take(spent_bytes);
             let used = (bytes_in.max(bytes_out) as f64 / (now - *adjusted_at).as_secs_f64()) as u64;
-            let hurts = strained || slow > all / TOLERATED;
+            let hurts = self.were_too_slow() || strained;
             let wanted =
                 if hurts { used.min(*rate) / 2 } else { (*rate + *rate / 4).min(2 * used) };
             (*rate, *adjusted_at) = (wanted.max(floor), now);

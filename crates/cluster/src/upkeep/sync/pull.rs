@@ -1,11 +1,13 @@
 //! Copying to one disk whatever one peer has that is newer.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cairn_disk::Priority;
 use cairn_map::{DiskId, Map, PartitionId};
 use cairn_store::{Key, Stat};
 use futures::StreamExt;
+use futures::future::join;
 use parking_lot::Mutex;
 
 use super::digests::{Slices, Table};
@@ -15,6 +17,7 @@ use crate::counters::Event;
 use crate::key;
 use crate::message::Refusal;
 use crate::replica::{Way, counts};
+use crate::turns::Turns;
 use crate::upkeep::disk::ServingDisk;
 use crate::upkeep::{Answer, Host, Question};
 
@@ -25,11 +28,32 @@ const COMPARISONS: usize = 4;
 const SHARES: [u64; 3] = [256, 32, 4];
 /// So many keys are gathered, and then read in the order in which they lie on the source.
 const SORTED_KEYS: usize = 64 * 1024;
-/// Each copy waits for a flush, so small objects need many at once.
-const COPIES_AT_ONCE: usize = 64;
+/// How many objects a round copies at once, from all its sources together. Those of up to half a
+/// window are short.
+const SHORT_AT_ONCE: usize = 192;
+const LONG_AT_ONCE: usize = 12;
 /// A disk stops taking in new partitions when less than this share of it is free, as what is left
 /// is needed by those that it already has.
 const RESERVE_SHARE: u64 = 25;
+
+/// What the pulls of one round share.
+pub(super) struct Crew {
+    /// Two sources have each key. It comes from the one whose pull gets to it first.
+    turns: Turns,
+    short_each: usize,
+    long_each: usize,
+}
+
+impl Crew {
+    pub fn of(pulls: usize) -> Self {
+        let each = |all: usize| all.div_ceil(pulls.max(2));
+        Self {
+            turns: Turns::default(),
+            short_each: each(SHORT_AT_ONCE),
+            long_each: each(LONG_AT_ONCE),
+        }
+    }
+}
 
 /// One disk's pull from one peer, as of one map.
 pub(super) struct Pull<'a> {
@@ -37,6 +61,7 @@ pub(super) struct Pull<'a> {
     pub disk: &'a ServingDisk,
     pub map: &'a Map,
     pub table: &'a Table,
+    pub crew: &'a Crew,
     pub source: DiskId,
 }
 
@@ -147,23 +172,55 @@ impl Pull<'_> {
         Some(ours.is_none_or(|ours| ours.version < theirs.version))
     }
 
-    /// Tombstones go first, as they make room.
-    async fn copy_all(&self, mut newer: Vec<(Key, Stat)>, shortfalls: &Mutex<Shortfalls>) {
-        newer.sort_by_key(|(_, stat)| stat.object.map(|object| object.position));
-        let copy = |(key, stat): (Key, Stat)| async move {
-            let Some(partition) = self.table.partition_of(&key) else { return };
-            // Once the source has stopped answering, each further key would cost a timeout.
-            if shortfalls.lock().get(&partition) == Some(&Refusal::Unreachable) {
-                return;
-            }
-            if let Err(refusal) = self.copy(partition, &key, &stat).await
-                && self.lacks(&key, &stat).await != Some(false)
-            {
-                tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
-                shortfalls.lock().insert(partition, refusal);
+    /// Short objects cost a seek each unless the source is asked for their neighbours too, so many
+    /// go at once, in the order in which they lie, after the tombstones that make room. Long ones
+    /// go a few at a time, which shares them out by how quick each source is; and the longest
+    /// first, or it would be the one that everybody waits for.
+    async fn copy_all(&self, newer: Vec<(Key, Stat)>, shortfalls: &Mutex<Shortfalls>) {
+        let size_bytes = |stat: &Stat| stat.object.map_or(0, |object| object.size_bytes);
+        let short_bytes = self.host.node.config.window_bytes / 2;
+        let (mut short, mut long): (Vec<_>, Vec<_>) =
+            newer.into_iter().partition(|(_, stat)| size_bytes(stat) <= short_bytes);
+        short.sort_by_key(|(_, stat)| stat.object.map(|object| object.position));
+        long.sort_by_key(|(_, stat)| Reverse(size_bytes(stat)));
+        let Crew { short_each, long_each, .. } = *self.crew;
+        join(self.share(short, short_each, shortfalls), self.share(long, long_each, shortfalls))
+            .await;
+    }
+
+    /// Keys that another pull is at are left until last, when they have nearly always arrived.
+    async fn share(&self, newer: Vec<(Key, Stat)>, at_once: usize, shortfalls: &Mutex<Shortfalls>) {
+        let (turns, passed_over) = (&self.crew.turns, &Mutex::new(Vec::new()));
+        let unless_taken = |(key, stat): (Key, Stat)| async move {
+            match turns.take(&key) {
+                Some(_turn) => self.bring(&key, &stat, shortfalls).await,
+                None => passed_over.lock().push((key, stat)),
             }
         };
-        futures::stream::iter(newer).for_each_concurrent(COPIES_AT_ONCE, copy).await;
+        futures::stream::iter(newer).for_each_concurrent(at_once, unless_taken).await;
+        let in_turn = |(key, stat): (Key, Stat)| async move {
+            let _turn = turns.wait_for(&key).await;
+            self.bring(&key, &stat, shortfalls).await;
+        };
+        let rest = std::mem::take(&mut *passed_over.lock());
+        futures::stream::iter(rest).for_each_concurrent(at_once, in_turn).await;
+    }
+
+    /// Afterwards the disk has `stat` or better, or its partition is among the `shortfalls`.
+    async fn bring(&self, key: &Key, stat: &Stat, shortfalls: &Mutex<Shortfalls>) {
+        let Some(partition) = self.table.partition_of(key) else { return };
+        // Once the source has stopped answering, each further key would cost a timeout.
+        if shortfalls.lock().get(&partition) == Some(&Refusal::Unreachable)
+            || self.lacks(key, stat).await == Some(false)
+        {
+            return;
+        }
+        if let Err(refusal) = self.copy(partition, key, stat).await
+            && self.lacks(key, stat).await != Some(false)
+        {
+            tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
+            shortfalls.lock().insert(partition, refusal);
+        }
     }
 
     async fn copy(&self, partition: PartitionId, key: &Key, stat: &Stat) -> Result<(), Refusal> {

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::digests::Table;
-use super::pull::Pull;
+use super::pull::{Crew, Pull};
 use crate::Instant;
 use crate::backoff::Backoff;
 use crate::message::Refusal;
@@ -149,37 +149,36 @@ impl Rounds<'_> {
     }
 
     /// Copies from every source, and says which could not give all that they have of a partition.
-    /// A partition's sources take turns, or both would send what the disk lacks.
+    /// A partition's sources work side by side, so each gives as much of it as it has time for.
     async fn pull(
         &self,
         map: &Map,
         table: &Table,
         errands: &[Errand],
     ) -> BTreeMap<(PartitionId, DiskId), Refusal> {
+        let mut by_source = BTreeMap::<_, Vec<_>>::new();
+        for errand in errands {
+            errand
+                .sources
+                .iter()
+                .for_each(|&it| by_source.entry(it).or_default().push(errand.partition));
+        }
+        let crew = &Crew::of(by_source.len().min(SOURCES_AT_ONCE));
+        let pull = |(source, partitions): (DiskId, Vec<PartitionId>)| {
+            let pull = Pull { host: self.host, disk: self.disk, map, table, crew, source };
+            async move {
+                let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
+                let shortfalls = pull.run(&partitions).await;
+                (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
+            }
+        };
+        // Each disk starts with those after itself, or all would crowd the same few sources.
+        let later = by_source.split_off(&self.disk.id());
+        let sources = later.into_iter().chain(by_source);
+        let mut pulls = futures::stream::iter(sources).map(pull).buffer_unordered(SOURCES_AT_ONCE);
         let mut failures = BTreeMap::new();
-        for turn in 0..REPLICAS {
-            let mut by_source = BTreeMap::<_, Vec<_>>::new();
-            for errand in errands {
-                if let Some(&source) = errand.sources.get(turn) {
-                    by_source.entry(source).or_default().push(errand.partition);
-                }
-            }
-            let pull = |(source, partitions): (DiskId, Vec<PartitionId>)| {
-                let pull = Pull { host: self.host, disk: self.disk, map, table, source };
-                async move {
-                    let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
-                    let shortfalls = pull.run(&partitions).await;
-                    (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
-                }
-            };
-            // Each disk starts with those after itself, or all would crowd the same few sources.
-            let later = by_source.split_off(&self.disk.id());
-            let sources = later.into_iter().chain(by_source);
-            let mut pulls =
-                futures::stream::iter(sources).map(pull).buffer_unordered(SOURCES_AT_ONCE);
-            while let Some((source, shortfalls)) = pulls.next().await {
-                failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
-            }
+        while let Some((source, shortfalls)) = pulls.next().await {
+            failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
         }
         failures
     }
@@ -243,14 +242,10 @@ impl Rounds<'_> {
         host.ensure(Change::BeginRound { disk: disk.id, opened_at: self.disk.opened_at }).await.ok()
     }
 
-    /// Puts the partitions with the fewest copies first. Otherwise the order is random, also of
-    /// each one's sources, which spreads the reading and lets none that is stuck hold up the rest.
+    /// Puts the partitions with the fewest copies first. Otherwise the order is random, which
+    /// lets none that is stuck hold up the rest.
     fn prioritize(&self, map: &Map, errands: &mut Vec<Errand>) {
         let random = || self.host.node.env.runtime.random();
-        for errand in errands.iter_mut().filter(|errand| !errand.sources.is_empty()) {
-            let turns = random() as usize % errand.sources.len();
-            errand.sources.rotate_left(turns);
-        }
         if self.lane == Lane::CatchUp {
             return;
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::pull::Pull;
+use super::pull::{Crew, Pull};
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -25,7 +25,9 @@ impl Host {
             }
         }
         for (source, partitions) in by_source {
-            Pull { host: self, disk, map, table: &table, source }.run(&partitions).await;
+            Pull { host: self, disk, map, table: &table, crew: &Crew::of(1), source }
+                .run(&partitions)
+                .await;
         }
         Some(())
     }
