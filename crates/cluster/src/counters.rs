@@ -26,6 +26,7 @@ macro_rules! events {
 
 events! {
     Hedge "hedges" "Reads that asked a further replica because one was slow",
+    Occupied "occupied_disks" "Reads that looked for another replica because a hard disk had a queue",
     WriteBack "write_backs" "Reads that first copied their answer to a quorum",
     Resume "resumed_streams" "Bodies that went on from another replica",
     Restart "epoch_restarts" "Requests that started over in a newer epoch",

@@ -1,8 +1,10 @@
 //! What nodes say to each other, and how it is encoded.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
+use cairn_disk::Priority;
 use cairn_map::registry::{Entry, Position};
 use cairn_map::{Change, DiskId, Epoch, Landmark, NodeId};
 use cairn_store::{Attributes, Block, Key, Stat, Version};
@@ -80,8 +82,9 @@ pub(crate) enum Op {
     Stat { key: Key },
     /// The same, once nothing from an earlier epoch can change it. Gives [`Reply::Stat`].
     Attest { key: Key },
-    /// The version, the metadata and the start of `range`. Gives [`Reply::Opened`].
-    Open { key: Key, range: ByteRange, background: bool },
+    /// The version, the metadata and the start of `range`. Gives [`Reply::Opened`], or to a get
+    /// [`Reply::Occupied`].
+    Open { key: Key, range: ByteRange, opener: Opener },
     /// Keeps `version` readable under `lease`, reading nothing. Gives [`Reply::Done`].
     Hold { key: Key, version: Version, lease: LeaseId },
     /// More of an opened object, from within one window. Gives [`Reply::Window`].
@@ -104,6 +107,27 @@ pub(crate) enum Op {
     Pull { key: Key, version: Version, from: DiskId },
     /// A page of the index. Gives [`Reply::Page`].
     Scan(Scan),
+}
+
+/// Whom an object is opened for.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Opener {
+    /// A get that has yet to choose its version and its source.
+    Get {
+        /// If the disk would keep it waiting for longer, it will look for a better one.
+        patience: Option<Duration>,
+        /// Whether gets of this key come here first, so that it is worth caching here.
+        home: bool,
+    },
+    /// A stream or a copy that a client waits for.
+    Foreground,
+    Background,
+}
+
+impl From<Priority> for Opener {
+    fn from(priority: Priority) -> Self {
+        if priority == Priority::Background { Self::Background } else { Self::Foreground }
+    }
 }
 
 /// What a commit writes.
@@ -151,6 +175,8 @@ pub(crate) enum Reply {
     Stat(Option<Stat>),
     /// Without contents if the key has no object, or the bytes asked for are damaged.
     Opened(Option<Stat>, Option<Contents>),
+    /// It has this, but reading it would take about so long to begin.
+    Occupied(Stat, Duration),
     Window(Window),
     Received(bool),
     Page(Page),
@@ -302,7 +328,7 @@ impl Request {
         match op {
             Op::Read { .. } | Op::Append { .. } => Lane::Bulk,
             Op::Scan(scan) if scan.limit > SMALL_LANE_KEYS => Lane::Bulk,
-            Op::Open { background: true, .. } => Lane::Bulk,
+            Op::Open { opener: Opener::Background, .. } => Lane::Bulk,
             _ if length(op.blocks()) > SMALL_LANE_BYTES => Lane::Bulk,
             _ => Lane::Small,
         }

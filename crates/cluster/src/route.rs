@@ -3,6 +3,7 @@
 use std::ops::Deref;
 
 use cairn_map::{DiskId, Epoch, Landmark, Map, Member, Members, REPLICAS};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::key;
 use crate::message::Target;
@@ -12,6 +13,11 @@ pub(crate) const MAX_SEATS: usize = REPLICAS + 1;
 
 /// A disk's place in [`Members::disks`].
 pub(crate) type Seat = usize;
+
+/// The member that gets of `key` ask first, whoever asks, so that the nodes' caches add up.
+pub(crate) fn home_seat(key: &[u8]) -> Seat {
+    (xxh3_64(key) % REPLICAS as u64) as Seat
+}
 
 /// The members of a key's partition.
 #[derive(Debug, Clone)]

@@ -221,3 +221,15 @@ pub enum OpenError {
     #[error("the disk has failed ({0}); replace it")]
     Io(IoError),
 }
+
+/// Whether a read waits for earlier writes to its key. Either way it shows only what is durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sight {
+    /// It waits for all that the store has accepted.
+    Latest,
+    /// It may go past those that have not been answered, as if they had not yet arrived.
+    Past {
+        /// Writes with versions from earlier epochs are waited for all the same.
+        epoch: u64,
+    },
+}

@@ -6,8 +6,10 @@
 
 use std::future::Future;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use cairn_disk::{Device, IoError, Priority, Sink};
 use futures::FutureExt;
@@ -19,8 +21,8 @@ use crate::entry::{Chunks, Entry, Object};
 use crate::probe::Probe;
 use crate::store::{HoldId, Outcome, Output, Store};
 use crate::{
-    Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Piece, Span,
-    Start, Stat, Stats, Version, Written, recovery,
+    Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Piece,
+    Sight, Span, Start, Stat, Stats, Version, Written, recovery,
 };
 
 /// The store of one disk.
@@ -35,6 +37,8 @@ struct Shared {
     state: Mutex<State>,
     device: Arc<dyn Device>,
     sink: Sink,
+    /// A copy of the store's opinion, so that asking on flash takes no lock.
+    seeks: AtomicBool,
     events: Box<dyn Fn(Event) + Send + Sync>,
 }
 
@@ -70,7 +74,7 @@ impl Handle {
                 }
             });
             let state = Mutex::new(State::Running(Box::new(store)));
-            Shared { state, device, sink, events: Box::new(events) }
+            Shared { state, device, sink, seeks: false.into(), events: Box::new(events) }
         }));
         match handle.request(|_| ready).await {
             Ok(()) => Ok((handle, opened)),
@@ -82,13 +86,23 @@ impl Handle {
 
     /// What the index has for `key`.
     pub fn stat(&self, key: Key) -> Pending<Option<Stat>> {
-        self.request(|store| store.stat(key))
+        self.stat_with(key, Sight::Latest)
+    }
+
+    /// The same, or what it had before writes that are not yet durable.
+    pub fn stat_with(&self, key: Key, sight: Sight) -> Pending<Option<Stat>> {
+        self.request(|store| store.stat(key, sight))
     }
 
     /// Opens what `key` has now, tombstone or object, and keeps it readable whatever comes later.
     pub fn open(&self, key: Key) -> Pending<Option<Reader>> {
+        self.open_with(key, Sight::Latest)
+    }
+
+    /// The same, or what it had before writes that are not yet durable.
+    pub fn open_with(&self, key: Key, sight: Sight) -> Pending<Option<Reader>> {
         self.request_with_hold(
-            |store| store.open(key),
+            |store| store.open(key, sight),
             |hold, stat| Some(Reader { hold, stat: stat? }),
         )
     }
@@ -163,6 +177,17 @@ impl Handle {
     /// disk can keep it from becoming durable. Says no if it would have to read the disk.
     pub fn has_accepted(&self, key: &[u8], version: Version) -> bool {
         self.step(|store| store.has_accepted(key, version)).unwrap_or(false)
+    }
+
+    /// Whether the device behaves like a hard disk.
+    pub fn seeks(&self) -> bool {
+        self.0.seeks.load(Relaxed)
+    }
+
+    /// About how long a get of `bytes` would wait for the disk to come to it. On flash, no time.
+    pub fn read_wait(&self, bytes: u64) -> Duration {
+        let wait = self.seeks().then(|| self.step(|store| store.read_wait(bytes)).ok());
+        wait.flatten().unwrap_or_default()
     }
 
     /// Done when every write submitted before it has been answered.
@@ -243,6 +268,9 @@ impl Handle {
         };
         store.set_time(self.0.device.now());
         let value = step(store);
+        if store.seeks() != self.seeks() {
+            self.0.seeks.store(store.seeks(), Relaxed);
+        }
         let outputs: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_output()).collect();
         let mut ios: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_io()).collect();
         let mut stopped = None;

@@ -218,6 +218,11 @@ impl<A, R> Scheduler<A, R> {
         self.elevator.seeks()
     }
 
+    /// How long a client's read would be queued, with the later reads of a `long` object.
+    pub fn read_wait(&self, long: bool) -> Duration {
+        self.elevator.read_wait(long)
+    }
+
     /// Whether a commit should begin now. If not, ask again after the next completion.
     pub fn may_commit(&mut self) -> bool {
         self.elevator.take_turn()

@@ -78,8 +78,33 @@ impl Cache {
         Some(entry.clone())
     }
 
+    /// Counts a use of the window at `offset` that another node will serve.
+    pub fn count_use(&self, key: &[u8], offset: u64) {
+        let (slot, shard) = self.slot(key, offset);
+        shard.write().count_miss(slot);
+    }
+
+    /// Whether `range` of one window would probably be kept, if it were read now.
+    pub fn would_keep(&self, key: &[u8], range: &Range<u64>) -> bool {
+        let (slot, shard) = self.slot(key, range.start);
+        shard.write().would_admit(slot, ENTRY_BYTES + range.end - range.start)
+    }
+
     /// Keeps `window`, which was read for `range`, if it is worth the room.
     pub fn insert(
+        &self,
+        key: &[u8],
+        range: &Range<u64>,
+        stat: Stat,
+        metadata: Option<&Bytes>,
+        window: &Window,
+    ) {
+        self.count_use(key, range.start);
+        self.offer(key, range, stat, metadata, window);
+    }
+
+    /// The same for bytes that nobody has asked for yet.
+    pub fn offer(
         &self,
         key: &[u8],
         range: &Range<u64>,

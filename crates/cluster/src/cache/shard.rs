@@ -53,11 +53,20 @@ impl Shard {
         }
     }
 
-    /// Counts a miss, and makes room for an entry of `bytes` if it is worth it.
-    pub fn admit(&mut self, slot: u64, bytes: u64) -> bool {
-        self.remove(slot);
+    pub fn count_miss(&mut self, slot: u64) {
         self.age();
         self.count_use(slot);
+    }
+
+    pub fn would_admit(&mut self, slot: u64, bytes: u64) -> bool {
+        let worth = self.worth(slot, bytes);
+        self.used_bytes + bytes <= self.capacity_bytes
+            || self.victim().is_some_and(|(lesser, _)| lesser < worth)
+    }
+
+    /// Makes room for an entry of `bytes` if it is worth it.
+    pub fn admit(&mut self, slot: u64, bytes: u64) -> bool {
+        self.remove(slot);
         let worth = self.worth(slot, bytes);
         while self.used_bytes + bytes > self.capacity_bytes {
             match self.victim() {

@@ -27,6 +27,8 @@ const READ_AHEAD: usize = 2;
 
 /// How many more for a client that takes them faster than they come.
 const FURTHER_AHEAD: usize = 6;
+/// A busy hard disk puts first windows first, and later ones take up to this many times as long.
+const LATER_WINDOW_SLOWNESS: u32 = 32;
 /// How long a source is waited for when no other will do. On an overloaded hard disk later windows
 /// wait for seconds, and a stream that is cut has to be asked for again from its start.
 const LAST_RESORT_TIMEOUTS: u32 = 4;
@@ -172,9 +174,7 @@ impl Body {
         let mut answer = self.await_source(self.node.config.min_hedge).await;
         if answer.is_none() {
             self.hold_elsewhere();
-            // A copy waits behind clients wherever it asks, so asking elsewhere doubles the work.
-            let share = if self.priority == Priority::Background { 4 } else { 20 };
-            answer = self.await_source(timeout / share).await;
+            answer = self.await_source(self.patience(timeout)).await;
         }
         if !matches!(answer, Some(Ok(Reply::Window(_)))) {
             answer = self.try_standbys(timeout / 5).await.or(answer);
@@ -200,6 +200,24 @@ impl Body {
         }
         self.source = None;
         self.resume().await
+    }
+
+    /// How long the source may take before another is tried. A copy waits behind clients wherever
+    /// it asks, and on hard disks so does a later window: asking elsewhere only doubles the work.
+    fn patience(&self, timeout: Duration) -> Duration {
+        let others =
+            self.source.as_deref().into_iter().flat_map(|Source { route, seat, .. }| {
+                route
+                    .seats()
+                    .filter(move |other| other != seat)
+                    .map(|other| route.disks[other].disk)
+            });
+        let first_window = others.map(|disk| self.node.health.of(disk, Cost::Disk).usual_limit());
+        match self.priority {
+            Priority::Background => timeout / 4,
+            _ => (first_window.min().unwrap_or_default() * LATER_WINDOW_SLOWNESS)
+                .clamp(timeout / 20, timeout / 4),
+        }
     }
 
     /// Has the other members keep this version readable. Otherwise a long or stalling stream could
@@ -274,13 +292,12 @@ impl Body {
             true => ByteRange::Nothing,
             false => ByteRange::Between(self.unread.start, self.unread.end - 1),
         };
-        let background = self.priority == Priority::Background;
         let mut verdict = Verdict::default();
         for seat in self.node.by_health(&route, 0, Cost::Disk) {
             if Some(route.disks[seat].disk) == stalled {
                 continue;
             }
-            let open = Op::Open { key: self.key.clone(), range, background };
+            let open = Op::Open { key: self.key.clone(), range, opener: self.priority.into() };
             match self.node.ask_once(&route, seat, open).await {
                 Ok(Reply::Opened(Some(stat), contents)) if self.continues_in(&stat) => {
                     match contents {

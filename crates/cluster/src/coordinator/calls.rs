@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, MaybeDone};
 use smallvec::SmallVec;
 
 use crate::health::{Cost, Gauge};
-use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Request, Response};
+use crate::message::{Contents, LeaseId, Op, Opener, Refusal, Reply, Request, Response};
 use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Instant, Node};
 
@@ -74,6 +74,13 @@ impl Calls {
         let due = purpose.cost().map(|cost| sent + self.patience(seat, cost));
         let answer = MaybeDone::Future(self.node.ask(&self.route, seat, op));
         self.flights.push(Flight { seat, purpose, answer, sent, due });
+    }
+
+    /// The last call is known to be queued for `wait`, and is late only so much later.
+    pub fn allow(&mut self, wait: Duration) {
+        if let Some(Flight { due: Some(due), .. }) = self.flights.last_mut() {
+            *due = *due + wait;
+        }
     }
 
     /// As long as the best of the others would take. Going by the disk's own record would make
@@ -156,6 +163,7 @@ impl Calls {
                 presence.recovered();
                 self.gauge(seat, cost).recovered();
             }
+            (Ok(Reply::Occupied(..)), _) => presence.recovered(),
             (Ok(_), Some(cost)) => {
                 presence.recovered();
                 self.gauge(seat, cost).answered(self.node.now() - sent);
@@ -229,7 +237,8 @@ impl Node {
         seat: Seat,
         op: Op,
     ) -> Result<Reply, Refusal> {
-        let limit = self.config.call_timeout(matches!(op, Op::Open { background: true, .. }));
+        let limit =
+            self.config.call_timeout(matches!(op, Op::Open { opener: Opener::Background, .. }));
         let answer = self.env.runtime.within(limit, self.ask(route, seat, op));
         answer.await.unwrap_or(Err(Refusal::Unreachable))
     }

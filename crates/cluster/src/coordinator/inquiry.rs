@@ -5,21 +5,24 @@
 //! missing and asks for that, so hedging, failover and write-back are one mechanism.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_map::Rule;
 use cairn_store::{Key, Stat, Version};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::attempts::Verdict;
 use super::calls::{Calls, News, Purpose};
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::health::Cost;
-use crate::message::{Contents, Op, Refusal, Reply, Response};
+use crate::message::{Contents, Op, Opener, Refusal, Reply, Response};
 use crate::replica::is_damaged;
-use crate::route::{MAX_SEATS, Route, Seat};
+use crate::route::{MAX_SEATS, Route, Seat, home_seat};
 use crate::{ByteRange, Instant, Node, key};
+
+/// A wait for a disk that is not worth the calls that it takes to look for a shorter one.
+const ABOUT_FREE: Duration = Duration::from_millis(4);
 
 /// What is to be learned.
 #[derive(Debug, Clone, Copy)]
@@ -47,6 +50,22 @@ struct Asked {
     open: bool,
     pull: bool,
     failed: bool,
+    /// How long it said that its disk would keep a read waiting.
+    wait: Option<Duration>,
+}
+
+/// How good a source a member promises to be, best first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Promise {
+    /// It has the version, and its disk may be free.
+    Holds,
+    /// It has not been heard from, but is worth asking before a disk that is known to be busy.
+    Likely,
+    Occupied(Duration),
+    Damaged,
+    Doubtful,
+    /// It had too old a version a moment ago, and may have the new one by now.
+    Lagged,
 }
 
 pub(super) struct Inquiry<'a> {
@@ -71,10 +90,11 @@ impl<'a> Inquiry<'a> {
         goal: Goal,
         deadline: Instant,
     ) -> Self {
-        // A key's bytes come from the same member whoever asks, so that the nodes' caches add up.
-        // Once they are cached here, the votes on a hot key are spread.
+        // Once its bytes are cached here, the votes on a hot key are spread.
         let order = match goal {
-            Goal::Contents { cached: None, .. } => node.by_health(&route, xxh3_64(key), Cost::Disk),
+            Goal::Contents { cached: None, .. } => {
+                node.by_health(&route, home_seat(key) as u64, Cost::Disk)
+            }
             _ => node.by_health(&route, node.env.runtime.random(), Cost::Memory),
         };
         Self {
@@ -94,7 +114,7 @@ impl<'a> Inquiry<'a> {
         if let (Goal::Contents { range, cached: None }, Some(&first)) =
             (self.goal, self.order.first())
         {
-            self.open(first, range);
+            self.open(first, range, Some(ABOUT_FREE), true);
         }
         loop {
             if let Some(holding) = self.advance() {
@@ -178,28 +198,51 @@ impl<'a> Inquiry<'a> {
         }
     }
 
+    /// Takes the first disk that is about free, or else the one with the shortest queue.
     fn seek_contents(&mut self, least: &Holding, range: ByteRange) {
         if self.calls.expected().any(|(_, purpose)| purpose == Purpose::Open) {
             return;
         }
-        let order = self.calls.node.by_health(&self.calls.route, xxh3_64(self.key), Cost::Disk);
-        let untried = order.into_iter().filter(|&s| !self.asked[s].open && !self.asked[s].failed);
-        // One that had too old a version a moment ago may have the new one by now.
-        let promise = |&seat: &Seat| match self.tally.holding(seat) {
-            Some(stat) if Some(stat.version) >= version(least) => u8::from(is_damaged(&stat)),
-            _ => 2 + u8::from(self.tally.has_answered(seat)),
+        // In the middle of a write, the third member may well allow the version that is in hand.
+        if self.tally.reports().any(|report| version(&report) < version(least)) {
+            self.vote_once_more();
+            if self.calls.expected().next().is_some() {
+                return;
+            }
+        }
+        let home = home_seat(self.key) as u64;
+        let order = self.calls.node.by_health(&self.calls.route, home, Cost::Disk);
+        let untried = order.iter().filter(|&&s| !self.asked[s].open && !self.asked[s].failed);
+        let mut ranked: SmallVec<[_; MAX_SEATS]> =
+            untried.map(|&seat| (self.promise(seat, least), seat)).collect();
+        ranked.sort_by_key(|&(promise, _)| promise);
+        let patience = match ranked[..] {
+            [] => return,
+            [_, (Promise::Holds | Promise::Likely, _), ..] => Some(ABOUT_FREE),
+            [(Promise::Holds | Promise::Likely, _), (Promise::Occupied(wait), _), ..] => Some(wait),
+            _ => None,
         };
-        if let Some(seat) = untried.min_by_key(promise) {
-            self.open(seat, range);
+        let seat = ranked[0].1;
+        self.open(seat, range, patience, seat == order[0]);
+    }
+
+    fn promise(&self, seat: Seat, least: &Holding) -> Promise {
+        match self.tally.holding(seat) {
+            Some(stat) if Some(stat.version) >= version(least) => match is_damaged(&stat) {
+                true => Promise::Damaged,
+                false => self.asked[seat].wait.map_or(Promise::Holds, Promise::Occupied),
+            },
+            _ if self.tally.has_answered(seat) => Promise::Lagged,
+            _ if self.calls.is_shunned(seat) || !self.calls.route.disks[seat].votes => {
+                Promise::Doubtful
+            }
+            _ => Promise::Likely,
         }
     }
 
     /// Looks for a further member that has `stat` before paying for a copy.
     fn seek_holders(&mut self, stat: Stat) {
-        let unasked = self.unasked().find(|&seat| !self.calls.is_shunned(seat));
-        if let Some(seat) = unasked {
-            self.vote(seat);
-        }
+        self.vote_once_more();
         if self.calls.expected().next().is_some() {
             return;
         }
@@ -221,6 +264,13 @@ impl<'a> Inquiry<'a> {
         }
     }
 
+    fn vote_once_more(&mut self) {
+        let unasked = self.unasked().find(|&seat| !self.calls.is_shunned(seat));
+        if let Some(seat) = unasked {
+            self.vote(seat);
+        }
+    }
+
     fn unasked(&self) -> impl Iterator<Item = Seat> {
         self.order.iter().copied().filter(|&seat| !self.asked[seat].vote && !self.asked[seat].open)
     }
@@ -239,10 +289,19 @@ impl<'a> Inquiry<'a> {
         matches!(self.goal, Goal::Stat) && key::bucket_of(self.key).and_then(closing).is_some()
     }
 
-    fn open(&mut self, seat: Seat, range: ByteRange) {
+    fn open(&mut self, seat: Seat, range: ByteRange, patience: Option<Duration>, home: bool) {
         self.asked[seat].open = true;
-        let open = Op::Open { key: self.key.clone(), range, background: false };
+        let open =
+            Op::Open { key: self.key.clone(), range, opener: Opener::Get { patience, home } };
         self.calls.send(seat, Purpose::Open, open);
+        self.calls.allow(
+            self.asked[seat]
+                .wait
+                .or(patience)
+                .filter(|&wait| wait > ABOUT_FREE)
+                .unwrap_or_default()
+                * 2,
+        );
     }
 
     fn record(&mut self, seat: Seat, response: Response) {
@@ -257,6 +316,12 @@ impl<'a> Inquiry<'a> {
                     }
                     _ => {}
                 }
+            }
+            Ok(Reply::Occupied(stat, wait)) => {
+                self.tally.record(seat, Some(stat));
+                self.calls.node.counters.note(Event::Occupied);
+                let asked = &mut self.asked[seat];
+                (asked.vote, asked.open, asked.wait) = (true, false, Some(wait));
             }
             // A disk too busy to read can still vote.
             Err(Refusal::Busy) if !self.asked[seat].vote => {

@@ -53,8 +53,7 @@ impl Node {
             let source = route.seat_of(from).ok_or(Refusal::Unreachable)?;
             let visit = self.visit(replica, &route)?;
             let range = if staged.is_some() { ByteRange::Nothing } else { ByteRange::ALL };
-            let background = priority == Priority::Background;
-            let open = Op::Open { key: key.clone(), range, background };
+            let open = Op::Open { key: key.clone(), range, opener: priority.into() };
             let (stat, contents) = match self.ask_once(&route, source, open).await {
                 Ok(Reply::Opened(Some(stat), contents)) => (stat, contents),
                 Ok(_) => return Ok(()),

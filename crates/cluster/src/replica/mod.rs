@@ -15,7 +15,7 @@ mod write;
 use std::sync::Arc;
 
 use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
-use cairn_store::{Handle, Key, Pending, Stat, Version};
+use cairn_store::{Handle, Key, Pending, Sight, Stat, Version};
 use parking_lot::{Mutex, RwLock};
 
 use self::leases::Leases;
@@ -117,9 +117,9 @@ impl Visit<'_> {
         };
         // Rare requests are boxed, to keep the state of the common ones small.
         let reply = match op {
-            Op::Stat { key } => Reply::Stat(self.stat(&key).await?),
+            Op::Stat { key } => Reply::Stat(self.vote(&key).await?),
             Op::Attest { key } => Reply::Stat(Box::pin(self.attest(&key)).await?),
-            Op::Open { key, range, background } => self.open(key, range, background).await?,
+            Op::Open { key, range, opener } => self.open(key, range, opener).await?,
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => self.read(lease, range).await?,
             Op::Append { lease, size_bytes, offset, blocks } => {
@@ -235,18 +235,30 @@ impl Visit<'_> {
 
     /// The key's durable version.
     async fn stat(&self, key: &Key) -> Result<Option<Stat>, Refusal> {
-        self.look_up(key, Handle::stat, |stat| stat).await
+        self.look_up(key, Sight::Latest, Handle::stat_with, |stat| stat).await
+    }
+
+    /// The same, but it need not wait for a write that is on its way to the disk.
+    async fn vote(&self, key: &Key) -> Result<Option<Stat>, Refusal> {
+        self.look_up(key, self.prompt_sight(), Handle::stat_with, |stat| stat).await
+    }
+
+    /// To pass a write of this epoch is to answer as if its message had been slower. One from an
+    /// earlier epoch may since have come to count on having been received here.
+    fn prompt_sight(&self) -> Sight {
+        Sight::Past { epoch: self.target.epoch.0 }
     }
 
     /// Admits a read of the index, and gives what it found unless that is as good as gone.
     async fn look_up<T>(
         &self,
         key: &Key,
-        read: fn(&Handle, Key) -> Pending<Option<T>>,
+        sight: Sight,
+        read: fn(&Handle, Key, Sight) -> Pending<Option<T>>,
         stat_of: fn(&T) -> &Stat,
     ) -> Result<Option<T>, Refusal> {
         let ask = |route: &Route| {
-            (route.floor, route.map_epoch(), read(&self.replica.store, key.clone()))
+            (route.floor, route.map_epoch(), read(&self.replica.store, key.clone(), sight))
         };
         let (floor, admitted_in, found) = self.admit(key, ask).await?;
         let found = found.await?;

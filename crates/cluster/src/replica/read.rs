@@ -2,31 +2,43 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_store::{Handle, Key, Reader, Span, Version};
+use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
 use parking_lot::Mutex;
 
 use super::{Visit, Way, is_damaged};
 use crate::ByteRange;
 use crate::budget::Share;
 use crate::message::{
-    Contents, LeaseId, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
+    Contents, LeaseId, Opener, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
 };
+
+/// How much longer a get waits at its key's home, if the cache there would keep what it reads.
+const WORTH_CACHING: Duration = Duration::from_millis(15);
 
 /// An object that is being read. It stays readable, whatever is written to its key meanwhile.
 pub(super) struct Opened {
     key: Key,
     reader: Reader,
     priority: Priority,
+    /// Whether what is read is cached here. Copies on other members would only take room.
+    home: bool,
     /// What was read on opening, but did not fit in the answer.
     surplus: Mutex<Option<(Window, Share)>>,
 }
 
 impl Visit<'_> {
-    pub(super) async fn open(&self, key: Key, range: ByteRange, background: bool) -> Response {
-        let Some(reader) = self.look_up(&key, Handle::open, Reader::stat).await? else {
+    pub(super) async fn open(&self, key: Key, range: ByteRange, opener: Opener) -> Response {
+        let (sight, patience, home) = match opener {
+            Opener::Get { patience, home } => (self.prompt_sight(), patience, home),
+            Opener::Foreground => (Sight::Latest, None, true),
+            Opener::Background => (Sight::Latest, None, false),
+        };
+        let background = matches!(opener, Opener::Background);
+        let Some(reader) = self.look_up(&key, sight, Handle::open_with, Reader::stat).await? else {
             return Ok(Reply::Opened(None, None));
         };
         let stat = *reader.stat();
@@ -36,9 +48,16 @@ impl Visit<'_> {
         }
         let range = range.clip(object.size_bytes);
         let priority = if background { Priority::Background } else { Priority::Foreground };
-        let opened = Opened { key, reader, priority, surplus: Default::default() };
+        let opened = Opened { key, reader, priority, home, surplus: Default::default() };
         let first = self.node.config.first_window(&range);
-        let mut contents = match self.window(&opened, first, true).await {
+        let contents = match self.cached(&opened, &first, true) {
+            Some(contents) => Ok(contents),
+            None => match self.too_long_a_wait(&opened, &range, patience) {
+                Some(wait) => return Ok(Reply::Occupied(stat, wait)),
+                None => self.fetch(&opened, first, true).await,
+            },
+        };
+        let mut contents = match contents {
             Err(Refusal::Damaged) => return Ok(Reply::Opened(Some(stat), None)),
             contents => contents?,
         };
@@ -58,13 +77,39 @@ impl Visit<'_> {
         Ok(Reply::Opened(Some(stat), Some(contents)))
     }
 
+    /// How long `range` would wait for the disk, if that is beyond a get's `patience`.
+    fn too_long_a_wait(
+        &self,
+        opened: &Opened,
+        range: &Range<u64>,
+        patience: Option<Duration>,
+    ) -> Option<Duration> {
+        let patience = patience.filter(|_| !range.is_empty())?;
+        let wait = self.replica.store.read_wait(range.end - range.start);
+        // What is read elsewhere is not cached, and so will be missed again.
+        let first = self.node.config.first_window(range);
+        let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);
+        if wait <= patience || (wait <= patience + WORTH_CACHING && keeps()) {
+            return None;
+        }
+        if opened.home {
+            self.node.cache.count_use(&opened.key, first.start);
+        }
+        Some(wait)
+    }
+
     pub(super) async fn hold(&self, key: Key, version: Version, lease: LeaseId) -> Response {
         if self.replica.readers.renew(lease, self.node.now()).is_err() {
-            let reader = self.look_up(&key, Handle::open, Reader::stat).await?;
+            let reader = self.look_up(&key, Sight::Latest, Handle::open_with, Reader::stat).await?;
             let reader =
                 reader.filter(|it| it.stat().version == version).ok_or(Refusal::Missing)?;
-            let opened =
-                Opened { key, reader, priority: Priority::Foreground, surplus: Default::default() };
+            let opened = Opened {
+                key,
+                reader,
+                priority: Priority::Foreground,
+                home: false,
+                surplus: Default::default(),
+            };
             self.replica.readers.grant(lease, Arc::new(opened), self.node.now())?;
         }
         Ok(Reply::Done)
@@ -79,26 +124,30 @@ impl Visit<'_> {
         Ok(Reply::Window(match surplus {
             Some((window, _)) => window,
             None => {
-                self.window(&opened, self.node.config.first_window(&range), false).await?.window
+                let range = self.node.config.first_window(&range);
+                match self.cached(&opened, &range, false) {
+                    Some(contents) => contents.window,
+                    None => self.fetch(&opened, range, false).await?.window,
+                }
             }
         }))
     }
 
-    /// The blocks that cover `range`, from the cache if it has them at this version.
-    async fn window(
+    /// The blocks that cover `range`, if the cache has them at this version.
+    fn cached(&self, opened: &Opened, range: &Range<u64>, with_metadata: bool) -> Option<Contents> {
+        let entry = self.node.cache.get(&opened.key, range.start)?;
+        let current = entry.stat.version == opened.reader.stat().version;
+        let contents = current.then(|| entry.contents(range, with_metadata))??;
+        Some(Contents { hot: entry.hit(), ..contents })
+    }
+
+    /// The same from the disk.
+    async fn fetch(
         &self,
         opened: &Opened,
         range: Range<u64>,
         with_metadata: bool,
     ) -> Result<Contents, Refusal> {
-        let (cache, stat) = (&self.node.cache, *opened.reader.stat());
-        if let Some(entry) = cache.get(&opened.key, range.start)
-            && entry.stat.version == stat.version
-            && let Some(mut contents) = entry.contents(&range, with_metadata)
-        {
-            contents.hot = entry.hit();
-            return Ok(contents);
-        }
         let (pace, read) = (&self.replica.pace, opened.read_disk(&range, with_metadata));
         let (metadata, window) = match opened.priority {
             Priority::Foreground if with_metadata => pace.time(self.node, Way::Out, read).await?,
@@ -108,8 +157,9 @@ impl Visit<'_> {
                 read.await?
             }
         };
-        if opened.priority == Priority::Foreground {
-            cache.insert(&opened.key, &range, stat, metadata.as_ref(), &window);
+        if opened.home {
+            let stat = *opened.reader.stat();
+            self.node.cache.insert(&opened.key, &range, stat, metadata.as_ref(), &window);
         }
         Ok(Contents {
             metadata: metadata.unwrap_or_default(),

@@ -11,9 +11,9 @@ use futures::StreamExt;
 
 use super::{Visit, Way, holds};
 use crate::counters::Event;
-use crate::key;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, Window, length};
 use crate::route::Route;
+use crate::{Node, key};
 
 /// How many missing parts of one link are fetched at once.
 const PARTS_AT_ONCE: usize = 4;
@@ -98,16 +98,20 @@ impl Visit<'_> {
 
     /// Frees the room of what a write replaces. A key that was worth caching still is, and its new
     /// value would otherwise cost a read just when many are waiting for it.
+    ///
+    /// On a hard disk that waits for the flush, until which gets are answered with the old value.
     fn refresh_cache(&self, key: &Key, version: Version, content: &Content) {
-        if self.node.cache.remove(key, |cached| cached < version)
-            && let Content::Object { attributes, metadata, body: Source::Inline(blocks) } = content
-        {
-            let (size_bytes, attributes) = (length(blocks), *attributes);
-            let object = Some(ObjectStat { size_bytes, attributes, damaged: false, position: 0 });
-            let (stat, window) =
-                (Stat { version, object }, Window { offset: 0, blocks: blocks.clone() });
-            self.node.cache.insert(key, &(0..size_bytes), stat, Some(metadata), &window);
+        let (node, store) = (self.node, &self.replica.store);
+        if !store.seeks() {
+            return node.cache_write(key, version, content);
         }
+        let (node, store, key, content) =
+            (node.clone(), store.clone(), key.clone(), content.clone());
+        self.node.spawn(async move {
+            if store.flush().await.is_ok() {
+                node.cache_write(&key, version, &content);
+            }
+        });
     }
 
     pub(super) async fn received(&self, key: &[u8], version: Version) -> Response {
@@ -163,5 +167,19 @@ impl Visit<'_> {
             fetched.map_err(|_| Refusal::Missing)?;
         }
         self.write(&header.key, header.version, link).await
+    }
+}
+
+impl Node {
+    fn cache_write(&self, key: &Key, version: Version, content: &Content) {
+        if self.cache.remove(key, |cached| cached < version)
+            && let Content::Object { attributes, metadata, body: Source::Inline(blocks) } = content
+        {
+            let (size_bytes, attributes) = (length(blocks), *attributes);
+            let object = Some(ObjectStat { size_bytes, attributes, damaged: false, position: 0 });
+            let (stat, window) =
+                (Stat { version, object }, Window { offset: 0, blocks: blocks.clone() });
+            self.cache.offer(key, &(0..size_bytes), stat, Some(metadata), &window);
+        }
     }
 }

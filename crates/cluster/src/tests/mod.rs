@@ -6,6 +6,7 @@
 mod admission;
 mod buckets;
 mod gets;
+mod hard_disks;
 mod listings;
 mod multipart;
 mod puts;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_disk::SimDisk;
+use cairn_disk::{Priority, SimDisk};
 use cairn_map::registry::{Position, Snapshot};
 use cairn_map::{Bucket, Change, ClusterId, DiskId, Map, NodeId};
-use cairn_store::{Event, Geometry, Handle, Label, Pending, Start, Stat, Version, Written};
+use cairn_store::{Event, Geometry, Handle, Label, Pending, Span, Start, Stat, Version, Written};
 use parking_lot::Mutex;
 
 use super::world::{Drive, Fate, HOP, Oblivion, World};
@@ -16,6 +16,7 @@ use crate::memory::Memory;
 use crate::{ByteRange, Config, Env, Error, Node, ObjectInfo, Read, Runtime, key};
 
 pub const WINDOW: usize = 4096;
+pub const SEEK: Duration = Duration::from_millis(40);
 
 /// Node `n` has disk `n`. One more node has none, so that every call it makes can be obstructed.
 pub struct Stage {
@@ -72,7 +73,8 @@ impl Stage {
                     node.report_damage(id, key);
                 }
             };
-            let device = Arc::new(Drive { disk, latency: Mutex::new(HOP) });
+            let device =
+                Arc::new(Drive { disk, latency: Mutex::new(HOP), timed_from: Default::default() });
             let opening =
                 Handle::start(device.clone(), start, Default::default(), world.random(), events);
             node.attach(id, opening.await.unwrap().0);
@@ -150,6 +152,24 @@ impl Stage {
 
     pub fn slow_disk(&self, disk: u32, latency: Duration) {
         *self.disks[disk as usize - 1].latency.lock() = latency;
+    }
+
+    /// Makes hard disks of the first three, which all hold `name`.
+    pub async fn seek(&self, name: &str) {
+        for disk in 1..=3 {
+            self.slow_disk(disk, SEEK);
+            self.disks[disk as usize - 1].timed_from.get_or_init(tokio::time::Instant::now);
+            while !self.store(disk).seeks() {
+                self.read_from(disk, name).await;
+            }
+        }
+    }
+
+    /// Has `disk` read `name`, with no node taking part.
+    pub async fn read_from(&self, disk: u32, name: &str) {
+        let reader = self.store(disk).open(key::object(&self.bucket, name).unwrap()).await;
+        let span = Span { range: 0..1, metadata: false, priority: Priority::Foreground };
+        reader.unwrap().unwrap().read(span).await.unwrap();
     }
 
     /// Gives `disk` more to write than its store takes at once, so that the next write has to wait.

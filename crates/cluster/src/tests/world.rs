@@ -1,7 +1,7 @@
 //! A node's environment, made of tokio's paused clock and things in memory.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -128,11 +128,17 @@ impl Service for World {
 pub struct Drive {
     pub disk: Arc<Mutex<SimDisk>>,
     pub latency: Mutex<Duration>,
+    /// From when it tells the time, by which a store can take it for a hard disk.
+    pub timed_from: OnceLock<tokio::time::Instant>,
 }
 
 impl Device for Drive {
     fn size_bytes(&self) -> u64 {
         self.disk.lock().size_bytes()
+    }
+
+    fn now(&self) -> Duration {
+        self.timed_from.get().map_or(Duration::ZERO, tokio::time::Instant::elapsed)
     }
 
     fn submit(&self, io: Io, sink: &Sink) {

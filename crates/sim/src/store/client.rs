@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cairn_disk::Priority;
 use cairn_model::store::{Value, Write};
 use cairn_store::{
-    Block, Error, Handle, Key, Observer, Reader, Span, Stat, Version, Written as Answer,
+    Block, Error, Handle, Key, Observer, Reader, Sight, Span, Stat, Version, Written as Answer,
 };
 use futures::channel::oneshot;
 use parking_lot::Mutex;
@@ -183,7 +183,9 @@ impl Client {
     /// Reads `range` of the object, in 256ths of its size, and its metadata.
     pub async fn get(self, key: Key, range: (u8, u8), pace: Pace) -> Checked {
         let since = self.promised(&key);
-        let reader = or_excuse!(self, self.store.open(key.clone()).await);
+        let sight =
+            if range.0.is_multiple_of(2) { Sight::Past { epoch: 0 } } else { Sight::Latest };
+        let reader = or_excuse!(self, self.store.open_with(key.clone(), sight).await);
         let seen = self.observe(&key, &since, reader.as_ref().map(Reader::stat))?;
         let (Some(reader), Value::Object(object)) = (reader, &seen.value) else { return Ok(()) };
         self.dawdle(pace).await;

@@ -47,6 +47,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "disk-failed",
         "entry-forgotten",
         "fetched_parts",
+        "occupied_disks",
         "old-disk",
         "proposal-relayed",
         "registry-rebuilt",

@@ -138,3 +138,23 @@ fn what_is_too_long_or_the_wrong_length_is_refused_and_leaves_nothing() {
     assert_eq!(disk.store.stats().used_bytes, 0);
     assert_eq!(disk.put("k".repeat(MAX_KEY_BYTES), 1, &body(0, 1)), Ok(Written::Applied));
 }
+
+#[test]
+fn on_a_hard_disk_a_reader_may_pass_writes_of_its_epoch_until_one_is_durable() {
+    let disk = real_sized();
+    disk.rig.seek();
+    disk.put("k", 1, &body(1, 100)).unwrap();
+    while !disk.store.seeks() {
+        disk.get("k").unwrap();
+    }
+    let glance = |epoch| disk.store.open_with(key("k"), Sight::Past { epoch }).now_or_never();
+    let [second, third] = [2, 3].map(|n| disk.store.put(header("k", n), blocks(&body(n, 100))));
+    let reader = glance(0).expect("it need not wait").unwrap().unwrap();
+    assert!(glance(1).is_none() && disk.store.stat(key("k")).now_or_never().is_none());
+
+    disk.wait(second).unwrap();
+    assert!(glance(0).unwrap().unwrap().unwrap().stat().version >= version(2));
+    disk.wait(third).unwrap();
+    assert_eq!(disk.read(&reader), Ok(body(1, 100)));
+    disk.audit();
+}

@@ -18,14 +18,14 @@ use rustc_hash::FxHashMap;
 
 use super::gauge::{Gauge, transfer_time};
 
-/// Half of what a put may take. The rest is for the run in the way, and for the commit itself.
-const TURN_INTERVAL: Duration = Duration::from_millis(50);
+/// Two thirds of what a put may take. The rest is for the run in the way, and the commit itself.
+const TURN_INTERVAL: Duration = Duration::from_millis(65);
 /// A turn comes this much sooner if no large get, which has a client too, would pay for it.
 const HOUSEKEEPING_MARGIN: Duration = Duration::from_millis(10);
 /// Long bodies and copies wait while this much is queued for the next turn.
-const TURN_BYTES: u64 = 1536 << 10;
+const TURN_BYTES: u64 = 2560 << 10;
 /// A longer run would hold up a first byte for more than three seeks' time.
-const RUN_BYTES: u64 = 3328 << 10;
+const RUN_BYTES: u64 = 2700 << 10;
 /// Lazy writes let background reads pass until there are this many bytes of them.
 const GATHER_BYTES: u64 = 2 << 20;
 /// Reading through a gap this short is quicker than seeking over it.
@@ -53,10 +53,10 @@ enum Class {
 
 /// For how long each class may be passed over, so that none starves.
 const PATIENCE: [(Class, Duration); 4] = [
-    (Class::Commit, Duration::from_millis(30)),
+    (Class::Commit, Duration::from_millis(10)),
     (Class::Lazy, Duration::from_millis(250)),
     (Class::Background, Duration::from_millis(250)),
-    (Class::Bulk, Duration::from_millis(100)),
+    (Class::Bulk, Duration::from_millis(300)),
 ];
 
 impl Class {
@@ -106,6 +106,8 @@ pub struct Elevator {
     leaving: VecDeque<Io>,
     /// Reads that went as one, under the id of the first, with the offset of the whole.
     merged: FxHashMap<IoId, (u64, Vec<Waiting>)>,
+    /// Where the last request that was submitted ends.
+    head: u64,
     /// When the present turn began, if there is one.
     turn: Option<Duration>,
     next_turn_at: Duration,
@@ -133,7 +135,11 @@ impl Elevator {
         }
         let io = self.leaving.pop_front()?;
         if !matches!(io.command, Command::Yield) {
-            self.gauge.submitted(self.now);
+            let span = io.command.span();
+            let follows = span.as_ref().is_some_and(|span| span.start == self.head);
+            self.head = span.as_ref().map_or(self.head, |span| span.end);
+            let bytes = span.map_or(0, |span| span.end - span.start);
+            self.gauge.submitted(self.gauge.price(usize::from(!follows), bytes), self.now);
         }
         Some(io)
     }
@@ -177,6 +183,24 @@ impl Elevator {
         }
         self.turn_awaited = !granted;
         granted
+    }
+
+    /// What a first read would wait for: the run under way, other first reads, and a commit that
+    /// falls due meanwhile. The rest of a `long` object also takes turns with that of others.
+    pub fn read_wait(&self, long: bool) -> Duration {
+        if !self.seeks() {
+            return Duration::ZERO;
+        }
+        let [first, commit, bulk] =
+            [Class::First, Class::Commit, Class::Bulk].map(|c| self.queue(c));
+        let mut wait =
+            self.gauge.remaining(self.now) + self.gauge.price(first.waiting.len(), first.bytes);
+        if self.turn.is_some() {
+            wait += self.gauge.price(1 + usize::from(commit.bytes > 0), commit.bytes);
+        } else if self.turn_awaited && self.now + wait >= self.next_turn_at {
+            wait += self.gauge.price(2, commit.bytes);
+        }
+        wait + transfer_time(if long { bulk.bytes / 2 } else { 0 })
     }
 
     pub fn is_turn_full(&self) -> bool {

@@ -19,7 +19,6 @@ pub fn transfer_time(bytes: u64) -> Duration {
     Duration::from_micros(bytes / BYTES_PER_MICROSECOND)
 }
 
-#[derive(Default)]
 pub struct Gauge {
     in_flight: usize,
     /// When the device last completed something, or was woken from idleness.
@@ -27,6 +26,25 @@ pub struct Gauge {
     /// A bit for each recent read, set if it was slow.
     history: u16,
     seeks: bool,
+    /// What slow reads have lately taken beyond their transfer.
+    seek_time: Duration,
+    /// What the requests in flight should take in all, from `working_since` on.
+    due_in: Duration,
+}
+
+impl Default for Gauge {
+    /// Undecided, so that a hard disk shows itself in four reads rather than under a long queue.
+    fn default() -> Self {
+        let (in_flight, working_since, seeks, due_in) = Default::default();
+        Self {
+            in_flight,
+            working_since,
+            history: 0x00ff,
+            seeks,
+            seek_time: 4 * SHORTEST_SEEK,
+            due_in,
+        }
+    }
 }
 
 impl Gauge {
@@ -38,10 +56,21 @@ impl Gauge {
         self.in_flight == 0
     }
 
-    pub fn submitted(&mut self, now: Duration) {
+    /// What so many seeks or flushes, and so many bytes, should take.
+    pub fn price(&self, seeks: usize, bytes: u64) -> Duration {
+        self.seek_time * seeks as u32 + transfer_time(bytes)
+    }
+
+    /// How much longer the requests in flight should take. If they are overdue, as long again.
+    pub fn remaining(&self, now: Duration) -> Duration {
+        if self.is_idle() { Duration::ZERO } else { now.abs_diff(self.working_since + self.due_in) }
+    }
+
+    pub fn submitted(&mut self, price: Duration, now: Duration) {
         if self.is_idle() {
-            self.working_since = now;
+            (self.working_since, self.due_in) = (now, Duration::ZERO);
         }
+        self.due_in += price;
         self.in_flight += 1;
     }
 
@@ -49,8 +78,13 @@ impl Gauge {
     pub fn completed(&mut self, read_bytes: u64, now: Duration) {
         self.in_flight -= 1;
         let took = now.saturating_sub(std::mem::replace(&mut self.working_since, now));
+        self.due_in = self.due_in.saturating_sub(took);
         if read_bytes > 0 {
             let slow = took > SHORTEST_SEEK + transfer_time(read_bytes) / 2;
+            if slow {
+                let seek_time = took.saturating_sub(transfer_time(read_bytes));
+                self.seek_time = (self.seek_time * 7 + seek_time) / 8;
+            }
             self.history = self.history << 1 | u16::from(slow);
             let needed = if self.seeks { SLOW_TO_STOP + 1 } else { SLOW_TO_BEGIN };
             self.seeks = self.history.count_ones() >= needed;

@@ -92,6 +92,14 @@ impl Holds {
         self.snapshots.entry(id).or_insert_with(new).readers += 1;
     }
 
+    /// Gives `reader`, unless it has gone, what `other` has open.
+    pub fn join(&mut self, reader: HoldId, other: HoldId) {
+        let id = self.readers[&other].expect("it has something open");
+        let Some(slot) = self.readers.get_mut(&reader) else { return };
+        *slot = Some(id);
+        self.snapshots.get_mut(&id).expect("a snapshot outlives its readers").readers += 1;
+    }
+
     /// Follows a change to the index. Readers follow their object when it is moved or found
     /// damaged. When it is replaced, even by a mended copy, they keep the chunks that they have.
     pub fn entry_changed(&mut self, key: &[u8], new: Option<&Entry>, medium: &mut Medium) {

@@ -15,6 +15,7 @@ mod operation;
 mod picture;
 mod read;
 mod reclaim;
+mod replaced;
 mod scrub;
 mod space;
 mod survey;
@@ -37,6 +38,7 @@ pub use self::operation::{Answer, Outcome};
 use self::operation::{Operation, Queues};
 use self::read::ObjectRead;
 use self::reclaim::Reclaim;
+use self::replaced::Replacements;
 use self::scrub::Scrub;
 use self::sweep::Purpose;
 use self::walks::{WalkId, Walks};
@@ -91,6 +93,7 @@ pub struct Store {
     index: Index,
     index_stream: IndexStream,
     holds: Holds,
+    replacements: Replacements,
     queues: Queues,
     walks: Walks,
     checkpoints: Checkpoints,
@@ -130,6 +133,7 @@ impl Store {
             index: Index::new(runs, memtable, tally, config.index_cache_bytes),
             index_stream: recovered.index_stream,
             holds: Holds::default(),
+            replacements: Replacements::new(),
             queues: Queues::default(),
             walks: Walks::default(),
             checkpoints: Checkpoints::new(&opened, recovered.generation, settled),
@@ -156,6 +160,10 @@ impl Store {
     /// Tells it the device's time, by which it orders the requests to a hard disk.
     pub fn set_time(&mut self, now: Duration) {
         self.medium.scheduler.set_time(now);
+    }
+
+    pub fn seeks(&self) -> bool {
+        self.medium.scheduler.seeks()
     }
 
     /// Marks the passing of about a second.
@@ -213,6 +221,7 @@ impl Store {
     fn advance(&mut self) {
         loop {
             self.log.settle(&self.medium);
+            self.release_replaced();
             while let Some(notice) = self.medium.scheduler.poll_notice() {
                 self.handle_notice(notice);
             }

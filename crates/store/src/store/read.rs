@@ -1,6 +1,7 @@
 //! Gets and scans. Nothing is shown before it is durable, and no byte before it is verified.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -9,10 +10,10 @@ use super::space::Need;
 use super::{HoldId, Outcome, Output, Phase, Reading, Store};
 use crate::chunk::{Chunk, Sectors, Slot};
 use crate::entry::Entry;
-use crate::index::{Layers, Stop};
+use crate::index::{Found, Layers, Stop};
 use crate::probe::ATTEMPTS;
 use crate::scheduler::Dependency;
-use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, Span, Stat, Version};
+use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, Sight, Span, Stat, Version};
 
 /// The most that one read brings, not counting checksums.
 const READ_BYTES: u32 = 1 << 20;
@@ -42,9 +43,12 @@ struct Part {
 }
 
 impl Store {
-    pub fn stat(&mut self, key: Key) -> Outcome<Option<Stat>> {
+    pub fn stat(&mut self, key: Key, sight: Sight) -> Outcome<Option<Stat>> {
         self.request(Kind::Read, move |store, pocket| {
             let found = store.index.get(&key, pocket)?;
+            if let Some((_, stat)) = store.look_past(&key, &found, sight) {
+                return Ok((Some(stat), Dependency::NONE));
+            }
             let stat = found.entry.map(|entry| entry.stat(&store.medium.geometry));
             store.medium.scheduler.hurry(found.dependency);
             Ok(store.show(stat, found.dependency))
@@ -52,10 +56,14 @@ impl Store {
     }
 
     /// A new reader, and what it has to read.
-    pub fn open(&mut self, key: Key) -> (HoldId, Outcome<Option<Stat>>) {
+    pub fn open(&mut self, key: Key, sight: Sight) -> (HoldId, Outcome<Option<Stat>>) {
         let reader = self.holds.new_reader();
         let outcome = self.request(Kind::Read, move |store, pocket| {
             let found = store.index.get(&key, pocket)?;
+            if let Some((keeper, stat)) = store.look_past(&key, &found, sight) {
+                store.holds.join(reader, keeper);
+                return Ok((Some(stat), Dependency::NONE));
+            }
             let stat = found.entry.as_ref().map(|entry| entry.stat(&store.medium.geometry));
             if let Some(entry) = found.entry {
                 store.holds.open(reader, &key, entry);
@@ -118,6 +126,21 @@ impl Store {
             self.advance();
         }
         outcome
+    }
+
+    /// What may be shown at once instead of what was `found`, which would have to be waited for.
+    fn look_past(&self, key: &Key, found: &Found, sight: Sight) -> Option<(HoldId, Stat)> {
+        match sight {
+            Sight::Past { epoch } if !self.medium.scheduler.is_durable(found.dependency) => {
+                self.replaced(key, epoch)
+            }
+            _ => None,
+        }
+    }
+
+    /// About how long a get of `bytes` would wait for the disk. Only one that seeks keeps a queue.
+    pub fn read_wait(&self, bytes: u64) -> Duration {
+        self.medium.scheduler.read_wait(bytes > READ_BYTES.into())
     }
 
     fn show<T>(&self, answer: T, after: Dependency) -> (T, Dependency) {

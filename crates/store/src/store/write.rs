@@ -199,12 +199,13 @@ impl Store {
 
     fn write<T>(
         &mut self,
-        key: &[u8],
+        key: &Key,
         found: &Found,
         new: Option<Entry>,
         answer: T,
     ) -> (T, Dependency) {
-        let logged = self.update(key, found.entry.as_ref(), new.as_ref());
+        let update = |store: &mut Self| store.update(key, found.entry.as_ref(), new.as_ref());
+        let logged = self.replace(key, found, new.as_ref().map(|new| new.version), update);
         self.acknowledge(answer, logged)
     }
 

@@ -1,0 +1,59 @@
+//! Gets on disks that do one thing at a time.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::sleep;
+
+use super::stage::{SEEK, Stage, body, timed};
+use crate::Config;
+
+const CACHE_BYTES: u64 = 1 << 20;
+
+async fn hard_disks(cache_bytes: u64) -> Stage {
+    let stage = Stage::with(3, vec![[1, 2, 3]], Config { cache_bytes, ..Stage::config() }).await;
+    stage.put("k", &body(1, 100)).await.unwrap();
+    stage.seek("k").await;
+    stage
+}
+
+/// The disks that a get of "k" read from, if the `busy` ones had reads of their own.
+async fn sources(stage: &Stage, busy: &[u32]) -> Vec<u32> {
+    stage.calls("").await;
+    let reads = join_all(busy.iter().map(|&disk| stage.read_from(disk, "k")));
+    assert_eq!(join(reads, stage.get("k")).await.1, Ok(body(1, 100)));
+    let calls = stage.calls("Open").await.into_iter();
+    calls.filter(|&(_, bytes)| bytes > 0).map(|(disk, _)| disk).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_reads_from_whichever_disk_is_free_or_soonest_will_be() {
+    let stage = hard_disks(0).await;
+    // Until their usual speed is known, every read is hedged.
+    for _ in 0..20 {
+        for busy in [[1, 2], [1, 3], [2, 3]] {
+            sources(&stage, &busy).await;
+        }
+    }
+    for (busy, best) in [([1, 2], 3), ([1, 3], 2), ([2, 3], 1)] {
+        assert_eq!(sources(&stage, &busy).await, [best]);
+        assert_eq!(sources(&stage, &[&busy[..], &busy, &[best]].concat()).await, [best]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cached_key_is_read_without_waiting_for_its_overwrite_to_be_flushed() {
+    let stage = hard_disks(CACHE_BYTES).await;
+    stage.get("k").await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let get_meanwhile = async {
+        sleep(SEEK / 2).await;
+        timed(stage.get("k")).await
+    };
+    let new = body(2, 100);
+    let (put, (old, took)) = join(stage.put("k", &new), get_meanwhile).await;
+    assert!(put.is_ok() && old == Ok(body(1, 100)) && took < SEEK / 2, "{took:?}");
+
+    let (got, took) = timed(stage.get("k")).await;
+    assert!(got == Ok(new) && took < SEEK / 2, "{took:?}");
+}
