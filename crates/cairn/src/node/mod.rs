@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use cairn_map::registry;
 use cairn_cluster::{Call, Env, Host, Setup};
 use cairn_net::{Client, Message, Timing};
 use cairn_s3::{Limits, Listener};
@@ -215,7 +216,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
 async fn listen_to_peers(host: Arc<Host>) {
     loop {
         tokio::time::sleep(ASK_PEERS_EVERY).await;
-        if host.registry_problem().is_some() {
+        if let Some(registry::Error::Unavailable(_)) = host.registry_problem() {
             host.node().ask_a_peer().await;
         }
     }
