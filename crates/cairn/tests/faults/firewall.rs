@@ -60,7 +60,12 @@ pub fn cut_off(node: usize) {
 
 /// Cuts this node off, and heals all else.
 pub fn cut_off_instead(node: usize) {
-    apply(&format!("{CLEAR}; {}", both_ways(Party::Node(node), Party::Everybody)));
+    cut_instead(Party::Node(node), Party::Everybody);
+}
+
+/// Cuts these two apart, and heals all else.
+pub fn cut_instead(one: Party, other: Party) {
+    apply(&format!("{CLEAR}; {}", both_ways(one, other)));
 }
 
 pub fn heal() {

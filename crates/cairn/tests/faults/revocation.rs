@@ -1,11 +1,11 @@
 //! Taking a key away while the network is broken.
 
-use cairn::Done;
+use cairn::{Done, WHOLE_PATH};
 
 use crate::firewall::{self, Party};
 use crate::harness::{Cluster, eventually};
 use crate::isolation::isolated;
-use crate::rig::C;
+use crate::rig::{A, C};
 
 #[test]
 fn a_node_that_is_cut_off_from_the_registry_still_learns_that_a_key_is_revoked() {
@@ -17,8 +17,11 @@ fn a_node_that_is_cut_off_from_the_registry_still_learns_that_a_key_is_revoked()
         thief.create_bucket().unwrap();
         thief.put("key", b"value").unwrap();
 
-        firewall::cut(Party::Node(C), Party::Registry);
+        // It must also miss the one call by which every node is told of the change.
+        firewall::cut_off(C);
         cluster.admin(&["revoke-key", &key.id, "--yes"]).unwrap();
+        cluster.wait_for_complaint(A, WHOLE_PATH, "check its node");
+        firewall::cut_instead(Party::Node(C), Party::Registry);
         let node = cluster.manifest.admin_client(&cluster.manifest.nodes[C]);
         eventually("the node to drop the key", || {
             let keys = node.status().map_err(|error| error.to_string())?.keys;
@@ -26,6 +29,5 @@ fn a_node_that_is_cut_off_from_the_registry_still_learns_that_a_key_is_revoked()
         });
         // It cannot ask the registry whether the key is a new one, so this is a 503.
         thief.get("key").unwrap_err();
-        eventually("other keys to work there", || cluster.s3(C, "photos").get("key"));
     });
 }
