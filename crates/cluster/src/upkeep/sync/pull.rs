@@ -240,7 +240,8 @@ impl Pull<'_> {
 
     /// Counts the copies under way too, or all of them would be let into the same last room.
     fn claim_room(&self, size_bytes: u64) -> Result<Share, Refusal> {
-        let (claim, stats) = (self.disk.arriving.take(size_bytes), self.disk.replica.store.stats());
+        let stats = self.disk.replica.store.stats();
+        let claim = self.disk.arriving.take(size_bytes.min(stats.capacity_bytes));
         let room_bytes = stats.capacity_bytes - stats.capacity_bytes / RESERVE_SHARE;
         let fits = stats.used_bytes + self.disk.arriving.used() <= room_bytes;
         claim.filter(|_| fits).ok_or(Refusal::Full)
