@@ -212,7 +212,8 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
 }
 
 /// Most changes to the map reach a node that is cut off from the registry, because replicas refuse
-/// its requests until they have. A revoked key stops no request, so the node has to ask.
+/// its requests until they have. A revoked key stops no request, and its ratification calls each
+/// node only once, so the node has to ask.
 async fn listen_to_peers(host: Arc<Host>) {
     loop {
         tokio::time::sleep(ASK_PEERS_EVERY).await;
