@@ -13,8 +13,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_map::registry;
 use cairn_cluster::{Call, Env, Host, Setup};
+use cairn_map::registry;
 use cairn_net::{Client, Message, Timing};
 use cairn_s3::{Limits, Listener};
 use futures::FutureExt;
