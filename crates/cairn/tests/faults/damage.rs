@@ -1,5 +1,6 @@
 //! Disks come back rolled back, empty or rotten.
 
+use std::path::Path;
 use std::time::Duration;
 
 use cairn::WHOLE_PATH;
@@ -85,6 +86,32 @@ fn a_disk_that_lacks_only_its_last_few_writes_is_known_to_be_old() {
         rig.cluster.wait_for_complaint(C, WHOLE_PATH, "away too long");
         rig.attempt(C, Probe::Get, FEW);
     });
+}
+
+/// Nothing tells a running node that its file has changed. It serves on, and is later restarted.
+fn damage_under_a_running_node(damage: impl Fn(&Path)) {
+    let mut rig = Rig::start(&[]);
+    rig.disks(A).iter().for_each(|disk| disks::take_image(disk));
+    write_without_c(&rig);
+    rig.disks(A).iter().for_each(|disk| damage(disk));
+    firewall::cut_off_instead(B);
+    for _before_and_after_a_restart in 0..2 {
+        rig.attempt(A, Probe::Get, FEW);
+        rig.attempt(C, Probe::Get, FEW);
+        rig.kill(&[A]);
+        rig.start_nodes(&[A]);
+    }
+    rig.finish();
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_under_a_running_node_gives_no_old_value() {
+    isolated(|| damage_under_a_running_node(disks::roll_back_in_place));
+}
+
+#[test]
+fn a_disk_that_is_cut_short_under_a_running_node_gives_no_false_404() {
+    isolated(|| damage_under_a_running_node(disks::truncate));
 }
 
 fn roll_back_a(rig: &Rig) {

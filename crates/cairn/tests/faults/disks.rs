@@ -48,6 +48,16 @@ pub fn roll_back(disk: &Path) {
     copy(&image_of(disk), disk);
 }
 
+/// The same, but into the very file that a node may have open.
+pub fn roll_back_in_place(disk: &Path) {
+    let mut file = File::options().write(true).open(disk).unwrap();
+    std::io::copy(&mut File::open(image_of(disk)).unwrap(), &mut file).unwrap();
+}
+
+pub fn truncate(disk: &Path) {
+    File::create(disk).unwrap();
+}
+
 pub fn wipe(disk: &Path) {
     std::fs::remove_file(disk).unwrap();
 }

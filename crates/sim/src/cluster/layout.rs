@@ -47,6 +47,8 @@ pub struct Layout {
     pub store: cairn_store::Config,
     /// Of the bucket that clients use.
     pub grouping_depth: u8,
+    /// Whether the run begins as the nodes first start, and not once the cluster is whole.
+    pub from_birth: bool,
     /// A rule of the protocol to leave out.
     pub omit: Option<Rule>,
 }
@@ -94,6 +96,7 @@ impl Layout {
             },
             store: cairn_store::Config::default(),
             grouping_depth: 0,
+            from_birth: false,
             omit: None,
         }
     }

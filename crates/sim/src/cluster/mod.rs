@@ -64,7 +64,7 @@ fn weather(
 ) -> Result<Passed, Violation> {
     script(
         run,
-        move || Layout { omit, ..Layout::draw() },
+        move || Layout { omit, from_birth: dice::chance(0.1), ..Layout::draw() },
         async |world| {
             let raging = Cell::new(true);
             let storm = async {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::Image;
-use cairn_map::Partition;
+use cairn_map::{Epoch, Partition};
 use futures::future::join_all;
 
 use super::machinery::executor;
@@ -38,8 +38,14 @@ pub(super) async fn rebuild_registry(world: &World) {
     if !registry.has_amnesia() {
         return;
     }
-    let (rebuild, restorations) =
-        (Operation::RebuildRegistry { without: Vec::new() }, registry.restorations());
+    // A node that never got a map cannot start. If none did, there is no cluster yet.
+    let unborn = world.machines().into_iter().filter(|machine| machine.archived() == Epoch(0));
+    let without: Vec<_> = unborn.map(|machine| machine.id).collect();
+    if without.len() == world.machines().len() {
+        registry.execute(world.founding.clone()).ok();
+        return;
+    }
+    let (rebuild, restorations) = (Operation::RebuildRegistry { without }, registry.restorations());
     let outcome = world.operate(world.any_machine().id, rebuild).await;
     let still_so = registry.has_amnesia() && restorations == registry.restorations();
     if still_so && outcome == Err(OperationError::RegistryIsSound.to_string()) {

@@ -37,12 +37,13 @@ pub struct World {
     /// Where faults have gone beyond what Cairn promises to survive.
     pub allowances: Allowances,
     machines: RefCell<Vec<Rc<Machine>>>,
+    pub(super) founding: Call,
     /// Each request in flight holds a clone.
     pub(super) requests: Rc<()>,
 }
 
 impl World {
-    /// Founds a cluster, starts its nodes and waits until it is whole.
+    /// Founds a cluster, starts its nodes and as a rule waits until it is whole.
     pub async fn found(layout: Layout) -> Result<Rc<Self>, Violation> {
         tracing::info!("{layout:?}");
         executor::set_scheduling(layout.scheduling);
@@ -52,7 +53,8 @@ impl World {
         let snapshot = Snapshot { position, map: map.encode() };
         let network = Network::new(layout.weather);
         let registry = SimRegistry::new(network.clone(), map);
-        registry.execute(Call::Found { replacing: None, snapshot }).expect("it is empty");
+        let founding = Call::Found { replacing: None, snapshot };
+        registry.execute(founding.clone()).expect("it is empty");
 
         let (history, allowances, machines, requests) = Default::default();
         let world = Rc::new(Self {
@@ -64,10 +66,13 @@ impl World {
             allowances,
             machines,
             requests,
+            founding,
         });
         (0..world.layout.nodes).for_each(|_| world.add_machine(world.layout.drives).start());
         executor::spawn(oracle::watch(world.clone()));
-        world.until_whole().await?;
+        if !world.layout.from_birth {
+            world.until_whole().await?;
+        }
         Ok(world)
     }
 
