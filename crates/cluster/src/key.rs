@@ -178,6 +178,11 @@ pub(crate) fn prefix(bucket: &Bucket, kind: Kind, name: &str) -> Result<Key, Err
     named(bucket, kind, name, &[])
 }
 
+/// Whether `key` holds what a client put, and can get.
+pub(crate) fn is_object(key: &[u8]) -> bool {
+    Parsed::of(key).is_some_and(|parsed| parsed.kind == Kind::Object)
+}
+
 /// The bucket of a key, or of the start of one.
 pub(crate) fn bucket_of(key: &[u8]) -> Option<BucketId> {
     Some(BucketId(u64::from_be_bytes(*key.first_chunk()?)))

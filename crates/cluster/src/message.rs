@@ -94,6 +94,8 @@ pub(crate) enum Op {
         lease: LeaseId,
         size_bytes: u64,
         offset: u64,
+        /// Gets will come to this member, so its cache may want the body.
+        home: bool,
         #[serde(skip)]
         blocks: Vec<Block>,
     },

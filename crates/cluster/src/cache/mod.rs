@@ -15,6 +15,7 @@ use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::shard::Shard;
+use crate::budget::{Budget, Share};
 use crate::message::{Contents, Window, length};
 
 /// After this many hits an entry is offered to coordinators too. Each copy costs cache that could
@@ -59,6 +60,9 @@ impl Entry {
 pub(crate) struct Cache {
     shards: Box<[RwLock<Shard>]>,
     window_bytes: u64,
+    /// For bodies that will be offered once they are committed.
+    staged: Budget,
+    longest_staged_bytes: u64,
 }
 
 impl Cache {
@@ -66,7 +70,8 @@ impl Cache {
         // An entry must fit well within its shard.
         let count = (capacity_bytes / (8 * window_bytes)).clamp(1, 64);
         let shards = (0..count).map(|_| RwLock::new(Shard::new(capacity_bytes / count))).collect();
-        Self { shards, window_bytes }
+        let staged = Budget::new(capacity_bytes / 8);
+        Self { shards, window_bytes, staged, longest_staged_bytes: capacity_bytes / 32 }
     }
 
     /// The entry, of whatever version, for the window in which `offset` lies.
@@ -99,23 +104,48 @@ impl Cache {
         metadata: Option<&Bytes>,
         window: &Window,
     ) {
-        self.count_use(key, range.start);
-        self.offer(key, range, stat, metadata, window);
+        let (slot, shard) = self.slot(key, range.start);
+        let mut shard = shard.write();
+        shard.count_miss(slot);
+        Self::keep(&mut shard, slot, key, stat, metadata, window);
     }
 
-    /// The same for bytes that nobody has asked for yet.
-    pub fn offer(
-        &self,
+    /// Memory for holding on to a body that is being streamed, unless it is too long to be offered.
+    pub fn stage(&self, size_bytes: u64) -> Option<Share> {
+        (size_bytes <= self.longest_staged_bytes).then(|| self.staged.take(size_bytes))?
+    }
+
+    /// Whether even a copy of what another node has cached is better than nothing.
+    pub fn has_room_to_spare(&self, key: &[u8]) -> bool {
+        self.slot(key, 0).1.read().has_room_to_spare()
+    }
+
+    /// Keeps a body that has just been put. New objects are the likeliest to be read, and the first
+    /// read would go to the disk. Until then it displaces only what is not being read either.
+    pub fn offer(&self, key: &[u8], stat: Stat, metadata: &Bytes, body: &[Block]) {
+        let mut rest = Window { offset: 0, blocks: body.to_vec() };
+        while !rest.blocks.is_empty() {
+            let mut window = rest;
+            rest = window.split_off(self.window_bytes);
+            if window.blocks.is_empty() {
+                return;
+            }
+            let (slot, shard) = self.slot(key, window.offset);
+            let metadata = (window.offset == 0).then_some(metadata);
+            Self::keep(&mut shard.write(), slot, key, stat, metadata, &window);
+        }
+    }
+
+    fn keep(
+        shard: &mut Shard,
+        slot: u64,
         key: &[u8],
-        range: &Range<u64>,
         stat: Stat,
         metadata: Option<&Bytes>,
         window: &Window,
     ) {
         let labels = key.len() + metadata.map_or(0, Bytes::len);
         let bytes = ENTRY_BYTES + labels as u64 + length(&window.blocks);
-        let (slot, shard) = self.slot(key, range.start);
-        let mut shard = shard.write();
         if shard.admit(slot, bytes) {
             let entry = Entry {
                 key: key.into(),

@@ -53,6 +53,10 @@ impl Shard {
         }
     }
 
+    pub fn has_room_to_spare(&self) -> bool {
+        self.used_bytes < self.capacity_bytes - self.capacity_bytes / 8
+    }
+
     pub fn count_miss(&mut self, slot: u64) {
         self.age();
         self.count_use(slot);
@@ -64,10 +68,10 @@ impl Shard {
             || self.victim().is_some_and(|(lesser, _)| lesser < worth)
     }
 
-    /// Makes room for an entry of `bytes` if it is worth it.
+    /// Makes room for an entry of `bytes` if it is worth it. Of two unused, the newer is.
     pub fn admit(&mut self, slot: u64, bytes: u64) -> bool {
         self.remove(slot);
-        let worth = self.worth(slot, bytes);
+        let worth = self.worth(slot, bytes).max(1);
         while self.used_bytes + bytes > self.capacity_bytes {
             match self.victim() {
                 Some((lesser, victim)) if lesser < worth && bytes <= self.capacity_bytes => {
@@ -159,6 +163,21 @@ mod tests {
         let cache = cache_of_thumbnails();
         (0..500).for_each(|nth| _ = read(&cache, &format!("video{nth}"), 512 * KIB));
         assert_eq!(read_thumbnails(&cache, "old"), 200);
+    }
+
+    #[test]
+    fn puts_displace_one_another_and_nothing_that_is_being_read() {
+        let cache = cache_of_thumbnails();
+        let stat = Stat { version: Version::default(), object: None };
+        let body = vec![Block::new(vec![0; 4 * KIB as usize].into())];
+        let mut kept = 0;
+        for name in (0..1000).map(|nth| format!("new{nth}")) {
+            cache.offer(name.as_bytes(), stat, &Default::default(), &body);
+            let (slot, shard) = cache.slot(name.as_bytes(), 0);
+            kept += usize::from(shard.read().get(slot).is_some());
+        }
+        assert!(kept > 100, "{kept}");
+        assert!(read_thumbnails(&cache, "old") >= 195);
     }
 
     #[test]

@@ -16,8 +16,8 @@ use crate::budget::Share;
 use crate::counters::Event;
 use crate::health::Cost;
 use crate::message::{LeaseId, Op, Refusal, length};
-use crate::route::{MAX_SEATS, Seat};
-use crate::{Error, Instant, Node};
+use crate::route::{MAX_SEATS, Seat, home_seat};
+use crate::{Error, Instant, Node, key};
 
 /// How many windows a member may lack before the client has to wait, if the node has the memory.
 const MOST_LEAD: usize = 3;
@@ -33,6 +33,8 @@ pub(super) struct Feed {
     calls: Calls,
     lease: LeaseId,
     size_bytes: u64,
+    /// Whom gets will ask, if this is an object.
+    home: Option<Seat>,
     /// Those that some member still lacks, each with its offset.
     windows: VecDeque<(u64, Vec<Block>)>,
     /// The memory for each of `windows` that the client has not had to wait for.
@@ -70,6 +72,7 @@ impl Feed {
             taken[seat] = Some(0);
         }
         Ok(Self {
+            home: key::is_object(key).then(|| home_seat(key)),
             calls: Calls::new(node, route),
             lease: LeaseId(node.env.runtime.random()),
             size_bytes,
@@ -190,8 +193,9 @@ impl Feed {
                 && !self.calls.owes(seat, Purpose::Append)
             {
                 let (lease, size_bytes) = (self.lease, self.size_bytes);
-                let append =
-                    Op::Append { lease, size_bytes, offset: *offset, blocks: blocks.clone() };
+                let home = self.home == Some(seat);
+                let (offset, blocks) = (*offset, blocks.clone());
+                let append = Op::Append { lease, size_bytes, offset, home, blocks };
                 self.calls.send(seat, Purpose::Append, append);
                 self.sent_at[seat] = self.calls.node.now();
             }

@@ -122,8 +122,8 @@ impl Visit<'_> {
             Op::Open { key, range, opener } => self.open(key, range, opener).await?,
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => self.read(lease, range).await?,
-            Op::Append { lease, size_bytes, offset, blocks } => {
-                self.append(lease, size_bytes, offset, blocks).await?
+            Op::Append { lease, size_bytes, offset, home, blocks } => {
+                self.append(lease, size_bytes, offset, home, blocks).await?
             }
             Op::Release { lease } => {
                 replica.readers.release(lease);

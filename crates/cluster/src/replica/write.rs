@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_map::Rule;
+use cairn_map::{DiskId, Rule};
 use cairn_store::{
     Block, Handle, Header, Key, ObjectStat, Pending, Stat, Upload, Version, Written,
 };
 use futures::StreamExt;
 
-use super::{Visit, Way, holds};
+use super::{Replica, Visit, Way, holds};
+use crate::budget::Share;
 use crate::counters::Event;
-use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, Window, length};
-use crate::route::Route;
+use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
+use crate::route::{Route, home_seat};
 use crate::{Node, key};
 
 /// How many missing parts of one link are fetched at once.
@@ -26,7 +27,11 @@ pub(super) struct Progress {
     /// `None` before the first append, and after one has failed.
     upload: Option<Upload>,
     received_bytes: u64,
+    /// The body so far, if it is to be offered to the cache.
+    kept: Option<Kept>,
 }
+
+type Kept = (Vec<Block>, Share);
 
 impl Visit<'_> {
     /// Appends make nothing visible, so they are not fenced and outlast changes of epoch.
@@ -35,6 +40,7 @@ impl Visit<'_> {
         lease: LeaseId,
         size_bytes: u64,
         offset: u64,
+        home: bool,
         blocks: Vec<Block>,
     ) -> Response {
         let (uploads, now) = (&self.replica.uploads, self.node.now());
@@ -53,10 +59,17 @@ impl Visit<'_> {
                 _ => return Err(Refusal::Missing),
             };
             let received_bytes = offset + length(&blocks);
+            let mut kept = progress.kept.take();
+            if offset == 0 && home {
+                kept = self.node.cache.stage(size_bytes).map(|share| (Vec::new(), share));
+            }
+            if let Some((body, _)) = &mut kept {
+                body.extend_from_slice(&blocks);
+            }
             if !blocks.is_empty() {
                 upload.append(blocks).await?;
             }
-            *progress = Progress { upload: Some(upload), received_bytes };
+            *progress = Progress { upload: Some(upload), received_bytes, kept };
             Ok(Reply::Done)
         };
         appended.await.inspect_err(|_| drop(uploads.release(lease)))
@@ -96,22 +109,29 @@ impl Visit<'_> {
         }
     }
 
-    /// Frees the room of what a write replaces. A key that was worth caching still is, and its new
-    /// value would otherwise cost a read just when many are waiting for it.
+    /// Frees the room of what a write replaces, and offers the new value to the cache.
     ///
     /// On a hard disk that waits for the flush, until which gets are answered with the old value.
     fn refresh_cache(&self, key: &Key, version: Version, content: &Content) {
-        let (node, store) = (self.node, &self.replica.store);
+        let (node, Replica { store, disk, .. }) = (self.node, &**self.replica);
+        let streamed = match content {
+            Content::Object { body: Source::Streamed(lease), .. } => self.take_kept(*lease),
+            _ => None,
+        };
         if !store.seeks() {
-            return node.cache_write(key, version, content);
+            return node.cache_write(*disk, key, version, content, streamed);
         }
-        let (node, store, key, content) =
-            (node.clone(), store.clone(), key.clone(), content.clone());
+        let (node, store, disk, key, content) =
+            (node.clone(), store.clone(), *disk, key.clone(), content.clone());
         self.node.spawn(async move {
             if store.flush().await.is_ok() {
-                node.cache_write(&key, version, &content);
+                node.cache_write(disk, &key, version, &content, streamed);
             }
         });
+    }
+
+    fn take_kept(&self, lease: LeaseId) -> Option<Kept> {
+        self.replica.uploads.renew(lease, self.node.now()).ok()?.try_lock().ok()?.kept.take()
     }
 
     pub(super) async fn received(&self, key: &[u8], version: Version) -> Response {
@@ -171,15 +191,33 @@ impl Visit<'_> {
 }
 
 impl Node {
-    fn cache_write(&self, key: &Key, version: Version, content: &Content) {
-        if self.cache.remove(key, |cached| cached < version)
-            && let Content::Object { attributes, metadata, body: Source::Inline(blocks) } = content
-        {
-            let (size_bytes, attributes) = (length(blocks), *attributes);
-            let object = Some(ObjectStat { size_bytes, attributes, damaged: false, position: 0 });
-            let (stat, window) =
-                (Stat { version, object }, Window { offset: 0, blocks: blocks.clone() });
-            self.cache.offer(key, &(0..size_bytes), stat, Some(metadata), &window);
-        }
+    /// Offers a value where it will be looked for: here if the old one was, or if `disk` is the
+    /// key's home. A short one that costs nobody its room spares gets through this node a transfer.
+    fn cache_write(
+        &self,
+        disk: DiskId,
+        key: &Key,
+        version: Version,
+        content: &Content,
+        streamed: Option<Kept>,
+    ) {
+        let was_cached = self.cache.remove(key, |cached| cached < version);
+        let Content::Object { attributes, metadata, body } = content else { return };
+        let is_wanted = |blocks: &[Block]| {
+            (blocks.len() == 1 && self.cache.has_room_to_spare(key))
+                || self.route(key).is_ok_and(|route| route.seat_of(disk) == Some(home_seat(key)))
+        };
+        let blocks = match (body, &streamed) {
+            (Source::Inline(blocks), _)
+                if was_cached || key::is_object(key) && is_wanted(blocks) =>
+            {
+                blocks
+            }
+            (_, Some((blocks, _))) => blocks,
+            _ => return,
+        };
+        let (size_bytes, attributes) = (length(blocks), *attributes);
+        let object = Some(ObjectStat { size_bytes, attributes, damaged: false, position: 0 });
+        self.cache.offer(key, Stat { version, object }, metadata, blocks);
     }
 }

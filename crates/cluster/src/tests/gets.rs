@@ -263,6 +263,22 @@ async fn the_value_before_a_lost_one_can_be_had_as_possibly_stale_until_the_key_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_object_is_cached_by_all_if_short_by_one_if_longer_and_by_none_if_long() {
+    let config = Config { cache_bytes: 32 * 8 * WINDOW as u64, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    let reads = || (1..=3).map(|disk| stage.store(disk).stats().io.reads).sum::<u64>();
+    let cached = || stage.nodes.iter().filter(|node| node.cache.used_bytes() > 0).count();
+    for size in [1, WINDOW, 3 * WINDOW + 7, 8 * WINDOW, 8 * WINDOW + 1] {
+        let (bytes, fits) = (body(size as u64, size), size <= 8 * WINDOW);
+        stage.put("k", &bytes).await.unwrap();
+        let before = reads();
+        assert_eq!(cached(), if size <= WINDOW { 3 } else { usize::from(fits) });
+        assert_eq!(stage.get("k").await, Ok(bytes));
+        assert_eq!(reads() == before, fits);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hot_key_is_served_by_its_coordinator_and_still_checked() {
     let config = Config { cache_bytes: 1 << 20, ..Stage::config() };
     let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
@@ -272,7 +288,7 @@ async fn a_hot_key_is_served_by_its_coordinator_and_still_checked() {
     for _ in 0..300 {
         stage.get("k").await.unwrap();
     }
-    assert_eq!(reads() - before, 1);
+    assert_eq!(reads(), before);
     stage.calls("").await;
     for _ in 0..30 {
         assert_eq!(stage.get("k").await, Ok(body(1, 1000)));

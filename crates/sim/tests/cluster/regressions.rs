@@ -105,7 +105,7 @@ fn size_of(read: Result<Option<Value>, Error>) -> Result<Option<u64>, Error> {
 
 #[test]
 fn a_failed_put_that_rots_while_the_other_members_are_stopped_does_not_cost_the_value_before() {
-    holds(async |stage| {
+    holds_uncached(async |stage| {
         strand_a_put(&stage).await;
         for node in [B, C] {
             stage.machine(node).stop().await;
@@ -122,7 +122,7 @@ fn a_failed_put_that_rots_while_the_other_members_are_stopped_does_not_cost_the_
 /// No member can tell this from the next scene, where the value before would be a wrong answer.
 #[test]
 fn a_failed_put_that_rots_while_the_other_members_have_crashed_leaves_the_value_before_salvaged() {
-    holds(async |stage| {
+    holds_uncached(async |stage| {
         strand_a_put(&stage).await;
         [B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
         rot_at_a(&stage).await;
@@ -135,9 +135,22 @@ fn a_failed_put_that_rots_while_the_other_members_have_crashed_leaves_the_value_
 }
 
 #[test]
+fn a_failed_put_that_rots_is_saved_if_a_cache_still_has_it() {
+    holds(async |stage| {
+        strand_a_put(&stage).await;
+        [B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        rot_at_a(&stage).await;
+        start_and_sync_b_and_c(&stage).await?;
+        let _cut = stage.cut(READER, [A]);
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(200)));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_put_that_one_member_silently_loses_and_rots_at_the_other_is_not_taken_for_one_that_failed() {
     for third_is_behind in [true, false] {
-        holds(async move |stage| {
+        holds_uncached(async move |stage| {
             stage.allowances.become_reckless();
             stage.let_reports_pass().await;
             let reports = stage.hold(B, [REGISTRY], "Report");

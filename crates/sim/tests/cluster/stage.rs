@@ -39,13 +39,18 @@ pub fn campaign(seeds: u64) -> Campaign {
 
 /// Plays `scene` on many seeds. No promise may be broken, and the cluster must heal after it.
 pub fn holds(scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) -> Counters {
-    play(None, scene).expect_no_violation()
+    play(|_| (), scene).expect_no_violation()
+}
+
+/// For a scene in which the last copy rots. One that is still in a cache would save the day.
+pub fn holds_uncached(scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) -> Counters {
+    play(|layout| layout.config.cache_bytes = 0, scene).expect_no_violation()
 }
 
 /// Like [`holds`], and shows that the scene is the dangerous one: without `rule` it goes wrong.
 pub fn holds_thanks_to(rule: Rule, scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) {
     holds(scene);
-    expect_broken_promise(rule, &play(Some(rule), scene));
+    expect_broken_promise(rule, &play(move |layout| layout.omit = Some(rule), scene));
 }
 
 /// A cluster that is merely stuck does not count, as that may be the script's own doing.
@@ -61,11 +66,12 @@ pub fn breaks_a_promise(violation: &Violation) -> bool {
 }
 
 fn play(
-    omit: Option<Rule>,
+    adjust: impl Fn(&mut Layout) + Copy + Sync + 'static,
     scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static,
 ) -> Summary {
     let layout = move || {
-        let mut layout = Layout { omit, ..Layout::plain(3) };
+        let mut layout = Layout::plain(3);
+        adjust(&mut layout);
         // A request that a script holds back must still be there when it is let go.
         layout.config.quorum_timeout = ms(20_000);
         layout

@@ -4,15 +4,20 @@
 //! so however much it is given, a read that needs a seek completes milliseconds after whatever
 //! completed before it. Writes are no evidence, as a cache hides their seeks.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// No hard disk seeks this fast, and no flash leaves such pauses while it has work.
 const SHORTEST_SEEK: Duration = Duration::from_millis(2);
 /// About what a hard disk manages, in the middle of its platters.
 const BYTES_PER_MICROSECOND: u64 = 200;
-/// Of the last 16 reads, so many must be slow to begin ordering requests, and so few to stop.
-const SLOW_TO_BEGIN: u32 = 12;
-const SLOW_TO_STOP: u32 = 6;
+/// A slow read counts one towards seeking, and a quick one so much against.
+const QUICK_WEIGHT: i32 = 2;
+/// Requests are ordered once the count is this high, and until it is back at zero.
+const COUNT_TO_BEGIN: i32 = 12;
+/// Flash has slow spells, while it collects garbage or serves others, and one run at a time would
+/// prolong them. So it has a long credit, and a hard disk a short one.
+const COUNTS: RangeInclusive<i32> = -256..=20;
 
 /// How long a hard disk takes over `bytes`, once its head is there.
 pub fn transfer_time(bytes: u64) -> Duration {
@@ -23,8 +28,8 @@ pub struct Gauge {
     in_flight: usize,
     /// When the device last completed something, or was woken from idleness.
     working_since: Duration,
-    /// A bit for each recent read, set if it was slow.
-    history: u16,
+    /// The evidence that it seeks.
+    count: i32,
     seeks: bool,
     /// What slow reads have lately taken beyond their transfer.
     seek_time: Duration,
@@ -39,7 +44,7 @@ impl Default for Gauge {
         Self {
             in_flight,
             working_since,
-            history: 0x00ff,
+            count: COUNT_TO_BEGIN - 4,
             seeks,
             seek_time: 4 * SHORTEST_SEEK,
             due_in,
@@ -80,14 +85,15 @@ impl Gauge {
         let took = now.saturating_sub(std::mem::replace(&mut self.working_since, now));
         self.due_in = self.due_in.saturating_sub(took);
         if read_bytes > 0 {
+            // In between lie long reads that needed no seek, which say nothing.
             let slow = took > SHORTEST_SEEK + transfer_time(read_bytes) / 2;
             if slow {
                 let seek_time = took.saturating_sub(transfer_time(read_bytes));
                 self.seek_time = (self.seek_time * 7 + seek_time) / 8;
             }
-            self.history = self.history << 1 | u16::from(slow);
-            let needed = if self.seeks { SLOW_TO_STOP + 1 } else { SLOW_TO_BEGIN };
-            self.seeks = self.history.count_ones() >= needed;
+            let evidence = if took < SHORTEST_SEEK { -QUICK_WEIGHT } else { i32::from(slow) };
+            self.count = (self.count + evidence).clamp(*COUNTS.start(), *COUNTS.end());
+            self.seeks = self.count >= if self.seeks { 1 } else { COUNT_TO_BEGIN };
         }
     }
 }

@@ -19,6 +19,8 @@ use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, Sight, Span, Stat, V
 const READ_BYTES: u32 = 1 << 20;
 /// Reading through a gap this short is cheaper than a second read.
 const GAP_BYTES: u32 = 768 << 10;
+/// On flash a second read costs little. This much lets one go on from a batch to the next.
+const FLASH_GAP_BYTES: u32 = 32 << 10;
 /// The most entries that one page goes through.
 const PAGE_ENTRIES: usize = 4096;
 
@@ -161,7 +163,8 @@ impl Store {
         {
             read.piece.metadata = Some(Bytes::copy_from_slice(metadata));
         }
-        read.parts = plan(entry.chunks(), &read.span, &self.medium.geometry);
+        let gap_bytes = if self.medium.scheduler.seeks() { GAP_BYTES } else { FLASH_GAP_BYTES };
+        read.parts = plan(entry.chunks(), &read.span, gap_bytes, &self.medium.geometry);
         if read.failures > 0 {
             // The bad sector may lie between the blocks, and be no concern of this object.
             read.parts.truncate(1);
@@ -257,10 +260,10 @@ impl Drop for Condolence {
 }
 
 /// The blocks that the next disk read for `span` should cover, in the order that they lie in.
-fn plan(chunks: &[Chunk], span: &Span, geometry: &Geometry) -> Vec<Part> {
+fn plan(chunks: &[Chunk], span: &Span, gap_bytes: u32, geometry: &Geometry) -> Vec<Part> {
     let follows = |parts: &[Part], next: &Slot| {
         parts.last().is_none_or(|last| {
-            (last.slot.end()..last.slot.end().plus(GAP_BYTES)).contains(&next.place)
+            (last.slot.end()..last.slot.end().plus(gap_bytes)).contains(&next.place)
         })
     };
     let mut parts: Vec<Part> = Vec::new();

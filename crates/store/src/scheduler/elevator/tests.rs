@@ -69,6 +69,18 @@ fn a_device_that_is_slow_but_parallel_is_given_everything_at_once() {
 }
 
 #[test]
+fn a_slow_spell_does_not_make_flash_a_hard_disk() {
+    let mut bench = Bench::default();
+    for micros in [[100; 200], [5000; 200]].concat() {
+        let id = bench.read(MIB, Priority::Foreground);
+        bench.elevator.pop();
+        bench.elevator.now += Duration::from_micros(micros);
+        bench.elevator.complete(&Completion { id, result: Ok(vec![0; 512].into()) });
+        assert!(!bench.elevator.seeks());
+    }
+}
+
+#[test]
 fn a_first_byte_overtakes_everything_and_housekeeping_nothing() {
     let mut bench = Bench::seeking();
     let lazy = bench.write(10 * MIB, Priority::Background);
