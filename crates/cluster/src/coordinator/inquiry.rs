@@ -127,13 +127,39 @@ impl<'a> Inquiry<'a> {
             if self.calls.is_idle() {
                 return Err(self.verdict.refusal());
             }
-            match self.calls.next(self.deadline).await {
+            match self.calls.next(self.alarm()).await {
                 // The other two could still answer in this epoch, but one may be silent.
                 News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
                 News::Answer(seat, _, response) => self.record(seat, response),
                 News::Late => self.calls.node.counters.note(Event::Hedge),
-                News::Alarm => return Err(Refusal::Unreachable),
+                News::Alarm if self.calls.node.now() >= self.deadline => {
+                    return Err(Refusal::Unreachable);
+                }
+                News::Alarm => self.check_votes()?,
             }
+        }
+    }
+
+    /// A member that regains its vote begins no epoch, so no answer would tell of it. Only looking
+    /// again ends the wait for another that is silent.
+    fn alarm(&self) -> Instant {
+        let Calls { node, route, .. } = &self.calls;
+        match route.disks.iter().all(|member| member.votes) {
+            true => self.deadline,
+            false => {
+                self.deadline.min(node.now() + node.config.behind_after.max(node.config.min_hedge))
+            }
+        }
+    }
+
+    fn check_votes(&self) -> Result<(), Refusal> {
+        let voters = |route: &Route| route.disks.iter().filter(|member| member.votes).count();
+        let latest = self.calls.node.route(self.key)?;
+        match voters(&latest) > voters(&self.calls.route)
+            && self.tally.least(&self.calls.route).is_none()
+        {
+            true => Err(Refusal::Stale(latest.map_epoch())),
+            false => Ok(()),
         }
     }
 
