@@ -1,0 +1,85 @@
+//! The short record of a round never proves more than the list of partitions that it stands for.
+
+use cairn_map::*;
+use proptest::prelude::*;
+
+const DISKS: u32 = 6;
+const PARTITIONS: u32 = 16;
+const OWNER: DiskId = DiskId(1);
+
+fn placed() -> Map {
+    let mut map = Map::new(ClusterId(1), (2, 3));
+    for id in 1..=DISKS {
+        let (name, zone, address, path) = (id.to_string(), "".into(), "".into(), String::new());
+        let add = Change::AddDisk { node: NodeId(id), path, capacity_bytes: 1 };
+        map.apply(&[Change::PutNode { name, zone, address }, add]).expect("it is new");
+        happen(&mut map, (0, id, 0));
+    }
+    let seats = (0..PARTITIONS).map(|id| [0, 1, 3].map(|step| DiskId((id + step) % DISKS + 1)));
+    map.apply(&[Change::Place { seats: seats.collect() }]).expect("the seats are apart");
+    map
+}
+
+/// What a round of `disk` that begins now proves, if `away` takes no part.
+fn proofs(map: &Map, disk: DiskId, away: DiskId) -> Vec<Synced> {
+    let proof = |(id, partition): (PartitionId, Partition)| {
+        let present = partition.seats.into_iter().filter(|&it| it != disk && it != away);
+        let sources: Vec<_> = present.collect();
+        let (grade, began) = (map.grade(id, disk, &sources)?, map.epoch());
+        Some(Synced { partition: id, began, sources: sources.into(), grade, seal: partition.seal })
+    };
+    map.partitions_of(map.seated(disk)).filter_map(proof).collect()
+}
+
+fn happen(map: &mut Map, (kind, disk, partition): (u8, u32, u32)) {
+    let (disk, partition) = (DiskId(disk), PartitionId(partition));
+    let (opened_at, stamp) = (map.seated(disk).opened_at, map.seated(disk).stamp + 1);
+    let seat = |at: usize| map.partition(partition).expect("it is placed").seats[at];
+    let change = match kind {
+        0 => Change::OpenDisk { disk, path: String::new(), stamp, closed: None },
+        1 => Change::MarkBehind { disk },
+        2 => Change::BeginRound { disk, opened_at },
+        3 => Change::Seal { partition, seal: Epoch(map.epoch().0 - 1) },
+        4..7 => Change::StartMove { partition, from: seat(usize::from(kind - 4)), to: disk },
+        7 if partition.0 < 4 => Change::LoseDisk { disk, loss: Loss::Blank },
+        7 if partition.0 == 4 => Change::Split { count: PARTITIONS },
+        _ => Change::FinishRound { disk, opened_at, stamp, synced: proofs(map, disk, DiskId(0)) },
+    };
+    map.apply(&[change]).ok();
+}
+
+fn events() -> impl Strategy<Value = Vec<(u8, u32, u32)>> {
+    proptest::collection::vec((0..10u8, 1..=DISKS, 0..PARTITIONS), 0..12)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4096))]
+
+    #[test]
+    fn whatever_happens_during_the_round(
+        before in events(),
+        away in 2..=2 * DISKS,
+        during in events(),
+    ) {
+        let mut map = placed();
+        happen(&mut map, (0, OWNER.0, 0));
+        before.into_iter().for_each(|event| happen(&mut map, event));
+        let (synced, began) = (proofs(&map, OWNER, DiskId(away)), map.clone());
+        let (opened_at, stamp) = (began.seated(OWNER).opened_at, 1);
+        during.into_iter().for_each(|event| happen(&mut map, event));
+
+        let (mut short, mut long) = (map.successor(), map.successor());
+        for change in began.record_round(began.seated(OWNER), opened_at, stamp, synced.clone()) {
+            short.amend(&change).ok();
+        }
+        long.amend(&Change::FinishRound { disk: OWNER, opened_at, stamp, synced }).ok();
+
+        prop_assert!(short.disks().eq(long.disks()));
+        for ((id, short), (_, long)) in short.partitions().zip(long.partitions()) {
+            let fenced = map.members(id).is_some_and(|it| it.epoch > began.epoch());
+            // The seal of a partition that was fenced meanwhile is left for another round.
+            let settled_less = short.settled.iter().zip(long.settled).all(|(&it, most)| it <= most);
+            prop_assert!(short == long || (fenced && settled_less && short.seats == long.seats));
+        }
+    }
+}
