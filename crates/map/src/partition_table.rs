@@ -15,39 +15,52 @@ pub(crate) struct PartitionTable {
     unusual: OrdMap<PartitionId, Partition>,
 }
 
-/// A partition with nothing under way, whose epochs fit in 32 bits.
+/// A partition with nothing under way but a seal, whose epochs fit in 32 bits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C, packed)]
 struct Row {
     seats: [DiskId; REPLICAS],
     seal: u32,
     floor: u32,
     seated_at: u32,
     fenced_at: u32,
+    /// A bit for each seat that has settled the seal. The others are at the floor.
+    settled: u8,
 }
 
 impl Row {
     /// Stands in for an unusual partition. Disks are counted from one, so it is no other's row.
-    const ELSEWHERE: Self =
-        Self { seats: [DiskId(0); REPLICAS], seal: 0, floor: 0, seated_at: 0, fenced_at: 0 };
+    const ELSEWHERE: Self = Self {
+        seats: [DiskId(0); REPLICAS],
+        seal: 0,
+        floor: 0,
+        seated_at: 0,
+        fenced_at: 0,
+        settled: 0,
+    };
 
     /// `None` unless the row gives back exactly `partition`.
     fn of(partition: &Partition) -> Option<Self> {
+        let has_settled = |&seat: &usize| partition.settled[seat] > partition.floor;
         let row = Self {
             seats: partition.seats,
             seal: partition.seal.0 as u32,
             floor: partition.floor.0 as u32,
             seated_at: partition.seated_at.0 as u32,
             fenced_at: partition.fenced_at.0 as u32,
+            settled: (0..REPLICAS).filter(has_settled).map(|seat| 1 << seat).sum(),
         };
         (row != Self::ELSEWHERE && row.partition() == *partition).then_some(row)
     }
 
     fn partition(&self) -> Partition {
-        let floor = Epoch(self.floor.into());
+        let (seal, floor) = (Epoch(self.seal.into()), Epoch(self.floor.into()));
         Partition {
-            seal: Epoch(self.seal.into()),
+            seal,
             floor,
-            settled: [floor; REPLICAS],
+            settled: std::array::from_fn(
+                |seat| if self.settled >> seat & 1 == 1 { seal } else { floor },
+            ),
             fenced_at: Epoch(self.fenced_at.into()),
             ..Partition::new(self.seats, Epoch(self.seated_at.into()))
         }
@@ -121,7 +134,8 @@ mod tests {
         let at_rest = Partition::new([1, 2, 3].map(DiskId), Epoch(7));
         let table: PartitionTable = [at_rest.clone(), at_rest.clone()].into_iter().collect();
         assert!(table.unusual.is_empty());
-        let changes: [fn(&mut Partition); 8] = [
+        let changes: [fn(&mut Partition); 9] = [
+            |it| (it.seal, it.settled[2]) = (Epoch(5), Epoch(5)),
             |it| it.seal = Epoch(5),
             |it| it.floor = Epoch(5),
             |it| it.settled[1] = Epoch(5),

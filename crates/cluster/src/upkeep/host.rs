@@ -210,6 +210,11 @@ impl Host {
         LULL_PER_NODE * self.node.peek_map().node_count() as u32
     }
 
+    /// A random share of `period`.
+    pub(super) fn some_of(&self, period: Duration) -> Duration {
+        period / 1024 * (self.node.env.runtime.random() % 1024) as u32
+    }
+
     /// Makes a change, unless it is already so.
     pub(super) async fn ensure(&self, change: Change) -> Result<(), ProposeError> {
         match self.follower().propose(change).await {

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use cairn_cluster::{Host, ListQuery};
-use cairn_map::Change;
+use cairn_map::{Change, Map};
 use cairn_sim::Run;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{DELTA_BYTES, dice, trace};
-use cairn_sim::cluster::{Crash, Layout, Workload, ms, script};
+use cairn_sim::cluster::{Crash, Layout, Workload, ms, script, until};
 use futures::future::{join, join_all};
 
 fn layout() -> Layout {
@@ -92,6 +92,40 @@ fn recovering_from_a_crash_of_all_takes_the_registry_less_than_a_byte_for_each_s
         let (bytes, seats) =
             (trace::counted(DELTA_BYTES) - before, 3 * world.map().partition_count());
         assert!(bytes < seats.into(), "{bytes} bytes for {seats} seats");
+        Ok(())
+    });
+    passed.expect("no promise is broken");
+}
+
+#[test]
+fn dropping_tombstones_costs_each_disk_a_few_rounds_however_many_partitions_it_has() {
+    let layout = || {
+        let mut layout = Layout { drives: 1, ..layout() };
+        (layout.upkeep.partitions_per_disk, layout.upkeep.seal_every) = (50, ms(20_000));
+        layout
+    };
+    let passed = script(Run::quiet(0), layout, async |world| {
+        // Disks that have opened at different times seal at different times.
+        for machine in world.machines() {
+            machine.crash(Crash::Process);
+            machine.start();
+            sleep(ms(600)).await;
+        }
+        world.until_whole().await?;
+        let names: Vec<_> = (0..1000).map(Workload::name).collect();
+        let client = world.client(world.any_machine().id);
+        join_all(names.iter().map(|name| client.delete(name))).await;
+        let before = world.map();
+        let has_risen = |name: &String| {
+            let map = world.map();
+            map.partition(world.partition(&map, name)).is_some_and(|it| it.floor.0 > 0)
+        };
+        until("every floor has risen", || names.iter().all(has_risen)).await?;
+        // Each round raises its disk's stamp.
+        let stamps = |map: &Map| map.disks().map(|disk| disk.stamp).sum::<u64>();
+        let rounds = stamps(&world.map()) - stamps(&before);
+        dbg!(rounds);
+        assert!(rounds < 6 * before.disks().count() as u64, "{rounds} rounds");
         Ok(())
     });
     passed.expect("no promise is broken");

@@ -49,22 +49,39 @@ struct Rounds<'a> {
     began_at: Option<Instant>,
     /// The latest opening of a peer, when that was last looked at.
     seen_opening: Option<Epoch>,
+    /// Whether the next round settles seals. They come from a hundred peers, each at its own time,
+    /// and a round for each would keep the map of a large cluster changing without pause.
+    settling: bool,
 }
 
 impl Host {
     pub(in crate::upkeep) async fn keep_syncing(&self, disk: &ServingDisk, lane: Lane) {
         let begin_backoff = self.upkeep.backoff();
-        let mut rounds =
-            Rounds { host: self, disk, lane, begin_backoff, began_at: None, seen_opening: None };
+        let mut rounds = Rounds {
+            host: self,
+            disk,
+            lane,
+            begin_backoff,
+            began_at: None,
+            seen_opening: None,
+            settling: false,
+        };
         let mut backoff = self.upkeep.backoff();
+        let settle_every = self.upkeep.seal_every / 2;
+        let mut settle_at = self.node.now() + self.some_of(settle_every);
         loop {
+            rounds.settling = self.node.now() >= settle_at;
+            if rounds.settling {
+                settle_at = self.node.now() + settle_every;
+            }
             let map = self.node.map();
             let epoch = map.epoch();
             if rounds.errands(&map, |_| true).is_empty() {
                 drop(map);
                 disk.lacks_room.lock()[lane as usize] = false;
                 backoff = self.upkeep.backoff();
-                self.follower().after(epoch).await;
+                let change = self.follower().after(epoch);
+                self.node.env.runtime.within(settle_at - self.node.now(), change).await;
                 // Lets a burst of changes pass, and bounds what a busy map costs an idle disk.
                 self.sleep(self.upkeep.retry_after.max(self.lull())).await;
                 continue;
@@ -191,7 +208,7 @@ impl Rounds<'_> {
                 None => Lane::Bulk,
                 Some(seat) if partition.newcomers[seat] => Lane::Bulk,
                 Some(_) if !disk.is_unmarked(id) || map.losses(id) > 1 => Lane::CatchUp,
-                Some(_) if partition.awaits_settling(disk.id) => Lane::Bulk,
+                Some(_) if self.settling && partition.awaits_settling(disk.id) => Lane::Bulk,
                 Some(_) => return None,
             };
             let usable =

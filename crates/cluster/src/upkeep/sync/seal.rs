@@ -16,6 +16,8 @@ impl Host {
     pub(in crate::upkeep) async fn keep_sealing(&self, disk: &ServingDisk) {
         // Works out the digests before a round waits for them, and finds damage from earlier runs.
         self.table(disk).await.ok();
+        // Disks that started together would otherwise fence every partition at the same moment.
+        self.sleep(self.some_of(self.upkeep.seal_every)).await;
         loop {
             let earlier = sightings(&self.node.map(), disk);
             self.sleep(self.upkeep.seal_every).await;
