@@ -1,17 +1,14 @@
-//! All the disks of a map, by id.
-//!
-//! Every request looks up three, and every node some millions after a large cluster has crashed.
-//! Ids are given out in turn, so a lookup needs no search.
+//! All the disks of a map, by id. Ids are given out in turn, so a lookup needs no search.
 
 use std::sync::Arc;
 
-use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
+use crate::pages::Pages;
 use crate::{Disk, DiskId};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DiskTable(Vector<Option<Arc<Disk>>>);
+pub(crate) struct DiskTable(Pages<Option<Arc<Disk>>, 64>);
 
 impl DiskTable {
     pub fn get(&self, id: DiskId) -> Option<&Disk> {
@@ -29,13 +26,17 @@ impl DiskTable {
 
     /// Adds `disk`, or replaces the one with its id.
     pub fn insert(&mut self, disk: Disk) {
-        let index = disk.id.0 as usize;
-        self.0.extend((self.0.len()..=index).map(|_| None));
-        self.0[index] = Some(Arc::new(disk));
+        let id = disk.id;
+        self.0.extend((self.0.len()..=id.0 as usize).map(|_| None));
+        *self.place(id) = Some(Arc::new(disk));
     }
 
     /// Removes a disk that exists.
     pub fn remove(&mut self, id: DiskId) {
-        self.0[id.0 as usize] = None;
+        *self.place(id) = None;
+    }
+
+    fn place(&mut self, id: DiskId) -> &mut Option<Arc<Disk>> {
+        self.0.get_mut(id.0 as usize).expect("every id that was given out has a place")
     }
 }

@@ -19,6 +19,7 @@ mod history;
 mod ids;
 mod map;
 mod members;
+mod pages;
 mod partition;
 mod partition_set;
 mod partition_table;

@@ -3,16 +3,19 @@
 //! Every node holds every partition, so this is the one part of its memory that grows much with
 //! the cluster. Nearly all of them are at rest, and then need a quarter of a [`Partition`]'s size.
 
-use imbl::{OrdMap, Vector};
+use std::sync::Arc;
+
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::pages::Pages;
 use crate::{DiskId, Epoch, Partition, PartitionId, REPLICAS};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PartitionTable {
-    rows: Vector<Row>,
+    rows: Pages<Row, 256>,
     /// Those that no row can describe.
-    unusual: OrdMap<PartitionId, Partition>,
+    unusual: OrdMap<PartitionId, Arc<Partition>>,
 }
 
 /// A partition with nothing under way but a seal, whose epochs fit in 32 bits.
@@ -73,7 +76,7 @@ impl PartitionTable {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
+        self.len() == 0
     }
 
     pub fn get(&self, id: PartitionId) -> Option<Partition> {
@@ -82,7 +85,7 @@ impl PartitionTable {
 
     /// In order of id.
     pub fn iter(&self) -> impl Iterator<Item = (PartitionId, Partition)> {
-        (0..).map(PartitionId).zip(&self.rows).map(|(id, row)| (id, self.read(id, row)))
+        (0..).map(PartitionId).zip(self.rows.iter()).map(|(id, row)| (id, self.read(id, row)))
     }
 
     /// Changes a partition that exists.
@@ -92,18 +95,19 @@ impl PartitionTable {
         let outcome = change(&mut partition);
         // Writing a row copies all those near it, as earlier maps share them.
         if partition != before {
-            self.rows[id.0 as usize] = self.write(id, partition);
+            let row = self.write(id, partition);
+            *self.rows.get_mut(id.0 as usize).expect("it was just read") = row;
         }
         outcome
     }
 
     fn read(&self, id: PartitionId, row: &Row) -> Partition {
-        if *row == Row::ELSEWHERE { self.unusual[&id].clone() } else { row.partition() }
+        if *row == Row::ELSEWHERE { Partition::clone(&self.unusual[&id]) } else { row.partition() }
     }
 
     fn write(&mut self, id: PartitionId, partition: Partition) -> Row {
         let Some(row) = Row::of(&partition) else {
-            self.unusual.insert(id, partition);
+            self.unusual.insert(id, Arc::new(partition));
             return Row::ELSEWHERE;
         };
         if self.unusual.contains_key(&id) {
@@ -115,12 +119,9 @@ impl PartitionTable {
 
 impl FromIterator<Partition> for PartitionTable {
     fn from_iter<I: IntoIterator<Item = Partition>>(partitions: I) -> Self {
-        let mut table = Self::default();
-        for (id, partition) in (0..).map(PartitionId).zip(partitions) {
-            let row = table.write(id, partition);
-            table.rows.push_back(row);
-        }
-        table
+        let (mut table, mut rows) = (Self::default(), Pages::default());
+        rows.extend((0..).map(PartitionId).zip(partitions).map(|(id, it)| table.write(id, it)));
+        Self { rows, ..table }
     }
 }
 

@@ -39,23 +39,26 @@ pub struct Synced {
 impl Map {
     /// What `disk` would prove by copying `id` from `sources`, starting now.
     pub fn grade(&self, id: PartitionId, disk: DiskId, sources: &[DiskId]) -> Option<Grade> {
-        let (partition, members) = (self.partition(id)?, self.members(id)?);
-        let usable = |disk| members.get(disk).is_some_and(|member| !member.is_lost());
+        let partition = self.partition(id)?;
+        let usable = |disk| partition.disks().any(|it| it == disk) && !self.seated(disk).is_lost();
         if !usable(disk) || !sources.iter().all(|&source| usable(source)) {
             return None;
         }
         let took_part = |seat: DiskId| seat == disk || sources.contains(&seat);
-        let present = || members.disks[..REPLICAS].iter().filter(|seat| took_part(seat.disk));
         let away = || partition.seats.iter().filter(|&&seat| !took_part(seat));
         let mut seats = partition.seats.iter().zip(partition.newcomers);
         if !seats.any(|(&seat, newcomer)| took_part(seat) && !newcomer) {
             return None;
         }
+        if away().next().is_none() {
+            return Some(Grade::Synced);
+        }
 
+        let members = self.members(id)?;
+        let present = || members.disks[..REPLICAS].iter().filter(|seat| took_part(seat.disk));
         let two_voters = present().filter(|seat| seat.votes).count() > REPLICAS / 2;
         let joining = partition.is_joined_by(disk);
         match present().count() {
-            REPLICAS => Some(Grade::Synced),
             _ if joining => two_voters.then_some(Grade::Synced),
             2 if two_voters => Some(Grade::CaughtUp),
             // Whatever the disk may have lost in its crash, the peer at least received, unless it
@@ -111,7 +114,9 @@ impl Map {
         except: &PartitionSet,
     ) -> Vec<Synced> {
         let synced = |(id, partition): (PartitionId, Partition)| {
-            partition.seat_of(disk.id).filter(|_| !except.contains(id))?;
+            // A record that comes twice is then refused, and no other node need go through it.
+            let is_news = !disk.is_unmarked(id) || partition.awaits_settling(disk.id);
+            partition.seat_of(disk.id).filter(|_| is_news && !except.contains(id))?;
             let sources = partition.seats.into_iter().filter(|&seat| seat != disk.id).collect();
             // Sealing fences, so only without a later fence is the seal known to be the round's.
             let seal = if partition.fenced_at <= began { partition.seal } else { Epoch(0) };
