@@ -106,7 +106,8 @@ impl Node {
         let arrival = pin!(self.map_where(|map| map.epoch() >= epoch));
         // The change is nearly always on its way already; ask only when it is overdue.
         let inquiry = pin!(async {
-            self.env.runtime.sleep(self.config.behind_after / 4).await;
+            let overdue = (self.config.behind_after / 4).max(self.follower.period() * 10);
+            self.env.runtime.sleep(overdue).await;
             futures::join!(self.refresh(), self.ask_around()).1
         });
         let either = futures::future::select(arrival, inquiry);

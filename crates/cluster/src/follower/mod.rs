@@ -190,6 +190,7 @@ impl Follower {
         log.vow = None;
         if std::mem::replace(&mut log.head, head) != head {
             self.current.store(Arc::new(map));
+            self.note_delta();
             self.advanced.notify_waiters();
         }
         true

@@ -102,8 +102,11 @@ impl Follower {
                     tracing::debug!(path = "conflict");
                     losses += 1;
                     self.note_losses(losses);
+                    // The controller speaks for many, and yields to none.
+                    let patience =
+                        if self.leads() { FIRST_RETRY / 8 } else { backoff.next_delay() };
                     let share = (self.env.runtime.random() % 1024) as u32;
-                    self.env.runtime.sleep(backoff.next_delay() * share / 1024).await;
+                    self.env.runtime.sleep(patience * share / 1024).await;
                     self.refresh().await?;
                 }
                 Err(error) => return Err(error),

@@ -2,7 +2,7 @@
 //!
 //! Each swap of the registry's head has one winner, and costs every node a message. So a thousand
 //! nodes that each append for themselves take minutes over what fits in a few deltas. A node that
-//! keeps losing the race sends its changes to the controller, which proposes them with everybody
+//! sees a crowd sends its changes to the controller, which proposes them with everybody
 //! else's. Nothing rests on that: any node would do, and without one each appends for itself.
 
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use cairn_map::registry::{Error, Position};
 use cairn_map::{Change, Map, NodeId};
 
+use super::divergence::descends;
 use super::propose::Verdicts;
 use super::{Follower, LONGEST_RETRY};
 use crate::Instant;
@@ -23,19 +24,33 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Relayed changes are gathered for this long for each node, which holds the registry to 10,000
 /// messages a second in telling the nodes of them.
 const GATHER_PER_NODE: Duration = Duration::from_micros(100);
+/// The log is busy for so many such periods after each delta, which is a sign of a crowd too.
+const BUSY_PERIODS: u32 = 3;
+/// While it is, a controller that fails to relay is given so many periods. It is most likely just
+/// slow, and would lose every race itself if a thousand nodes went back to appending.
+const FORBEARANCE_PERIODS: u32 = 1000;
 
 /// What this node knows of the competition for the registry.
 #[derive(Default)]
 pub(super) struct Relay {
     /// This node and the controller, if that is another.
     ends: Option<(NodeId, NodeId)>,
+    leads: bool,
     crowded_until: Instant,
+    busy_until: Instant,
+    /// Since when the controller has relayed nothing that it was asked to.
+    failing_since: Option<Instant>,
 }
 
 impl Follower {
     /// Says which node this is, and which holds the controller's lease.
     pub fn note_controller(&self, own: NodeId, controller: NodeId) {
-        self.relay.lock().ends = (own != controller).then_some((own, controller));
+        let (ends, mut relay) =
+            ((own != controller).then_some((own, controller)), self.relay.lock());
+        relay.leads = own == controller;
+        if std::mem::replace(&mut relay.ends, ends) != ends {
+            relay.failing_since = None;
+        }
     }
 
     /// Whether this node held the lease when it last asked, or has not asked yet.
@@ -43,11 +58,26 @@ impl Follower {
         self.relay.lock().ends.is_none()
     }
 
+    /// Whether this node is known to hold the lease.
+    pub(super) fn leads(&self) -> bool {
+        self.relay.lock().leads
+    }
+
     /// Says that the last `losses` swaps have all been lost.
     pub(super) fn note_losses(&self, losses: u32) {
         if losses >= CROWDED_AFTER_LOSSES {
             self.relay.lock().crowded_until = self.env.runtime.now() + CROWD_LASTS;
         }
+    }
+
+    /// Says that the log has just grown.
+    pub(super) fn note_delta(&self) {
+        self.relay.lock().busy_until = self.env.runtime.now() + self.period() * BUSY_PERIODS;
+    }
+
+    /// How long the controller gathers changes for one delta.
+    pub fn period(&self) -> Duration {
+        GATHER_PER_NODE * self.peek().node_count() as u32
     }
 
     /// Has the controller propose `changes`, which were decided on `map` at `head`. `None` if this
@@ -59,8 +89,12 @@ impl Follower {
     ) -> Option<Result<Verdicts, Error>> {
         let runtime = &self.env.runtime;
         let (from, controller) = {
-            let relay = self.relay.lock();
-            relay.ends.filter(|_| runtime.now() < relay.crowded_until)?
+            let (now, relay) = (runtime.now(), self.relay.lock());
+            let is_awaited = changes.clone().any(|it| matches!(it, Change::MarkBehind { .. }));
+            let forbearance = self.period() * if is_awaited { 0 } else { FORBEARANCE_PERIODS };
+            let is_trusted = relay.failing_since.is_none_or(|since| now < since + forbearance);
+            let crowded = now < relay.crowded_until || (now < relay.busy_until && is_trusted);
+            relay.ends.filter(|_| crowded)?
         };
         // Puts wait for a behind record, and must not wait on the very node that is missing.
         let is_its_own = |disk| map.disk(disk).is_some_and(|disk| disk.node == controller);
@@ -78,17 +112,25 @@ impl Follower {
         let answer = runtime.within(PATIENCE, self.env.transport.call(controller, lane, frame));
         let answer = answer.await.and_then(Result::ok).and_then(Response::decode);
         let Some(Ok(Reply::Verdicts(judged_by, verdicts))) = answer else {
-            self.relay.lock().crowded_until = Instant::default();
+            let mut relay = self.relay.lock();
+            relay.crowded_until = Instant::default();
+            relay.failing_since.get_or_insert(runtime.now());
             return Some(Err(Error::Unavailable("the controller did not relay a change".into())));
         };
-        self.relay.lock().crowded_until = runtime.now() + CROWD_LASTS;
+        {
+            let mut relay = self.relay.lock();
+            relay.failing_since = None;
+            if runtime.now() < relay.crowded_until {
+                relay.crowded_until = runtime.now() + CROWD_LASTS;
+            }
+        }
         Some(self.reach(judged_by).await.map(|()| verdicts))
     }
 
     /// Proposes the `changes` of a node that is at `head`. Gives a position that has them.
     pub async fn gather(&self, head: Position, changes: Vec<Change>) -> Result<Reply, Error> {
         self.reach(head).await?;
-        let period_ns = GATHER_PER_NODE.as_nanos() as u64 * self.map().nodes().count() as u64;
+        let period_ns = self.period().as_nanos() as u64;
         let into_period_ns = self.env.runtime.now().0.as_nanos() as u64 % period_ns.max(1);
         self.env.runtime.sleep(Duration::from_nanos(period_ns - into_period_ns)).await;
         let verdicts = self.propose_each(changes).await?;
@@ -99,13 +141,14 @@ impl Follower {
     /// after a restore from a backup, where a swap would have failed too.
     async fn reach(&self, position: Position) -> Result<(), Error> {
         let arrival = self.until(|map| map.epoch() >= position.epoch);
-        if self.env.runtime.within(LONGEST_RETRY * 2, arrival).await.is_none() {
+        if self.env.runtime.within(LONGEST_RETRY * 2 + self.period() * 20, arrival).await.is_none()
+        {
             self.refresh().await?;
         }
-        let log = self.log.lock();
-        if log.head == position || log.recent.iter().rev().any(|(at, _)| *at == position) {
+        let (head, map) = self.head();
+        if head.lineage == position.lineage && descends(&map, head, position) {
             return Ok(());
         }
-        Err(Error::Unavailable("the controller's map is too far from this node's".into()))
+        Err(Error::Unavailable("the controller's map is not of this node's history".into()))
     }
 }

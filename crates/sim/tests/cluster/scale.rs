@@ -91,6 +91,7 @@ fn recovering_from_a_crash_of_all_takes_the_registry_less_than_a_byte_for_each_s
         world.until_whole().await?;
         let (bytes, seats) =
             (trace::counted(DELTA_BYTES) - before, 3 * world.map().partition_count());
+
         assert!(bytes < seats.into(), "{bytes} bytes for {seats} seats");
         Ok(())
     });
@@ -124,7 +125,6 @@ fn dropping_tombstones_costs_each_disk_a_few_rounds_however_many_partitions_it_h
         // Each round raises its disk's stamp.
         let stamps = |map: &Map| map.disks().map(|disk| disk.stamp).sum::<u64>();
         let rounds = stamps(&world.map()) - stamps(&before);
-        dbg!(rounds);
         assert!(rounds < 6 * before.disks().count() as u64, "{rounds} rounds");
         Ok(())
     });
