@@ -66,6 +66,15 @@ pub fn allow_many_files() {
     }
 }
 
+/// The allocator gives back what has long been free only when it is next busy. An idle node would
+/// keep all that it needed for reading and saving a large map.
+pub async fn keep_returning_memory() {
+    loop {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        mimalloc::collect(false);
+    }
+}
+
 /// Done at the first SIGINT or SIGTERM from now on. Later ones do nothing.
 pub fn stop_signal() -> Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;

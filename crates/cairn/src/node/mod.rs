@@ -166,6 +166,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     })
     .await
     .with_context(refused("nodes", listen.nodes))?;
+    tokio::spawn(system::keep_returning_memory());
     let metrics = admin::Metrics::new(daemon.clone());
     daemon.pulse.follow(metrics.clone());
     let admin_port = Listener { socket: admin_port, tls: tls.clone() };
