@@ -9,6 +9,8 @@ use crate::{Change, Map};
 /// The first byte of every encoding.
 const FORMAT: u8 = 3;
 
+const AMPLE_BYTES_PER_PARTITION: usize = 32;
+
 /// Why bytes from the registry could not be read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Undecodable {
@@ -25,7 +27,8 @@ pub enum Undecodable {
 impl Map {
     /// As a snapshot.
     pub fn encode(&self) -> Bytes {
-        encode(self)
+        // Growing a buffer of megabytes step by step would touch three times as much memory.
+        encode(self, self.partition_count() as usize * AMPLE_BYTES_PER_PARTITION)
     }
 
     /// From a snapshot.
@@ -37,7 +40,7 @@ impl Map {
 impl Change {
     /// The changes of one epoch, as a delta.
     pub fn encode(changes: &[Self]) -> Bytes {
-        encode(&changes)
+        encode(&changes, 0)
     }
 
     /// From a delta.
@@ -46,8 +49,10 @@ impl Change {
     }
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT]).expect("a vector takes any length").into()
+fn encode(value: &impl Serialize, expected_bytes: usize) -> Bytes {
+    let mut bytes = Vec::with_capacity(expected_bytes);
+    bytes.push(FORMAT);
+    postcard::to_extend(value, bytes).expect("a vector takes any length").into()
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {

@@ -104,7 +104,7 @@ impl Follower {
                     self.note_losses(losses);
                     // The controller speaks for many, and yields to none.
                     let patience =
-                        if self.leads() { FIRST_RETRY / 8 } else { backoff.next_delay() };
+                        if self.is_controller() { FIRST_RETRY / 8 } else { backoff.next_delay() };
                     let share = (self.env.runtime.random() % 1024) as u32;
                     self.env.runtime.sleep(patience * share / 1024).await;
                     self.refresh().await?;

@@ -35,7 +35,7 @@ const FORBEARANCE_PERIODS: u32 = 1000;
 pub(super) struct Relay {
     /// This node and the controller, if that is another.
     ends: Option<(NodeId, NodeId)>,
-    leads: bool,
+    is_controller: bool,
     crowded_until: Instant,
     busy_until: Instant,
     /// Since when the controller has relayed nothing that it was asked to.
@@ -47,20 +47,15 @@ impl Follower {
     pub fn note_controller(&self, own: NodeId, controller: NodeId) {
         let (ends, mut relay) =
             ((own != controller).then_some((own, controller)), self.relay.lock());
-        relay.leads = own == controller;
+        relay.is_controller = own == controller;
         if std::mem::replace(&mut relay.ends, ends) != ends {
             relay.failing_since = None;
         }
     }
 
-    /// Whether this node held the lease when it last asked, or has not asked yet.
+    /// Whether this node held the lease when it last asked.
     pub fn is_controller(&self) -> bool {
-        self.relay.lock().ends.is_none()
-    }
-
-    /// Whether this node is known to hold the lease.
-    pub(super) fn leads(&self) -> bool {
-        self.relay.lock().leads
+        self.relay.lock().is_controller
     }
 
     /// Says that the last `losses` swaps have all been lost.

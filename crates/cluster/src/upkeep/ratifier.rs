@@ -1,7 +1,10 @@
 //! Deciding which node has changes ratified: the controller, or failing that any other.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use futures::future::{Either, select};
 
 use super::Host;
 
@@ -13,17 +16,21 @@ const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or
 
 impl Host {
     pub(super) async fn keep_ratifying(&self) {
-        let (follower, runtime) = (self.follower(), &self.node.env.runtime);
+        let follower = self.follower();
         loop {
             let map = follower.until(cairn_map::Map::awaits_ratification).await;
             let (ratified, nodes) = (map.ratified(), map.nodes().count() as u32);
             drop(map);
-            if !follower.is_controller() {
-                let progress = follower.until(|map| map.ratified() > ratified);
-                if runtime.within(self.deference(nodes), progress).await.is_some() {
-                    self.lacks_majority.store(false, Relaxed);
-                    continue;
+            let progress = follower.until(|map| map.ratified() > ratified);
+            let step_in_at = self.node.now() + self.deference(nodes);
+            let turn = async {
+                while !follower.is_controller() && self.node.now() < step_in_at {
+                    self.sleep(self.upkeep.retry_after.min(step_in_at - self.node.now())).await;
                 }
+            };
+            if let Either::Left(_) = select(pin!(progress), pin!(turn)).await {
+                self.lacks_majority.store(false, Relaxed);
+                continue;
             }
             let carried = self.node.ratify(self.upkeep.peer_timeout).await;
             self.lacks_majority.store(!carried, Relaxed);
