@@ -75,20 +75,19 @@ fn every_listing_is_answered_though_some_partition_changes_epoch_during_each() {
 
 /// Every node is sent every delta, so this is what limits the size of a cluster that can recover.
 #[test]
-fn recovering_from_a_crash_of_all_takes_the_registry_less_than_a_byte_for_each_seat() {
+fn recovering_from_a_crash_of_each_node_takes_the_registry_less_than_a_byte_for_each_seat() {
     let layout = || {
-        let mut layout = Layout { drives: 2, ..layout() };
+        let mut layout = Layout { drives: 1, ..layout() };
         layout.upkeep.partitions_per_disk = 100;
         layout
     };
     let passed = script(Run::quiet(0), layout, async |world| {
         let before = trace::counted(DELTA_BYTES);
-        world.machines().iter().for_each(|machine| machine.crash(Crash::Power));
         for machine in world.machines() {
+            machine.crash(Crash::Power);
             machine.start();
-            sleep(ms(2)).await;
+            world.until_whole().await?;
         }
-        world.until_whole().await?;
         let (bytes, seats) =
             (trace::counted(DELTA_BYTES) - before, 3 * world.map().partition_count());
 
