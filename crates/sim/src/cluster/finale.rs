@@ -82,6 +82,7 @@ impl World {
         }
         self.allowances.may_be_taken_for_lost(self, name) && {
             tracing::info!(path = "a failed put rotted, and was taken for a loss");
+            self.allowances.note_salvage(self, name);
             self.client(self.any_machine().id).get_salvaged(name).await.is_ok()
         }
     }

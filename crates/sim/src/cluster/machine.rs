@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
@@ -10,10 +11,10 @@ use cairn_map::{DiskId, Epoch, NodeId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::Layout;
 use super::layout::ms;
 use super::machinery::executor::{self, Process};
 use super::machinery::{Drive, Network, SimRegistry, SimRuntime, dice, trace};
+use super::{Allowances, Layout};
 use crate::Counters;
 
 /// A machine keeps its node's id for the whole run.
@@ -23,6 +24,7 @@ pub struct Machine {
     layout: Layout,
     network: Network,
     registry: SimRegistry,
+    allowances: Rc<Allowances>,
     drives: RefCell<Vec<Drive>>,
     archive: Arc<SimArchive>,
     life: RefCell<Option<Life>>,
@@ -48,9 +50,15 @@ pub enum Crash {
 }
 
 impl Machine {
-    pub(super) fn new(id: NodeId, layout: Layout, network: Network, registry: SimRegistry) -> Self {
+    pub(super) fn new(
+        id: NodeId,
+        layout: Layout,
+        network: Network,
+        registry: SimRegistry,
+        allowances: Rc<Allowances>,
+    ) -> Self {
         let (drives, archive, life) = Default::default();
-        Self { id, layout, network, registry, drives, archive, life }
+        Self { id, layout, network, registry, allowances, drives, archive, life }
     }
 
     /// The name, zone and address that node `id` gives.
@@ -199,6 +207,7 @@ impl Machine {
         }
         if crash == Crash::Power {
             self.archive.flush_notes.lock().clear();
+            self.allowances.note_power_cut(self);
         }
         for drive in self.drives() {
             match crash {

@@ -35,7 +35,7 @@ pub struct World {
     /// What clients asked and were told.
     pub history: History,
     /// Where faults have gone beyond what Cairn promises to survive.
-    pub allowances: Allowances,
+    pub allowances: Rc<Allowances>,
     machines: RefCell<Vec<Rc<Machine>>>,
     pub(super) founding: Call,
     /// Each request in flight holds a clone.
@@ -80,7 +80,13 @@ impl World {
     pub fn add_machine(&self, drives: usize) -> Rc<Machine> {
         let id = NodeId(self.machines.borrow().len() as u32 + 1);
         let (network, registry) = (self.network.clone(), self.registry.clone());
-        let machine = Rc::new(Machine::new(id, self.layout.clone(), network, registry));
+        let machine = Rc::new(Machine::new(
+            id,
+            self.layout.clone(),
+            network,
+            registry,
+            self.allowances.clone(),
+        ));
         (0..drives).for_each(|_| machine.add_drive());
         self.machines.borrow_mut().push(machine.clone());
         machine
@@ -195,8 +201,8 @@ impl World {
         let archived = disk.and_then(|disk| machine.archived_flush_count(disk.id));
         tracing::info!(?kept, ?archived, "drive {slot} of n{} goes back", node.0);
         self.allowances.note_harm(self, node, slot);
-        if kept.is_some() && kept >= archived {
-            self.allowances.note_forgetful(node, slot);
+        if let Some(kept) = kept {
+            self.allowances.note_roll_back(&machine, slot, disk.map(|disk| disk.id), kept);
         }
         machine.drives()[slot].disk().roll_back(image);
     }

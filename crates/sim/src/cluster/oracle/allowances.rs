@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_bench::history::{Action, Operation, Outcome};
+use cairn_bench::history::{Action, Operation, Outcome, ValueId};
 use cairn_map::{Change, Disk, DiskId, Loss, Map, NodeId, Presence};
 
 use crate::cluster::machinery::trace;
@@ -22,6 +22,11 @@ pub struct Allowances {
     harmed: RefCell<BTreeSet<Bay>>,
     /// Drives that may come back without their latest flushed writes, and with no sign of it.
     forgetful: RefCell<BTreeSet<Bay>>,
+    /// Drives that went back so little that only their node's unflushed note tells: each with its
+    /// disk, and the flush count that it has kept.
+    barely_old: RefCell<BTreeMap<(NodeId, usize), (DiskId, u64)>>,
+    /// Names whose failed put was lost, from when the value before it was asked for.
+    salvaged_from: RefCell<BTreeMap<String, u64>>,
     /// Whether a disk may be harmed before the cluster has recovered from the last.
     reckless: Cell<bool>,
     /// For a name, the time from which its history proves nothing.
@@ -53,6 +58,32 @@ impl Allowances {
     /// would look the same, or goes back to a state that is no older than its last report.
     pub fn note_forgetful(&self, node: NodeId, slot: usize) {
         self.forgetful.borrow_mut().insert((node, Machine::path(slot)));
+    }
+
+    /// The drive in `slot` has gone back to a flush count of `kept`.
+    pub fn note_roll_back(&self, machine: &Machine, slot: usize, disk: Option<DiskId>, kept: u64) {
+        match disk.filter(|&disk| machine.archived_flush_count(disk) > Some(kept)) {
+            Some(disk) => {
+                self.barely_old.borrow_mut().insert((machine.id, slot), (disk, kept));
+            }
+            None => self.note_forgetful(machine.id, slot),
+        }
+    }
+
+    /// A machine has lost its notes, and perhaps with them the only sign that a drive went back.
+    pub fn note_power_cut(&self, machine: &Machine) {
+        self.barely_old.borrow_mut().retain(|&(node, slot), &mut (disk, kept)| {
+            let durable = || machine.archived_flush_count(disk);
+            if node == machine.id && durable() <= Some(kept) {
+                self.note_forgetful(node, slot);
+            }
+            node != machine.id
+        });
+    }
+
+    /// A get is about to ask for the value before a failed put that has no good copy.
+    pub fn note_salvage(&self, world: &World, name: &str) {
+        self.salvaged_from.borrow_mut().entry(name.into()).or_insert(world.history.tick());
     }
 
     /// Whether a flush by `disk` may since have been undone.
@@ -153,13 +184,31 @@ impl Allowances {
     /// Those of a key's operations that must be linearizable.
     pub(super) fn binding(&self, name: &str, operations: &[Operation]) -> Vec<Operation> {
         let void_from = self.void_from.borrow().get(name).copied().unwrap_or(u64::MAX);
+        let lost = self.lost_put(name, operations);
         let binds = |operation: &Operation| {
-            let Action::Get(_) = operation.action else { return true };
-            let binds = operation.end < void_from && !self.may_vanish(operation, operations);
+            let Action::Get(seen) = operation.action else { return true };
+            let binds = operation.end < void_from
+                && (lost.is_none() || seen != lost)
+                && !self.may_vanish(operation, operations);
             trace::count(if binds { "reads checked" } else { "reads excused" });
             binds
         };
         operations.iter().copied().filter(binds).collect()
+    }
+
+    /// A listing or the start of a get can show a failed put whose bytes are lost. The value before
+    /// it is then stale, as its reader agreed to, but must still be the last that was acknowledged.
+    fn lost_put(&self, name: &str, operations: &[Operation]) -> Option<ValueId> {
+        let salvaged_from = *self.salvaged_from.borrow().get(name)?;
+        let is_read =
+            |it: &&Operation| matches!(it.action, Action::Get(_)) && it.end < salvaged_from;
+        let Action::Get(seen) = operations.iter().filter(is_read).max_by_key(|it| it.start)?.action
+        else {
+            return None;
+        };
+        seen.filter(|&it| {
+            operations.iter().any(|put| put.action == Action::Put(it, Outcome::Unknown))
+        })
     }
 
     /// A write that was read but not acknowledged disappears if both disks that flushed it are
