@@ -103,6 +103,16 @@ impl Node {
     pub(crate) fn is_strained(&self) -> bool {
         self.admission.inquiries.is_strained(self.now())
     }
+
+    /// What inquiries have lately waited on average if the node is strained, and otherwise nothing.
+    pub(crate) fn queueing(&self, now: Instant) -> Duration {
+        let line = &self.admission.inquiries;
+        Duration::from_micros(if line.is_strained(now) {
+            line.mean_wait_us.load(Relaxed)
+        } else {
+            0
+        })
+    }
 }
 
 /// The requests that are at one step. The counts only steer, so races between them do no harm.
@@ -112,6 +122,8 @@ pub(crate) struct Line {
     limit: AtomicU64,
     limited_until_us: AtomicU64,
     strained_until_us: AtomicU64,
+    /// Of the last tick in which it was strained.
+    mean_wait_us: AtomicU64,
     /// These three are of the present tick.
     served: AtomicU64,
     served_slowly: AtomicU64,
@@ -135,6 +147,7 @@ impl Line {
             limit: AtomicU64::new(UNLIMITED),
             limited_until_us: AtomicU64::new(0),
             strained_until_us: AtomicU64::new(0),
+            mean_wait_us: AtomicU64::new(0),
             served: AtomicU64::new(0),
             served_slowly: AtomicU64::new(0),
             waited_us: AtomicU64::new(0),
@@ -178,8 +191,10 @@ impl Line {
         }
         let (served, tick_us) = (self.served.swap(0, Relaxed), now_us - began_us);
         let slow = self.served_slowly.swap(0, Relaxed) * SLOW_SHARE > served;
-        let mean_length = self.waited_us.swap(0, Relaxed) / tick_us;
+        let waited_us = self.waited_us.swap(0, Relaxed);
+        let mean_length = waited_us / tick_us;
         if mean_length > STRAINING {
+            self.mean_wait_us.store(waited_us / served.max(1), Relaxed);
             self.strained_until_us.store(micros(now + 2 * TICK), Relaxed);
         }
         if self.stands(slow && mean_length > ALWAYS_ADMITTED) {

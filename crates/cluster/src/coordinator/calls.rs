@@ -15,6 +15,9 @@ use crate::message::{Contents, LeaseId, Op, Opener, Refusal, Reply, Request, Res
 use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Instant, Node};
 
+/// On a strained node a read is late only after so many times the mean wait.
+const LATE_IN_A_QUEUE: u32 = 3;
+
 /// Why a call was made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -71,7 +74,7 @@ impl Calls {
     /// The call leaves at the next poll.
     pub fn send(&mut self, seat: Seat, purpose: Purpose, op: Op) {
         let sent = self.node.now();
-        let due = purpose.cost().map(|cost| sent + self.patience(seat, cost));
+        let due = purpose.cost().map(|cost| sent + self.patience(seat, cost, sent));
         let answer = MaybeDone::Future(self.node.ask(&self.route, seat, op));
         self.flights.push(Flight { seat, purpose, answer, sent, due });
     }
@@ -85,11 +88,15 @@ impl Calls {
 
     /// As long as the best of the others would take. Going by the disk's own record would make
     /// a slow disk the one that is waited for longest.
-    fn patience(&self, seat: Seat, cost: Cost) -> Duration {
+    ///
+    /// When everything queues, asking twice only lengthens the queues. In a large cluster the node
+    /// knows that long before it has heard enough of any one disk.
+    fn patience(&self, seat: Seat, cost: Cost, now: Instant) -> Duration {
         let others = self.route.seats().filter(|&other| other != seat);
         let best = others.map(|other| self.gauge(other, cost).usual_limit()).min();
         let config = &self.node.config;
-        best.unwrap_or_default().min(config.quorum_timeout / 4).max(config.min_hedge)
+        let usual = best.unwrap_or_default().max(self.node.queueing(now) * LATE_IN_A_QUEUE);
+        usual.min(config.quorum_timeout / 4).max(config.min_hedge)
     }
 
     pub fn gauge(&self, seat: Seat, cost: Cost) -> &Gauge {

@@ -184,17 +184,17 @@ impl Commit<'_> {
     /// Asking takes a round trip, so that is how long it is worth waiting to be spared it.
     async fn await_receipts(&mut self, sent: Instant) {
         let node = self.calls.node.clone();
-        let mut limit = node.config.behind_after;
-        let mut pauses = Backoff::new(self.round_trip.clamp(limit / 256, limit / 16), limit);
-        if self.absentees().any(|seat| self.calls.is_shunned(seat)) {
-            limit /= 4;
-        }
+        let (limit, began) = (node.config.behind_after, node.now());
+        let mut pauses = Backoff::new(self.round_trip.clamp(limit / 256, limit / 16), limit / 8);
         // When everything is slow, a record and the round that follows it only add to the load.
-        limit += (node.now() - sent).min(2 * limit);
-        let (end, mut alarm) = (node.now() + limit, node.now() + pauses.next_delay());
+        let leeway = (began - sent).min(2 * limit) + node.queueing(began) * 2;
+        let mut alarm = began + pauses.next_delay();
         while self.absentees().next().is_some()
             && self.absentees().all(|seat| self.progress[seat] == Progress::Sent)
         {
+            // Other requests may find out meanwhile that it has fallen silent.
+            let silent = self.absentees().any(|seat| self.calls.is_shunned(seat));
+            let end = began + leeway + if silent { limit / 4 } else { limit };
             match self.calls.next(alarm.min(end)).await {
                 News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
                 _ if alarm >= end => return,

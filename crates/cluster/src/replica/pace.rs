@@ -10,13 +10,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::{Config, Instant, Node};
+use crate::{Config, Instant, Node, Replica};
 
 const ADJUST_EVERY: Duration = Duration::from_millis(100);
 /// One request in this many may be slow.
 const TOLERATED: u32 = 20;
-/// Requests are judged so many at a time. A hard disk serves too few in one period.
-const SAMPLE: u32 = 100;
 /// What a copy costs however small it is.
 const OVERHEAD_BYTES: u64 = 4096;
 /// A shorter wait is carried over to the next copy, rather than cost a timer.
@@ -46,6 +44,23 @@ struct Allowance {
     spent_bytes: [u64; 2],
 }
 
+impl Replica {
+    /// Waits for the turn of a copy of `bytes`.
+    ///
+    /// A disk that seeks gives copies only the time that its clients leave, and holding them back
+    /// as well would not make those any quicker. So it is paced only for the sake of its node.
+    pub(crate) async fn pace_copy(&self, node: &Node, way: Way, bytes: u64) {
+        let strained = node.is_strained();
+        if !strained && self.store.stats().seeks {
+            return;
+        }
+        let wait = self.pace.spend(way, bytes, node.now(), strained, &node.config);
+        if wait >= SHORTEST_WAIT {
+            node.env.runtime.sleep(wait).await;
+        }
+    }
+}
+
 impl Pace {
     /// Times something that a client waits for. A write may take twice as long as a read.
     pub async fn time<T>(&self, node: &Node, way: Way, request: impl Future<Output = T>) -> T {
@@ -57,30 +72,11 @@ impl Pace {
         answer
     }
 
-    /// Waits for the turn of a copy of `bytes`.
-    pub async fn admit(&self, node: &Node, way: Way, bytes: u64) {
-        let wait = self.spend(way, bytes, node.now(), node.is_strained(), &node.config);
-        if wait >= SHORTEST_WAIT {
-            node.env.runtime.sleep(wait).await;
-        }
-    }
-
     fn note(&self, slow: bool) {
         self.requests.fetch_add(1, Relaxed);
         if slow {
             self.slow_requests.fetch_add(1, Relaxed);
         }
-    }
-
-    /// Judges the requests since the last verdict, if they are enough for one.
-    fn were_too_slow(&self) -> bool {
-        let (all, slow) = (self.requests.load(Relaxed), self.slow_requests.load(Relaxed));
-        let too_slow = slow > all.max(SAMPLE) / TOLERATED;
-        if too_slow || all >= SAMPLE {
-            self.requests.store(0, Relaxed);
-            self.slow_requests.store(0, Relaxed);
-        }
-        too_slow
     }
 
     fn spend(
@@ -101,9 +97,10 @@ impl Pace {
         let Allowance { bytes_per_second: rate, adjusted_at, spent_until, spent_bytes } =
             allowance.get_or_insert(fresh);
         if now - *adjusted_at >= ADJUST_EVERY {
+            let (all, slow) = (self.requests.swap(0, Relaxed), self.slow_requests.swap(0, Relaxed));
             let [bytes_in, bytes_out] = std::mem::take(spent_bytes);
             let used = (bytes_in.max(bytes_out) as f64 / (now - *adjusted_at).as_secs_f64()) as u64;
-            let hurts = self.were_too_slow() || strained;
+            let hurts = strained || slow > all / TOLERATED;
             let wanted =
                 if hurts { used.min(*rate) / 2 } else { (*rate + *rate / 4).min(2 * used) };
             (*rate, *adjusted_at) = (wanted.max(floor), now);

@@ -153,7 +153,7 @@ impl Visit<'_> {
             Priority::Foreground if with_metadata => pace.time(self.node, Way::Out, read).await?,
             Priority::Foreground | Priority::Bulk => read.await?,
             Priority::Background => {
-                pace.admit(self.node, Way::Out, range.end - range.start).await;
+                self.replica.pace_copy(self.node, Way::Out, range.end - range.start).await;
                 read.await?
             }
         };

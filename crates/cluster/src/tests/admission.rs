@@ -89,3 +89,26 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
     sleep(Duration::from_secs(1)).await;
     stage.put("long", &long).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_strained_node_does_not_hedge_reads_from_disks_that_it_has_yet_to_time() {
+    let stage = Stage::with(6, vec![[1, 2, 3], [4, 5, 6]], Stage::config()).await;
+    let (busy, other) = (name_on(&stage, 1), name_on(&stage, 4));
+    stage.put(&busy, &body(0, 100)).await.unwrap();
+    stage.put(&other, &body(1, 100)).await.unwrap();
+    stage.obstruct(&[1, 2, 3, 4, 5, 6].map(|node| (node, "", Fate::Delayed(30 * HOP))));
+
+    let end = Instant::now() + Duration::from_secs(2);
+    let client = async |nth: u32| {
+        sleep(HOP * nth).await;
+        while Instant::now() < end {
+            stage.get(&busy).await.unwrap();
+        }
+    };
+    let newcomer = async {
+        sleep(Duration::from_secs(1)).await;
+        stage.get(&other).await.unwrap();
+    };
+    join(join_all((0..100).map(client)), newcomer).await;
+    assert_eq!(stage.calls("Open").await.iter().filter(|(node, _)| *node > 3).count(), 1);
+}

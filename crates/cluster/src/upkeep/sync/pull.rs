@@ -228,7 +228,7 @@ impl Pull<'_> {
         let size_bytes = stat.object.map_or(0, |object| object.size_bytes);
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
         let _room = (joining && size_bytes > 0).then(|| self.claim_room(size_bytes)).transpose()?;
-        replica.pace.admit(node, Way::In, size_bytes.min(node.config.window_bytes)).await;
+        replica.pace_copy(node, Way::In, size_bytes.min(node.config.window_bytes)).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
         let _memory = self.host.copy_kib.acquire_many(held_kib).await;
         tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);
