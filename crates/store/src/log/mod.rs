@@ -27,6 +27,14 @@ struct Open {
     dependency: Dependency,
 }
 
+/// What ends when a batch is sealed.
+#[derive(PartialEq, Eq)]
+enum Ending {
+    Batch,
+    /// Nothing more will be written to the batch's extent.
+    Extent,
+}
+
 /// The log's writing end. Callers make sure that a free extent is there before they append.
 pub struct Log {
     position: Position,
@@ -171,13 +179,13 @@ impl Log {
             && medium.scheduler.may_commit()
         {
             self.committing = open.dependency;
-            self.seal(medium);
+            self.seal(medium, Ending::Batch);
         }
     }
 
     /// Cuts the log for a checkpoint. Returns where replay would start, and the extents before it.
     pub fn cut(&mut self, medium: &mut Medium) -> (Position, Vec<ExtentId>) {
-        self.seal(medium);
+        self.seal(medium, Ending::Batch);
         self.grown_bytes = 0;
         (self.position, std::mem::take(&mut self.filled))
     }
@@ -191,8 +199,10 @@ impl Log {
         };
         if let Some(open) = &self.open {
             let contents = open.chunk_bytes + open.records.len() as u32 + bytes;
-            if contents > self.batch_bytes || !fits(self, contents) {
-                self.seal(medium);
+            if !fits(self, contents) {
+                self.seal(medium, Ending::Extent);
+            } else if contents > self.batch_bytes {
+                self.seal(medium, Ending::Batch);
             }
         }
         if self.open.is_none() && !fits(self, bytes) {
@@ -211,13 +221,20 @@ impl Log {
         (self.position.place, open)
     }
 
-    fn seal(&mut self, medium: &mut Medium) {
+    fn seal(&mut self, medium: &mut Medium, ending: Ending) {
         let Some(open) = self.open.take() else { return };
         let Position { salt, place, upcoming, sequence, chain } = self.position;
         let used = FRAME_BYTES + open.chunk_bytes + (self.echo.len() + open.records.len()) as u32;
         let padded = medium.geometry.round_up(used);
 
-        let mut batch = Buffer::with_capacity(padded as usize);
+        // To write on to where the next batch starts is quicker than to seek there.
+        let bridges = ending == Ending::Extent
+            && medium.scheduler.seeks()
+            && upcoming[0].0 == place.extent.0 + 1;
+        let written_bytes =
+            if bridges { medium.geometry.extent_bytes - place.offset } else { padded };
+
+        let mut batch = Buffer::with_capacity(written_bytes as usize);
         batch.resize(FRAME_BYTES as usize);
         for (slot, block) in &open.blocks {
             batch.extend_from_slice(block.bytes());
@@ -230,6 +247,7 @@ impl Log {
         let vouches_through = self.durable_through();
         let frame = Frame { sequence, vouches_through, previous: chain, upcoming, sections };
         let chain = frame.encode(&mut batch, salt, place);
+        batch.resize(written_bytes as usize);
 
         let written = if self.barriers {
             write_with_barriers(medium, place, batch)
