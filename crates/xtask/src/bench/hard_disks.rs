@@ -12,6 +12,7 @@ use super::rig::{Cluster, Load, Rig};
 
 /// Operations a second a disk.
 pub const PEAK: usize = 142;
+const BEYOND_PEAK: usize = 200;
 const USUAL: usize = 70;
 
 const DISK_BYTES: usize = 4 << 30;
@@ -20,8 +21,16 @@ const MEAN_OBJECT_BYTES: usize = 222_000;
 const CALM: Duration = Duration::from_secs(10);
 
 pub fn peak(rig: &Rig) -> Result<Vec<Verdict>> {
+    steady(rig, PEAK)
+}
+
+pub fn beyond_peak(rig: &Rig) -> Result<Vec<Verdict>> {
+    steady(rig, BEYOND_PEAK)
+}
+
+fn steady(rig: &Rig, per_disk: usize) -> Result<Vec<Verdict>> {
     let hall = Hall::start(rig, (3, 4), 10, "")?;
-    let load = hall.offer(PEAK, 3, "--warmup 20s --duration 40s")?;
+    let load = hall.offer(per_disk, 3, "--warmup 20s --duration 40s")?;
     let report = hall.watch(load, 3, 4 * CALM)?;
     Ok(vec![report.no_failures(), report.within_limits()])
 }

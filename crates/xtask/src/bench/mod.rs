@@ -19,6 +19,7 @@ type Scenario = fn(&Rig) -> Result<Vec<Verdict>>;
 
 const SCENARIOS: &[(&str, Scenario)] = &[
     ("hdd-peak", hard_disks::peak),
+    ("hdd-beyond-peak", hard_disks::beyond_peak),
     ("hdd-killed-node", hard_disks::killed_node),
     ("hdd-rebuild", hard_disks::rebuild),
     ("hdd-full", hard_disks::full),
