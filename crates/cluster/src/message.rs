@@ -89,6 +89,8 @@ pub(crate) enum Op {
     Hold { key: Key, version: Version, lease: LeaseId },
     /// More of an opened object, from within one window. Gives [`Reply::Window`].
     Read { lease: LeaseId, range: Range<u64> },
+    /// How long the first window of a get would wait. Gives [`Reply::Queue`].
+    Queue,
     /// The next bytes of a streamed put, the first of which begin it. Gives [`Reply::Done`].
     Append {
         lease: LeaseId,
@@ -180,6 +182,8 @@ pub(crate) enum Reply {
     /// It has this, but reading it would take about so long to begin.
     Occupied(Stat, Duration),
     Window(Window),
+    /// `None` from a disk that does not seek, and so makes no read wait for another.
+    Queue(Option<Duration>),
     Received(bool),
     Page(Page),
     Deltas(Vec<Entry>),

@@ -184,10 +184,9 @@ impl Handle {
         self.0.seeks.load(Relaxed)
     }
 
-    /// About how long a get of `bytes` would wait for the disk to come to it. On flash, no time.
-    pub fn read_wait(&self, bytes: u64) -> Duration {
-        let wait = self.seeks().then(|| self.step(|store| store.read_wait(bytes)).ok());
-        wait.flatten().unwrap_or_default()
+    /// About how long a get of `bytes` would wait for the disk to come to it, if that seeks.
+    pub fn read_wait(&self, bytes: u64) -> Option<Duration> {
+        self.seeks().then(|| self.step(|store| store.read_wait(bytes)).ok())?
     }
 
     /// Done when every write submitted before it has been answered.

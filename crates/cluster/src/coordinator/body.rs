@@ -27,8 +27,8 @@ const READ_AHEAD: usize = 2;
 
 /// How many more for a client that takes them faster than they come.
 const FURTHER_AHEAD: usize = 6;
-/// A busy hard disk puts first windows first, and later ones take up to this many times as long.
-const LATER_WINDOW_SLOWNESS: u32 = 32;
+/// How often in a call's time limit a late source has to show that it is merely busy.
+const PATIENCE_STEPS: u32 = 20;
 /// How long a source is waited for when no other will do. On an overloaded hard disk later windows
 /// wait for seconds, and a stream that is cut has to be asked for again from its start.
 const LAST_RESORT_TIMEOUTS: u32 = 4;
@@ -174,7 +174,7 @@ impl Body {
         let mut answer = self.await_source(self.node.config.min_hedge).await;
         if answer.is_none() {
             self.hold_elsewhere();
-            answer = self.await_source(self.patience(timeout)).await;
+            answer = self.bear_with_source(timeout).await;
         }
         if !matches!(answer, Some(Ok(Reply::Window(_)))) {
             answer = self.try_standbys(timeout / 5).await.or(answer);
@@ -202,22 +202,25 @@ impl Body {
         self.resume().await
     }
 
-    /// How long the source may take before another is tried. A copy waits behind clients wherever
-    /// it asks, and on hard disks so does a later window: asking elsewhere only doubles the work.
-    fn patience(&self, timeout: Duration) -> Duration {
-        let others =
-            self.source.as_deref().into_iter().flat_map(|Source { route, seat, .. }| {
-                route
-                    .seats()
-                    .filter(move |other| other != seat)
-                    .map(|other| route.disks[other].disk)
-            });
-        let first_window = others.map(|disk| self.node.health.of(disk, Cost::Disk).usual_limit());
-        match self.priority {
-            Priority::Background => timeout / 4,
-            _ => (first_window.min().unwrap_or_default() * LATER_WINDOW_SLOWNESS)
-                .clamp(timeout / 20, timeout / 4),
+    /// Waits for a source that is late, for as long as asking another would only double the work.
+    /// A copy waits behind clients wherever it asks, and on hard disks so does a later window.
+    async fn bear_with_source(&mut self, timeout: Duration) -> Option<Response> {
+        if self.priority == Priority::Background {
+            return self.await_source(timeout / 4).await;
         }
+        for _ in 0..PATIENCE_STEPS {
+            let answer = self.await_source(timeout / PATIENCE_STEPS).await;
+            if answer.is_some() {
+                return answer;
+            }
+            let Source { node, route, seat, .. } = self.source.as_deref()?;
+            let asked = node.ask(route, *seat, Op::Queue);
+            match node.env.runtime.within(timeout / PATIENCE_STEPS / 4, asked).await {
+                Some(Ok(Reply::Queue(Some(wait)))) if wait < timeout / PATIENCE_STEPS => {}
+                _ => break,
+            }
+        }
+        None
     }
 
     /// Has the other members keep this version readable. Otherwise a long or stalling stream could

@@ -122,6 +122,7 @@ impl Visit<'_> {
             Op::Open { key, range, opener } => self.open(key, range, opener).await?,
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => self.read(lease, range).await?,
+            Op::Queue => Reply::Queue(replica.store.read_wait(0)),
             Op::Append { lease, size_bytes, offset, home, blocks } => {
                 self.append(lease, size_bytes, offset, home, blocks).await?
             }

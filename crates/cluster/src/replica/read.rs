@@ -85,7 +85,7 @@ impl Visit<'_> {
         patience: Option<Duration>,
     ) -> Option<Duration> {
         let patience = patience.filter(|_| !range.is_empty())?;
-        let wait = self.replica.store.read_wait(range.end - range.start);
+        let wait = self.replica.store.read_wait(range.end - range.start)?;
         // What is read elsewhere is not cached, and so will be missed again.
         let first = self.node.config.first_window(range);
         let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);

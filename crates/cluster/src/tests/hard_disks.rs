@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
-use super::stage::{SEEK, Stage, body, timed};
+use super::stage::{SEEK, Stage, WINDOW, body, timed};
+use super::world::Fate;
 use crate::Config;
 
 const CACHE_BYTES: u64 = 1 << 20;
@@ -56,4 +57,17 @@ async fn a_cached_key_is_read_without_waiting_for_its_overwrite_to_be_flushed() 
 
     let (got, took) = timed(stage.get("k")).await;
     assert!(got == Ok(new) && took < SEEK / 2, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_stays_with_a_disk_that_is_busy_and_leaves_one_that_is_silent() {
+    let (stage, bytes) = (hard_disks(0).await, body(2, 2 * WINDOW));
+    stage.put("long", &bytes).await.unwrap();
+    let source = stage.reader_of("long").await;
+    let late = (source, "Read", Fate::Delayed(Duration::from_secs(2)));
+    for (obstacles, resumed) in [(&[late][..], 0), (&[late, (source, "Queue", Fate::Ignored)], 1)] {
+        stage.obstruct(obstacles);
+        assert_eq!(stage.get("long").await.as_ref(), Ok(&bytes));
+        assert_eq!(stage.count("resumed_streams"), resumed);
+    }
 }

@@ -188,9 +188,6 @@ impl Elevator {
     /// What a first read would wait for: the run under way, other first reads, and a commit that
     /// falls due meanwhile. The rest of a `long` object also takes turns with that of others.
     pub fn read_wait(&self, long: bool) -> Duration {
-        if !self.seeks() {
-            return Duration::ZERO;
-        }
         let [first, commit, bulk] =
             [Class::First, Class::Commit, Class::Bulk].map(|c| self.queue(c));
         let mut wait =

@@ -140,7 +140,7 @@ impl Store {
         }
     }
 
-    /// About how long a get of `bytes` would wait for the disk. Only one that seeks keeps a queue.
+    /// About how long a get of `bytes` would wait for the disk.
     pub fn read_wait(&self, bytes: u64) -> Duration {
         self.medium.scheduler.read_wait(bytes > READ_BYTES.into())
     }
