@@ -173,15 +173,14 @@ impl Store {
     fn wants_victim(&self) -> bool {
         let (extents, geometry) = (&self.medium.extents, &self.medium.geometry);
         let extent_bytes = u64::from(geometry.extent_bytes);
-        let mut target = self.low_water();
-        if self.reclaim.idle || self.medium.scheduler.seeks() {
-            let needed = (self.used_bytes() / extent_bytes).min(geometry.extents().into()) as u32;
-            let most = match self.reclaim.idle {
-                true => geometry.extents() / 8,
-                false => (BURST_BYTES / extent_bytes) as u32,
-            };
-            let share = if self.reclaim.idle { 3 } else { 4 };
-            target = target.max((geometry.extents() - needed) / share).min(target + most);
+        let needed = (self.used_bytes() / extent_bytes).min(geometry.extents().into()) as u32;
+        let (spare, mut target) = (geometry.extents() - needed, self.low_water());
+        if self.medium.scheduler.seeks() {
+            let burst = (BURST_BYTES / extent_bytes) as u32;
+            target = (spare * 2 / 3).clamp(target, target + burst);
+        }
+        if self.reclaim.idle {
+            target = target.max((spare / 3).min(self.low_water() + geometry.extents() / 8));
         }
         self.reclaim.forced || extents.free_count() + extents.resetting < target
     }
