@@ -44,3 +44,10 @@ Flush counts were saved once a second, so a disk that was rolled back by less pa
 unflushed, before each acknowledgement that raises it: one `pwrite` of 16 bytes for each batch. That outlasts a killed process, which leaves
 only a disk that lies during a power cut. The registry's copy used to run ahead of the node's own, and the simulator excused the
 difference whenever the registry was lost. A node now reports only what it has saved, and the excuse is gone.
+
+## Found on the way
+
+One of 65,000 runs of `forks` lost an acknowledged put, and the registry had little to do with it. One member was behind, the copy on the
+second had rotted, and the third was away and had been given up. The rebuild copied the object as lost, and took the absent disk's seat. That disk
+came back 60 ms later with the only good copy, and duly forgot it. Such a move now waits. The price is a partition that does not become whole,
+in that case only, until the disk returns or an operator declares it lost.

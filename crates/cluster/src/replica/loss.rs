@@ -38,9 +38,23 @@ impl Node {
         key: &Key,
         from: DiskId,
     ) -> Result<(), Refusal> {
-        let Census { route, damaged, stray, .. } = self.census(key, from).await?;
+        let Census { route, answers, damaged, stray } = self.census(key, from).await?;
         if stray {
             return Ok(());
+        }
+        // A member that is only given up may return with a good copy. Once its seat had been taken
+        // it would forget that, so the move waits.
+        let moving = self.map().partition(route.partition).and_then(|it| it.moving);
+        let leaving = moving.filter(|it| it.to == replica.disk).map(|it| it.from);
+        let unheard = |&disk: &DiskId| {
+            route.seat_of(disk).is_some_and(|seat| answers.iter().all(|(by, _)| *by != seat))
+        };
+        if let Some(disk) = leaving.filter(unheard) {
+            tracing::error!(
+                path = "loss-awaits-absentee",
+                "only {disk} may have a good copy of {key:?}; bring it back, or declare it lost"
+            );
+            return Err(Refusal::Damaged);
         }
         let object = damaged.object.ok_or(Refusal::Missing)?;
         let (version, attributes) = (damaged.version, object.attributes);

@@ -40,7 +40,7 @@ fn a_node_that_was_down_since_the_backup_does_not_go_on_from_a_restored_registry
         assert_eq!(stage.machine(C).replicas().len(), 0);
         Ok(())
     });
-    assert_eq!(counters.get("excused: a restored registry passed for current"), 0);
+    assert_eq!(counters.get("a restored registry was written to"), 0);
 }
 
 #[test]
@@ -142,6 +142,27 @@ fn a_failed_put_that_rots_is_saved_if_a_cache_still_has_it() {
         rot_at_a(&stage).await;
         start_and_sync_b_and_c(&stage).await?;
         let _cut = stage.cut(READER, [A]);
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(200)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_that_was_given_up_keeps_its_seat_while_it_may_have_the_last_good_copy() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        let (rounds, cut) = (stage.hold_rounds(C), stage.cut(WRITER, [C]));
+        stage.client(WRITER).put(KEY, 200).await.expect("two members flush it");
+        // Without the registry it opens no disk.
+        let away = stage.cut(B, [REGISTRY]);
+        stage.restart(B);
+        until("it runs", || stage.machine(B).host().is_some()).await?;
+        rot_at_a(&stage).await;
+        stage.give_up(B).await?;
+        drop((rounds, cut));
+        stage.probe().await;
+        drop(away);
+        stage.until_whole().await?;
         assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(200)));
         Ok(())
     });
