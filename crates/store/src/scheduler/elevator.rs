@@ -20,8 +20,9 @@ use super::gauge::{Gauge, transfer_time};
 
 /// Two thirds of what a put may take. The rest is for the run in the way, and the commit itself.
 const TURN_INTERVAL: Duration = Duration::from_millis(65);
-/// A turn comes this much sooner if no large get, which has a client too, would pay for it.
-const HOUSEKEEPING_MARGIN: Duration = Duration::from_millis(10);
+/// A turn comes this much sooner if no large get, which has a client too, would pay for it. And
+/// as much again during housekeeping, which leaves no idle moment in which to commit early.
+const MARGIN: Duration = Duration::from_millis(10);
 /// Long bodies and copies wait while this much is queued for the next turn.
 const TURN_BYTES: u64 = 2560 << 10;
 /// A longer run would hold up a first byte for more than three seeks' time.
@@ -173,7 +174,8 @@ impl Elevator {
         if !self.seeks() || self.turn.is_some() {
             return true;
         }
-        let margin = if self.has(Class::Bulk) { Duration::ZERO } else { HOUSEKEEPING_MARGIN };
+        let margin =
+            MARGIN * (u32::from(!self.has(Class::Bulk)) + u32::from(self.has(Class::Background)));
         let ahead = margin + transfer_time(self.queue(Class::Commit).bytes);
         let due = self.now + ahead >= self.next_turn_at;
         let others = [Class::First, Class::Bulk, Class::Background, Class::Lazy];
