@@ -5,6 +5,7 @@
 //! hop between threads, and the same code runs under any executor, the simulator's included.
 
 use std::future::Future;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -408,6 +409,14 @@ impl Reader {
     /// What was opened.
     pub fn stat(&self) -> &Stat {
         &self.stat
+    }
+
+    /// Where to cut `range` into stretches that are best read at the same time. Asked for one
+    /// after another, each would cost a hard disk a seek however close they lay.
+    pub fn breaks(&self, range: Range<u64>) -> Vec<u64> {
+        let Hold { handle, id, .. } = &self.hold;
+        let breaks = handle.seeks().then(|| handle.step(|store| store.breaks(*id, range)).ok());
+        breaks.flatten().unwrap_or_default()
     }
 
     /// Reads and verifies the start of `span`. Several reads may be in flight.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
 use super::{Visit, Way, is_damaged};
@@ -179,10 +180,31 @@ impl Opened {
     ) -> Result<(Option<Bytes>, Window), Refusal> {
         // Only the first window comes with the metadata, and only that holds up the first byte.
         let priority = if metadata { self.priority } else { self.priority.max(Priority::Bulk) };
+        let mut start = range.start;
+        let early = self.reader.breaks(range.clone()).into_iter().map(|end| {
+            Box::pin(self.read_stretch(std::mem::replace(&mut start, end)..end, false, priority))
+        });
+        let early = try_join_all(early);
+        // The metadata lies at the object's end.
+        let last = self.read_stretch(start..range.end, metadata, priority);
+        let (early, (metadata, mut window)) = try_join(early, last).await?;
+        for (_, mut before) in early.into_iter().rev() {
+            before.blocks.append(&mut window.blocks);
+            window = before;
+        }
+        Ok((metadata, window))
+    }
+
+    async fn read_stretch(
+        &self,
+        range: Range<u64>,
+        metadata: bool,
+        priority: Priority,
+    ) -> Result<(Option<Bytes>, Window), Refusal> {
         let span = |start, metadata| Span { range: start..range.end, metadata, priority };
         let first = self.reader.read(span(range.start, metadata)).await?;
         let mut window = Window { offset: first.offset, blocks: first.blocks };
-        while !window.covers(range) {
+        while !window.covers(&range) {
             let piece = self.reader.read(span(window.end(), false)).await?;
             if piece.blocks.is_empty() {
                 return Err(Refusal::Missing);

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::stage::{SEEK, Stage, WINDOW, body, timed};
 use super::world::Fate;
-use crate::Config;
+use crate::{Config, key};
 
 const CACHE_BYTES: u64 = 1 << 20;
 
@@ -70,4 +70,18 @@ async fn a_stream_stays_with_a_disk_that_is_busy_and_leaves_one_that_is_silent()
         assert_eq!(stage.get("long").await.as_ref(), Ok(&bytes));
         assert_eq!(stage.count("resumed_streams"), resumed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_lies_in_two_extents_is_read_whole_and_with_its_metadata() {
+    let stage = hard_disks(0).await;
+    let mut broken = 0;
+    for seed in 0..30 {
+        let bytes = body(seed, WINDOW - 1);
+        stage.put("k", &bytes).await.unwrap();
+        assert_eq!(stage.get("k").await, Ok(bytes));
+        let reader = stage.store(1).open(key::object(&stage.bucket, "k").unwrap()).await;
+        broken += reader.unwrap().unwrap().breaks(0..WINDOW as u64 - 1).len();
+    }
+    assert!(broken > 0);
 }

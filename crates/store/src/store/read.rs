@@ -1,9 +1,10 @@
 //! Gets and scans. Nothing is shown before it is durable, and no byte before it is verified.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cairn_disk::Priority;
 
 use super::operation::{Halt, Kind, Reply};
 use super::space::Need;
@@ -143,6 +144,18 @@ impl Store {
     /// About how long a get of `bytes` would wait for the disk.
     pub fn read_wait(&self, bytes: u64) -> Duration {
         self.medium.scheduler.read_wait(bytes > READ_BYTES.into())
+    }
+
+    /// Where within `range` one read of a disk that seeks would end, and the next begin.
+    pub fn breaks(&self, reader: HoldId, range: Range<u64>) -> Vec<u64> {
+        let chunks = self.holds.snapshot(reader).map_or(&[][..], |it| it.entry.chunks());
+        let mut rest = Span { range, metadata: false, priority: Priority::Foreground };
+        let next = || {
+            let last = plan(chunks, &rest, GAP_BYTES, &self.medium.geometry).pop()?;
+            rest.range.start = last.offset? + u64::from(last.slot.bytes);
+            (!rest.range.is_empty()).then_some(rest.range.start)
+        };
+        std::iter::from_fn(next).collect()
     }
 
     fn show<T>(&self, answer: T, after: Dependency) -> (T, Dependency) {
