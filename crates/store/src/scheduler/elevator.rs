@@ -18,8 +18,8 @@ use rustc_hash::FxHashMap;
 
 use super::gauge::{Gauge, transfer_time};
 
-/// Two thirds of what a put may take. The rest is for the run in the way, and the commit itself.
-const TURN_INTERVAL: Duration = Duration::from_millis(65);
+/// The rest of the 100 ms that a put may take is for the run in the way, and the commit itself.
+const TURN_INTERVAL: Duration = Duration::from_millis(60);
 /// A turn comes this much sooner if no large get, which has a client too, would pay for it. And
 /// as much again during housekeeping, which leaves no idle moment in which to commit early.
 const MARGIN: Duration = Duration::from_millis(10);
