@@ -77,11 +77,13 @@ async fn a_window_that_lies_in_two_extents_is_read_whole_and_with_its_metadata()
     let stage = hard_disks(0).await;
     let mut broken = 0;
     for seed in 0..30 {
-        let bytes = body(seed, WINDOW - 1);
+        let bytes = body(seed, WINDOW - 40 * seed as usize);
         stage.put("k", &bytes).await.unwrap();
-        assert_eq!(stage.get("k").await, Ok(bytes));
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(stage.get("k").await.as_ref(), Ok(&bytes));
+        assert!(stage.store(1).seeks());
         let reader = stage.store(1).open(key::object(&stage.bucket, "k").unwrap()).await;
-        broken += reader.unwrap().unwrap().breaks(0..WINDOW as u64 - 1).len();
+        broken += reader.unwrap().unwrap().breaks(0..bytes.len() as u64).len();
     }
     assert!(broken > 0);
 }
