@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cairn_map::AccessKey;
 use serde::{Deserialize, Serialize};
 
@@ -65,11 +65,6 @@ impl ManifestNode {
 }
 
 impl Manifest {
-    /// Loads the file at `path`, or the one in that folder.
-    pub fn find(path: &Path) -> Result<Self> {
-        Self::load(&if path.is_dir() { path.join(Self::FILE) } else { path.into() })
-    }
-
     /// What the file is called in a folder that `dev` or `setup` made.
     pub const FILE: &str = "cluster.json";
 
@@ -91,10 +86,9 @@ impl Manifest {
         AdminClient::new(&node.admin, &self.admin_token, self.authority_file.as_deref())
     }
 
-    /// Reads the file at `path`.
+    /// Reads the file at `path`, or the one in that folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = secrets::read_private(path)?;
-        serde_json::from_str(&text).with_context(|| format!("cannot understand {}", path.display()))
+        secrets::read_private_json(&if path.is_dir() { path.join(Self::FILE) } else { path.into() })
     }
 
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use cairn_map::AccessKey;
 use cairn_net::{Credentials, Secret};
 use rand::distr::{Alphanumeric, SampleString};
+use serde::de::DeserializeOwned;
 
 /// The names of the two files, in a folder that `dev` or `setup` made.
 pub const SECRET_FILE: &str = "cluster.secret";
@@ -64,6 +65,12 @@ pub fn read_private(path: &Path) -> Result<String> {
     let mode = fs::metadata(path).with_context(cannot_read)?.mode();
     ensure!(mode & 0o077 == 0, "others can read {0}; run `chmod 600 {0}`", path.display());
     fs::read_to_string(path).with_context(cannot_read)
+}
+
+/// The same, for a file of JSON.
+pub fn read_private_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_private(path)?)
+        .with_context(|| format!("cannot understand {}", path.display()))
 }
 
 /// The first line is the cluster's secret. Any others are accepted too, while it is rotated.

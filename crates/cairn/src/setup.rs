@@ -131,7 +131,7 @@ fn founding(path: &Path) -> Result<Founding> {
     if !path.exists() {
         secrets::write_private(path, serde_json::to_vec_pretty(&Founding::new())?)?;
     }
-    Ok(serde_json::from_str(&secrets::read_private(path)?)?)
+    secrets::read_private_json(path)
 }
 
 fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {

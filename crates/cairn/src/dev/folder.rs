@@ -51,13 +51,8 @@ impl DevFolder {
         let lock = FolderLock::take(&args.dir)?;
         let path = args.dir.canonicalize()?;
         let file = path.join(MEMORY_FILE);
-        let mut memory = if file.exists() {
-            let text = secrets::read_private(&file)?;
-            serde_json::from_str(&text)
-                .with_context(|| format!("cannot understand {}", file.display()))?
-        } else {
-            Memory::new()
-        };
+        let mut memory =
+            if file.exists() { secrets::read_private_json(&file)? } else { Memory::new() };
         memory.follow(args)?;
         secrets::provide(&path)?;
         // It says that every node serves, which is not so yet.

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::flush_notes::FlushNotes;
 use crate::secrets;
 
-/// Then come a checksum of the rest, and the value.
+/// Begins each file. Then come a checksum of the rest, and the value.
 const FORMAT: &[u8] = b"cairn archive 1\n";
 
 pub struct Files {

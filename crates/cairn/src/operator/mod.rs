@@ -113,7 +113,7 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
             vec![AdminClient::new(&url, &token, config.authority_file().as_deref())]
         }
         None => {
-            let manifest = Manifest::find(&args.cluster)
+            let manifest = Manifest::load(&args.cluster)
                 .context("say which cluster, with --cluster or --config")?;
             manifest.nodes.iter().map(|node| manifest.admin_client(node)).collect()
         }

@@ -16,7 +16,7 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     // With no room in the channel, a report is made only when the teller is waiting for one.
     let (reports, received) = mpsc::sync_channel(0);
     // Any other store has no such manifest, and is verified all the same.
-    if let Some(manifest) = args.cluster().and_then(|path| Manifest::find(path).ok()) {
+    if let Some(manifest) = args.cluster().and_then(|path| Manifest::load(path).ok()) {
         std::thread::spawn(move || {
             let clients: Vec<_> =
                 manifest.nodes.iter().map(|node| manifest.admin_client(node)).collect();
