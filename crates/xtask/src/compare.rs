@@ -1,4 +1,4 @@
-//! `cargo xtask compare`: the public workloads on Cairn and on other stores, in one sitting.
+//! `cargo xtask compare`: `thumbnails` and `archive` on Cairn and on other stores, in one sitting.
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};

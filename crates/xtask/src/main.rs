@@ -25,7 +25,7 @@ enum Task {
     Tools,
     /// Measures Cairn against its targets for speed, and says which are met.
     Bench(bench::Bench),
-    /// Measures a fresh Cairn cluster, and any other stores, on both public workloads.
+    /// Measures a fresh Cairn cluster, and any other stores, on `thumbnails` and `archive`.
     Compare(compare::Compare),
     /// Runs random faults against real processes under load, and checks every promise.
     Soak(Soak),

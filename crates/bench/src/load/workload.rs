@@ -61,7 +61,7 @@ struct Mix {
     overwrites: u32,
 }
 
-const PUBLIC_MIX: Mix = Mix { gets: 180, new_puts: 36, overwrites: 4 };
+const DEFAULT_MIX: Mix = Mix { gets: 180, new_puts: 36, overwrites: 4 };
 
 impl FromStr for Mix {
     type Err = &'static str;
@@ -107,13 +107,13 @@ impl Workload {
         Sampler { workload: self.clone(), zipf }
     }
 
-    /// The public name, followed by whatever departs from its definition.
+    /// Its name, followed by whatever departs from its definition.
     pub fn describe(&self) -> String {
         let mut parts = vec![match self.size {
             Some(sizes) => sizes.to_string(),
             None => format!("{:?}", self.name).to_lowercase(),
         }];
-        if self.mix != PUBLIC_MIX {
+        if self.mix != DEFAULT_MIX {
             let Mix { gets, new_puts, overwrites } = self.mix;
             parts.push(format!("mix {gets},{new_puts},{overwrites}"));
         }
@@ -200,7 +200,7 @@ mod tests {
     }
 
     #[test]
-    fn the_default_is_the_public_mix_with_zipf_popularity() {
+    fn the_default_is_mostly_gets_with_zipf_popularity() {
         let sampler = sampler("--objects 1000");
         assert_eq!(sampler.workload.describe(), "thumbnails");
         assert_share(72.0 / 256.0, |random| sampler.choice(random) == Choice::Turnover);

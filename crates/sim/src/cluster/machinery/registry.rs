@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_map::registry::{
-    Answer, Call, Entry, Error, Registry, Reply, Report, Service, State, WATCH_PATIENCE,
+    Answer, Call, Entry, Error, Registry, Reply, Service, State, WATCH_PATIENCE,
 };
 use cairn_map::{Change, Map, NodeId};
 use parking_lot::Mutex;
@@ -109,11 +109,6 @@ impl SimRegistry {
     /// How often it has been [restored](Self::restore).
     pub fn restorations(&self) -> u32 {
         self.0.contents.lock().restorations
-    }
-
-    /// What every node last reported.
-    pub fn reports(&self) -> Vec<Report> {
-        self.0.contents.lock().state.reports(None)
     }
 
     /// All that it holds now.

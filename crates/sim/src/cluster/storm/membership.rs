@@ -14,7 +14,7 @@ impl Storm {
     pub(super) async fn growth(&self) {
         let (machines, machine) = (self.world.machines().len(), self.world.any_machine());
         // The map gives a new node its machine's id if it comes alone, and the log is the first.
-        let settled = self.world.map().nodes().count() == machines;
+        let settled = self.world.map().node_count() == machines;
         if dice::chance(0.5) && machine.drives().len() < MAX_DRIVES && machine.host().is_some() {
             machine.add_drive();
         } else if machines < MAX_NODES && settled && self.world.registry.restorations() == 0 {

@@ -106,9 +106,9 @@ impl Storm {
         let deafened = cut(&aware, &[REGISTRY]);
         let restored = self.put_back(backup);
         drop(deaf);
-        let _apart = dice::chance(0.5).then_some(apart);
+        let apart = dice::chance(0.5).then_some(apart);
         self.linger().await;
-        drop((deafened, _apart));
+        drop((deafened, apart));
         if restored {
             operator::rebuild_registry(world).await;
         }
