@@ -56,4 +56,5 @@ Version 2. Refusing it would break `aws s3 presign`. It is accepted for presigne
 only, never with a parameter that it cannot sign, and a setting turns it off.
 
 The same clients send `aws-chunked` bodies only over HTTPS, so a test against plain HTTP would never
-have seen one. A test put a proxy in between, and counted them (today `over_tls.py` uses the node's own TLS).
+have seen one. A test put a proxy in between, and counted them. Today `over_tls.py` uses the
+node's own TLS.

@@ -195,6 +195,6 @@ fn annotate_error(response: &mut HttpResponse, request_id: &str) -> String {
     }
     xml += &format!("<RequestId>{request_id}</RequestId></Error>");
     *response.body_mut() = xml.clone().into();
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
     xml
 }

@@ -11,6 +11,8 @@ use hyper::{Method, Request, StatusCode};
 use s3s::HttpResponse;
 use tokio::sync::Semaphore;
 
+use crate::text;
+
 const REFUSALS_AT_ONCE: usize = 8;
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
@@ -43,14 +45,15 @@ impl Turnstile {
 /// `503 SlowDown`. The request has had no effect.
 pub async fn turn_away(request: Request<Incoming>, request_id: &str) -> HttpResponse {
     let xml = [
-        r#"<?xml version="1.0" encoding="UTF-8"?><Error><Code>SlowDown</Code>"#,
+        text::XML_DECLARATION,
+        "<Error><Code>SlowDown</Code>",
         "<Message>the cluster is overloaded; try again</Message><RequestId>",
         request_id,
         "</RequestId></Error>",
     ];
     let mut response = HttpResponse::new(xml.concat().into());
     *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
     // Reading would invite the body of a client that is waiting for leave to send it.
     if request.headers().contains_key(EXPECT) || !discard(request.into_body()).await {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

@@ -12,12 +12,14 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::CONTENT_TYPE;
 use s3s::{Body, HttpResponse};
 use tokio::time::timeout;
 
+use crate::text;
+
 /// Nothing may come before it, not even a space.
-const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
+const DECLARATION: &[u8] = text::XML_DECLARATION.as_bytes();
 
 /// The answer that `work` gives, which is never silent for longer than `pause`. If its head has
 /// gone ahead, `late` gives the XML to follow it.
@@ -42,7 +44,7 @@ pub async fn keep_waiting(
     let pieces = stream::iter([Bytes::from_static(DECLARATION)]).chain(rest);
     let frames = pieces.map(|piece| Ok::<_, Infallible>(Frame::data(piece)));
     let mut response = HttpResponse::new(Body::http_body_unsync(StreamBody::new(frames)));
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
     response
 }
 

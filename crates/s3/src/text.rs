@@ -14,6 +14,13 @@ use s3s::dto::{ETag, Timestamp};
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 const RESERVED_IN_PATH: &AsciiSet = &RESERVED.remove(b'/');
 
+/// The id of an object's version where there is no versioning.
+pub const NULL_VERSION: &str = "null";
+/// What every XML answer begins with.
+pub const XML_DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
+/// The content type of every XML answer.
+pub const XML_TYPE: HeaderValue = HeaderValue::from_static("application/xml");
+
 /// Percent-encodes a name or a value of a query.
 pub fn encode_component(text: &str) -> Cow<'_, str> {
     percent_encode(text.as_bytes(), RESERVED).into()

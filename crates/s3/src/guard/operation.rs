@@ -13,6 +13,7 @@ use super::permit::Need;
 use super::query::Query;
 use crate::checksum::Algorithm;
 use crate::metadata::USER_PREFIX;
+use crate::text;
 
 /// What a request's path names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -325,8 +326,7 @@ impl Operation {
 
     fn knows_parameter(&self, name: &str, value: &str) -> bool {
         match name {
-            // The one version that an object has where there is no versioning.
-            "versionId" => value == "null" && self.target == Target::Object,
+            "versionId" => value == text::NULL_VERSION && self.target == Target::Object,
             "list-type" if value != "2" => false,
             // S3 leaves names that start so to clients, for their logs.
             _ if name.starts_with("x-") => true,

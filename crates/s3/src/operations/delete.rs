@@ -8,6 +8,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use super::direct::ObjectRequest;
 use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
+use crate::text;
 
 const MAX_KEYS_A_BATCH: usize = 1000;
 
@@ -58,7 +59,7 @@ impl Operations {
         else {
             return Err(s3_error!(NotImplemented, "conditional deletes are not implemented"));
         };
-        if version_id.as_ref().is_some_and(|version| version != "null") {
+        if version_id.as_ref().is_some_and(|version| version != text::NULL_VERSION) {
             return Err(s3_error!(NotImplemented, "versions are not implemented"));
         }
         self.node.delete(bucket, key).await.or_s3_error()

@@ -16,6 +16,7 @@ use s3s::{Body, HttpResponse, S3Result, s3_error};
 
 use super::Operations;
 use crate::guard::{Operation, Permit};
+use crate::text;
 
 const XML_NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
 
@@ -65,7 +66,7 @@ impl Operations {
                 if request.parameter("versionId").is_some() {
                     response
                         .headers_mut()
-                        .insert(X_AMZ_VERSION_ID, HeaderValue::from_static("null"));
+                        .insert(X_AMZ_VERSION_ID, HeaderValue::from_static(text::NULL_VERSION));
                 }
                 self.delete_object(request).await?;
                 *response.status_mut() = StatusCode::NO_CONTENT;
@@ -90,6 +91,6 @@ pub fn xml_answer(
     let written = xml.decl().and_then(|()| xml.element_with_ns(name, XML_NAMESPACE, write));
     written.expect("XML can be written into memory");
     let mut response = HttpResponse::new(bytes.into());
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
     response
 }

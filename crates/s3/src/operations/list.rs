@@ -12,9 +12,6 @@ use crate::text;
 
 const MAX_ENTRIES_A_PAGE: i32 = 1000;
 
-/// The id of an object's version where there is no versioning.
-const NULL_VERSION: &str = "null";
-
 /// How many entries to give a client that asked for `wanted`.
 pub fn page_size(wanted: Option<i32>) -> S3Result<usize> {
     let size = wanted.unwrap_or(MAX_ENTRIES_A_PAGE).min(MAX_ENTRIES_A_PAGE);
@@ -158,7 +155,7 @@ impl Operations {
         let page =
             Page::new(prefix, delimiter, key_marker, max_keys, encoding_type, &request.headers)?;
         let marker = request.input.version_id_marker.unwrap_or_default();
-        if !(marker.is_empty() || (marker == NULL_VERSION && page.query.after.is_some())) {
+        if !(marker.is_empty() || (marker == text::NULL_VERSION && page.query.after.is_some())) {
             return Err(s3_error!(
                 InvalidArgument,
                 "a version-id-marker is null, with a key-marker"
@@ -174,7 +171,7 @@ impl Operations {
                 e_tag,
                 last_modified,
                 owner,
-                version_id: Some(NULL_VERSION.into()),
+                version_id: Some(text::NULL_VERSION.into()),
                 is_latest: Some(true),
                 storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
                 ..Default::default()
@@ -186,7 +183,7 @@ impl Operations {
             key_marker: page.write(page.query.after.as_deref().unwrap_or_default()),
             version_id_marker: Some(marker),
             next_key_marker: page.write_if_any(&listing.next),
-            next_version_id_marker: listing.next.is_some().then(|| NULL_VERSION.into()),
+            next_version_id_marker: listing.next.is_some().then(|| text::NULL_VERSION.into()),
             is_truncated: Some(listing.next.is_some()),
             name: Some(request.input.bucket),
             max_keys: Some(page.query.limit as i32),

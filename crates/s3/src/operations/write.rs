@@ -235,7 +235,7 @@ fn allowed_size(payload: &Payload) -> S3Result<u64> {
 fn locate(source: &CopySource) -> S3Result<(&str, &str)> {
     match source {
         CopySource::Bucket { bucket, key, version_id }
-            if matches!(version_id.as_deref(), None | Some("null")) =>
+            if matches!(version_id.as_deref(), None | Some(text::NULL_VERSION)) =>
         {
             Ok((bucket, key))
         }
