@@ -202,9 +202,10 @@ impl<A, R> Scheduler<A, R> {
         self.in_flight.is_empty()
     }
 
-    /// Whether anything but a read is under way.
+    /// Whether anything is under way, but for reads that no reset waits for.
     pub fn is_busy(&self) -> bool {
-        let reads: usize = self.readers.values().map(|readers| readers.reads as usize).sum();
+        let unawaited = self.readers.values().filter(|readers| !readers.reset_waits);
+        let reads: usize = unawaited.map(|readers| readers.reads as usize).sum();
         self.in_flight.len() > reads || self.flush_due.is_some() || self.elevator.turn_awaited
     }
 

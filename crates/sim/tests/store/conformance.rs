@@ -8,11 +8,22 @@ use proptest::prelude::*;
 /// Every seed that has ever failed, with what it found.
 const REGRESSIONS: &[u64] = &[
     // A bad sector between two blocks of one read condemned an intact object.
-    91, 127, 960, 1181, 2122, 2195, 2381,
+    91,
+    127,
+    960,
+    1181,
+    2122,
+    2195,
+    2381,
     // After a failed write, those who waited for room were told that the disk was full.
-    33064, 52570, 56105, 56240,
+    33064,
+    52570,
+    56105,
+    56240,
     // Rot in the last durable batch, whose echo the crash tore, cost the whole disk.
     53065,
+    // Puts were refused for lack of room that a reset would bring as soon as a slow read ended.
+    200601489305164,
 ];
 
 proptest! {
