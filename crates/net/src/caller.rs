@@ -118,7 +118,9 @@ impl Caller {
             State::Unused => {
                 *state = State::Open(vec![(request, waiter)]);
                 drop(state);
-                self.dialer.runtime.spawn(self.clone().run());
+                let _inside = crate::cores::own().is_none().then(|| self.dialer.runtime.enter());
+                let own = crate::cores::own().map(|_| tokio::runtime::Handle::current());
+                own.unwrap_or_else(crate::cores::for_link).spawn(self.clone().run());
             }
             State::Open(queue) => {
                 queue.push((request, waiter));

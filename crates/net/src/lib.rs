@@ -10,6 +10,7 @@
 
 mod caller;
 mod client;
+pub mod cores;
 mod credentials;
 mod frame;
 mod link;
