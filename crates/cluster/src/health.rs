@@ -66,8 +66,11 @@ impl Gauge {
     }
 
     pub fn recovered(&self) {
-        self.strikes.store(0, Relaxed);
-        self.shunned_at_us.store(0, Relaxed);
+        // Nearly always there is nothing to write, and every core can keep its copy of the line.
+        if self.strikes.load(Relaxed) != 0 || self.is_shunned() {
+            self.strikes.store(0, Relaxed);
+            self.shunned_at_us.store(0, Relaxed);
+        }
     }
 
     pub fn failed(&self, now: Instant) {

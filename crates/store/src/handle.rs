@@ -7,7 +7,7 @@
 use std::future::Future;
 use std::ops::Range;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -38,9 +38,31 @@ struct Shared {
     state: Mutex<State>,
     device: Arc<dyn Device>,
     sink: Sink,
-    /// A copy of the store's opinion, so that asking on flash takes no lock.
-    seeks: AtomicBool,
+    published: Published,
     events: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+/// What every request asks about, as of the last step, so that asking takes no lock.
+#[derive(Default)]
+struct Published {
+    seeks: AtomicBool,
+    flush_count: AtomicU64,
+    queued_bytes: AtomicU64,
+}
+
+impl Published {
+    fn update(&self, store: &Store) {
+        if self.seeks.load(Relaxed) != store.seeks() {
+            self.seeks.store(store.seeks(), Relaxed);
+        }
+        let counts =
+            [(&self.flush_count, store.flush_count()), (&self.queued_bytes, store.queued_bytes())];
+        // Even writing what is there already would take the line from every other core's cache.
+        for (copy, count) in counts.into_iter().filter(|(copy, count)| copy.load(Relaxed) != *count)
+        {
+            copy.store(count, Relaxed);
+        }
+    }
 }
 
 enum State {
@@ -75,7 +97,13 @@ impl Handle {
                 }
             });
             let state = Mutex::new(State::Running(Box::new(store)));
-            Shared { state, device, sink, seeks: false.into(), events: Box::new(events) }
+            Shared {
+                state,
+                device,
+                sink,
+                published: Published::default(),
+                events: Box::new(events),
+            }
         }));
         match handle.request(|_| ready).await {
             Ok(()) => Ok((handle, opened)),
@@ -182,7 +210,7 @@ impl Handle {
 
     /// Whether the device behaves like a hard disk.
     pub fn seeks(&self) -> bool {
-        self.0.seeks.load(Relaxed)
+        self.0.published.seeks.load(Relaxed)
     }
 
     /// About how long a get of `bytes` would wait for the disk to come to it, if that seeks.
@@ -251,12 +279,14 @@ impl Handle {
         }
     }
 
-    /// Only [`Stats::flush_count`], which costs less.
+    /// Only [`Stats::flush_count`], which costs nothing. It covers every answer given so far.
     pub fn flush_count(&self) -> u64 {
-        match &*self.0.state.lock() {
-            State::Running(store) => store.flush_count(),
-            State::Stopped(_, stats) => stats.flush_count,
-        }
+        self.0.published.flush_count.load(Relaxed)
+    }
+
+    /// Only [`Stats::queued_bytes`], which costs nothing.
+    pub fn queued_bytes(&self) -> u64 {
+        self.0.published.queued_bytes.load(Relaxed)
     }
 
     /// Has the store take one step, and then passes on what came of it, with the lock released.
@@ -268,9 +298,7 @@ impl Handle {
         };
         store.set_time(self.0.device.now());
         let value = step(store);
-        if store.seeks() != self.seeks() {
-            self.0.seeks.store(store.seeks(), Relaxed);
-        }
+        self.0.published.update(store);
         let outputs: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_output()).collect();
         let mut ios: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_io()).collect();
         let mut stopped = None;

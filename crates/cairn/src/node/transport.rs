@@ -46,7 +46,7 @@ impl Network {
     }
 
     fn address(&self, id: NodeId) -> Option<SocketAddr> {
-        self.node.get()?.upgrade()?.map().node(id)?.address.parse().ok()
+        self.node.get()?.upgrade()?.peek_map().node(id)?.address.parse().ok()
     }
 }
 

@@ -86,7 +86,7 @@ impl Visit<'_> {
             Source::Inline(blocks) => {
                 // A call from this very node leaves the backlog when its coordinator stops waiting.
                 if self.from == self.node.id
-                    && self.replica.store.stats().queued_bytes > self.node.config.disk_queue_bytes
+                    && self.replica.store.queued_bytes() > self.node.config.disk_queue_bytes
                 {
                     return Err(Refusal::Busy);
                 }

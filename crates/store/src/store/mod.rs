@@ -194,6 +194,10 @@ impl Store {
         self.log.durable_through()
     }
 
+    pub fn queued_bytes(&self) -> u64 {
+        self.medium.scheduler.pending_bytes() + self.holds.committed_bytes
+    }
+
     pub fn stats(&self) -> Stats {
         let Medium { extents, scheduler, .. } = &self.medium;
         Stats {
@@ -207,7 +211,7 @@ impl Store {
             index_runs: self.index.runs.len(),
             index_bytes: self.index.runs.iter().map(|run| run.bytes).sum(),
             index_memory_bytes: self.index.memory_bytes(),
-            queued_bytes: scheduler.pending_bytes() + self.holds.committed_bytes,
+            queued_bytes: self.queued_bytes(),
             seeks: scheduler.seeks(),
             checkpointing: self.checkpoints.is_running(),
             moving: self.reclaim.is_moving(),
