@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::entry::{Chunks, Entry, Object};
+use crate::glance::Glances;
 use crate::probe::Probe;
 use crate::store::{HoldId, Outcome, Output, Store};
 use crate::{
@@ -39,6 +40,7 @@ struct Shared {
     device: Arc<dyn Device>,
     sink: Sink,
     published: Published,
+    glances: Arc<Glances>,
     events: Box<dyn Fn(Event) + Send + Sync>,
 }
 
@@ -96,11 +98,13 @@ impl Handle {
                     drop(handle.step(|store| store.handle_completion(completion)));
                 }
             });
+            let glances = store.glances.clone();
             let state = Mutex::new(State::Running(Box::new(store)));
             Shared {
                 state,
                 device,
                 sink,
+                glances,
                 published: Published::default(),
                 events: Box::new(events),
             }
@@ -120,7 +124,10 @@ impl Handle {
 
     /// The same, or what it had before writes that are not yet durable.
     pub fn stat_with(&self, key: Key, sight: Sight) -> Pending<Option<Stat>> {
-        self.request(|store| store.stat(key, sight))
+        match self.0.glances.get(&key) {
+            None => self.request(|store| store.stat(key, sight)),
+            stat => Pending::Now(Some(Ok(stat))),
+        }
     }
 
     /// Opens what `key` has now, tombstone or object, and keeps it readable whatever comes later.
@@ -308,6 +315,7 @@ impl Handle {
             let stats = Box::new(store.stats());
             stopped = Some(std::mem::replace(&mut *state, State::Stopped(error.clone(), stats)));
             ios.clear();
+            self.0.glances.forget_all();
         }
         drop(state);
 

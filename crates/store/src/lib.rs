@@ -16,6 +16,7 @@ mod entry;
 mod extent;
 #[cfg(test)]
 mod fuzz;
+mod glance;
 mod handle;
 mod index;
 mod log;

@@ -158,3 +158,24 @@ fn on_a_hard_disk_a_reader_may_pass_writes_of_its_epoch_until_one_is_durable() {
     assert_eq!(disk.read(&reader), Ok(body(1, 100)));
     disk.audit();
 }
+
+#[test]
+fn a_version_that_is_asked_for_again_and_again_follows_every_write() {
+    let disk = real_sized();
+    let asked_twice = || [(); 2].map(|()| disk.stat("k").unwrap().map(|stat| stat.version));
+    disk.put("k", 1, &body(1, 100)).unwrap();
+    assert_eq!(asked_twice(), [Some(version(1)); 2]);
+
+    let unflushed = disk.store.put(header("k", 2), blocks(&body(2, 100)));
+    assert!((0..2).all(|_| disk.store.stat(key("k")).now_or_never().is_none()));
+    disk.wait(unflushed).unwrap();
+    assert_eq!(asked_twice(), [Some(version(2)); 2]);
+
+    disk.wait(disk.store.forget(key("k"), version(2))).unwrap();
+    assert_eq!(asked_twice(), [None; 2]);
+
+    disk.delete("k", 3).unwrap();
+    assert_eq!(asked_twice(), [Some(version(3)); 2]);
+    disk.wait(disk.store.close()).unwrap();
+    assert_eq!(disk.stat("k"), Err(Error::Closed));
+}

@@ -24,6 +24,7 @@ mod walks;
 mod write;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_disk::{Completion, Io, Priority};
@@ -43,6 +44,7 @@ use self::scrub::Scrub;
 use self::sweep::Purpose;
 use self::walks::{WalkId, Walks};
 use crate::chunk::Sectors;
+use crate::glance::Glances;
 use crate::index::{Index, IndexStream, Load, Loaded};
 use crate::log::{Log, Position};
 use crate::medium::Medium;
@@ -92,6 +94,7 @@ pub struct Store {
     log: Log,
     index: Index,
     index_stream: IndexStream,
+    pub glances: Arc<Glances>,
     holds: Holds,
     replacements: Replacements,
     queues: Queues,
@@ -132,6 +135,7 @@ impl Store {
             log: Log::new(position, recovered.replayed, &config),
             index: Index::new(runs, memtable, tally, config.index_cache_bytes),
             index_stream: recovered.index_stream,
+            glances: Arc::default(),
             holds: Holds::default(),
             replacements: Replacements::new(),
             queues: Queues::default(),
