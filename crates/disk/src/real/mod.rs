@@ -27,7 +27,7 @@ pub use self::file::{OpenError, SECTOR_BYTES};
 use self::paced::Paced;
 use self::ring::Ring;
 use self::threads::Threads;
-use crate::{Device, Io, Sink, Usage};
+use crate::{Command, Device, Io, Priority, Sink, Usage};
 
 /// How to open a disk.
 #[derive(Debug, Clone, Copy, Default)]
@@ -110,13 +110,35 @@ fn drive(
         let threads = Threads::start(move |command| faulty.execute(command))?;
         return Ok((Arc::new(threads), "fault layer"));
     }
+    let blocking = file.clone();
+    let threads = Threads::start(move |command| blocking.execute(command))?;
     if options.interface == Interface::Auto {
-        match Ring::start(file.clone()) {
-            Ok(ring) => return Ok((Arc::new(ring), "io_uring")),
+        match Ring::start(file) {
+            Ok(ring) => return Ok((Arc::new(Split { ring, threads }), "io_uring")),
             Err(error) => tracing::info!(%error, "io_uring is unavailable; using threads"),
         }
     }
-    Ok((Arc::new(Threads::start(move |command| file.execute(command))?), "threads"))
+    Ok((Arc::new(threads), "threads"))
+}
+
+/// Leaves commits to a plain thread, and all else to the ring.
+///
+/// The kernel would hand a flush, and a write that allocates, to a thread of its own. A commit
+/// through the ring therefore wakes a thread five times, where a plain one is woken once at most.
+struct Split {
+    ring: Ring,
+    threads: Threads,
+}
+
+impl Driver for Split {
+    fn submit(&self, io: Io, sink: &Sink) {
+        match (&io.command, io.priority) {
+            (Command::Flush | Command::Write { .. }, Priority::Foreground) => {
+                self.threads.submit(io, sink);
+            }
+            _ => self.ring.submit(io, sink),
+        }
+    }
 }
 
 impl Disk {
