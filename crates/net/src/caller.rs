@@ -185,6 +185,10 @@ impl Caller {
             tokio::select! {
                 biased;
                 () = self.queued.notified() => {
+                    // On a busy connection, the tasks that are ready add their calls first.
+                    if !sent.is_empty() {
+                        tokio::task::yield_now().await;
+                    }
                     if let State::Open(queue) = &mut *self.state.lock() {
                         mem::swap(queue, &mut batch);
                     }
