@@ -39,6 +39,9 @@ impl Visit<'_> {
             Opener::Background => (Sight::Latest, None, false),
         };
         let background = matches!(opener, Opener::Background);
+        if !background && let Some(reply) = self.open_cached(&key, range, sight).await? {
+            return Ok(reply);
+        }
         let Some(reader) = self.look_up(&key, sight, Handle::open_with, Reader::stat).await? else {
             return Ok(Reply::Opened(None, None));
         };
@@ -76,6 +79,25 @@ impl Visit<'_> {
             contents.lease = Some(lease);
         }
         Ok(Reply::Opened(Some(stat), Some(contents)))
+    }
+
+    /// The whole answer, if the cache has it. The store then need not keep anything readable.
+    async fn open_cached(
+        &self,
+        key: &Key,
+        range: ByteRange,
+        sight: Sight,
+    ) -> Result<Option<Reply>, Refusal> {
+        let cached = self.node.cache.get(key, 0).and_then(|entry| {
+            let size_bytes = entry.stat.object?.size_bytes;
+            let is_small = size_bytes <= SMALL_LANE_BYTES;
+            Some((entry.contents(&range.clip(size_bytes), true).filter(|_| is_small)?, entry))
+        });
+        let Some((contents, entry)) = cached else { return Ok(None) };
+        let stat = self.look_up(key, sight, Handle::stat_with, |stat| stat).await?;
+        let stat = stat.filter(|stat| stat.version == entry.stat.version && !is_damaged(stat));
+        Ok(stat
+            .map(|stat| Reply::Opened(Some(stat), Some(Contents { hot: entry.hit(), ..contents }))))
     }
 
     /// How long `range` would wait for the disk, if that is beyond a get's `patience`.
