@@ -118,9 +118,7 @@ impl Caller {
             State::Unused => {
                 *state = State::Open(vec![(request, waiter)]);
                 drop(state);
-                let _inside = crate::cores::own().is_none().then(|| self.dialer.runtime.enter());
-                let own = crate::cores::own().map(|_| tokio::runtime::Handle::current());
-                own.unwrap_or_else(crate::cores::for_link).spawn(self.clone().run());
+                self.dialer.runtime.spawn(self.clone().run());
             }
             State::Open(queue) => {
                 queue.push((request, waiter));

@@ -10,7 +10,6 @@
 
 mod caller;
 mod client;
-pub mod cores;
 mod credentials;
 mod frame;
 mod link;

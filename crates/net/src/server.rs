@@ -96,16 +96,11 @@ impl<H: Handler> Service<H> {
             match listener.accept().await {
                 Ok((socket, from)) => {
                     let service = self.clone();
-                    let core = crate::cores::for_link();
-                    let socket = crate::cores::rehome(socket, &core);
-                    connections.spawn_on(
-                        async move {
-                            if let Err(error) = service.serve(socket, turn).await {
-                                tracing::debug!("closed the connection from {from}: {error}");
-                            }
-                        },
-                        &core,
-                    );
+                    connections.spawn(async move {
+                        if let Err(error) = service.serve(socket, turn).await {
+                            tracing::debug!("closed the connection from {from}: {error}");
+                        }
+                    });
                 }
                 Err(error) => {
                     tracing::warn!("cannot accept a connection from a peer: {error}");

@@ -89,31 +89,29 @@ impl Listener {
         let mut clients = Clients::default();
         loop {
             tokio::select! {
-                            () = &mut stop => break,
-                            Some(ended) = connections.join_next_with_id() => {
-                                let id = ended.map_or_else(|error| error.id(), |(id, ())| id);
-                                if let Some((_, client)) = stoppers.remove(&id) {
-                                    clients.leave(client);
-                                }
-                            }
-                            accepted = self.accept(limits), if connections.len() < limits.connections => {
-                                match accepted {
-                                    Ok((socket, client)) if clients.enter(client, limits) => {
-                                        let (stopper, stopped) = oneshot::channel();
-                                        let (tls, handler) = (self.tls.clone(), handler.clone());
-                                        let core = cairn_net::cores::for_client();
-            let socket = cairn_net::cores::rehome(socket, &core);
-            let task = attend(socket, tls, handler, limits, stopped);
-                                        stoppers.insert(connections.spawn_on(task, &core).id(), (stopper, client));
-                                    }
-                                    Ok((_, client)) => tracing::debug!(%client, "too many connections"),
-                                    Err(error) => {
-                                        tracing::warn!(%error, "cannot accept a connection; check `ulimit -n`");
-                                        sleep(Duration::from_millis(100)).await;
-                                    }
-                                }
-                            }
+                () = &mut stop => break,
+                Some(ended) = connections.join_next_with_id() => {
+                    let id = ended.map_or_else(|error| error.id(), |(id, ())| id);
+                    if let Some((_, client)) = stoppers.remove(&id) {
+                        clients.leave(client);
+                    }
+                }
+                accepted = self.accept(limits), if connections.len() < limits.connections => {
+                    match accepted {
+                        Ok((socket, client)) if clients.enter(client, limits) => {
+                            let (stopper, stopped) = oneshot::channel();
+                            let (tls, handler) = (self.tls.clone(), handler.clone());
+                            let task = attend(socket, tls, handler, limits, stopped);
+                            stoppers.insert(connections.spawn(task).id(), (stopper, client));
                         }
+                        Ok((_, client)) => tracing::debug!(%client, "too many connections"),
+                        Err(error) => {
+                            tracing::warn!(%error, "cannot accept a connection; check `ulimit -n`");
+                            sleep(Duration::from_millis(100)).await;
+                        }
+                    }
+                }
+            }
             open.set(connections.len() as i64);
         }
         drop((self, stoppers));

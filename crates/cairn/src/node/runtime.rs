@@ -28,12 +28,12 @@ impl Runtime for TokioRuntime {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        let _inside = Handle::try_current().is_err().then(|| self.handle.enter());
+        let _inside = self.handle.enter();
         Box::pin(tokio::time::sleep(duration))
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        Handle::try_current().as_ref().unwrap_or(&self.handle).spawn(task);
+        self.handle.spawn(task);
     }
 
     fn random(&self) -> u64 {

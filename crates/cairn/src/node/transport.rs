@@ -13,19 +13,13 @@ pub struct Network {
     /// One thread at each end encrypts all that a connection carries, which limits it to about a
     /// gigabyte a second. These take the bulk calls that `client` is too busy for.
     spares: [Client; 2],
-    by_core: [Client; 32],
     /// Its map has the addresses. Weak, since the node holds its transport.
     node: OnceLock<Weak<Node>>,
 }
 
 impl Network {
     pub fn new(client: Client) -> Self {
-        Self {
-            by_core: std::array::from_fn(|_| client.sibling()),
-            spares: std::array::from_fn(|_| client.sibling()),
-            client,
-            node: OnceLock::new(),
-        }
+        Self { spares: std::array::from_fn(|_| client.sibling()), client, node: OnceLock::new() }
     }
 
     /// Until this is called, nobody can be reached.
@@ -34,8 +28,7 @@ impl Network {
     }
 
     pub fn peer(&self, id: NodeId) -> Option<Peer> {
-        let client = cairn_net::cores::own().map_or(&self.client, |core| &self.by_core[core]);
-        Some(client.peer(self.address(id)?))
+        Some(self.client.peer(self.address(id)?))
     }
 
     fn peer_for_bulk(&self, id: NodeId) -> Option<Peer> {
