@@ -4,6 +4,7 @@
 //! it passes on the I/O and the answers that its step produced. So an answer from memory costs no
 //! hop between threads, and the same code runs under any executor, the simulator's included.
 
+use std::convert::identity;
 use std::future::Future;
 use std::ops::Range;
 use std::pin::Pin;
@@ -14,14 +15,16 @@ use std::time::Duration;
 
 use cairn_disk::{Device, IoError, Priority, Sink};
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
+use crate::desk::Desk;
 use crate::entry::{Chunks, Entry, Object};
 use crate::glance::Glances;
 use crate::probe::Probe;
-use crate::store::{HoldId, Outcome, Output, Store};
+use crate::store::{Answer, HoldId, Outcome, Output, Store};
 use crate::{
     Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Piece,
     Sight, Span, Start, Stat, Stats, Version, Written, recovery,
@@ -36,7 +39,7 @@ use crate::{
 pub struct Handle(Arc<Shared>);
 
 struct Shared {
-    state: Mutex<State>,
+    desk: Desk<State, Left>,
     device: Arc<dyn Device>,
     sink: Sink,
     published: Published,
@@ -66,6 +69,9 @@ impl Published {
         }
     }
 }
+
+/// A request that found the store in use. It gives what hands its outcome over.
+type Left = Box<dyn FnOnce(&mut Store) -> Answer + Send>;
 
 enum State {
     Running(Box<Store>),
@@ -99,9 +105,9 @@ impl Handle {
                 }
             });
             let glances = store.glances.clone();
-            let state = Mutex::new(State::Running(Box::new(store)));
+            let desk = Desk::new(State::Running(Box::new(store)));
             Shared {
-                state,
+                desk,
                 device,
                 sink,
                 glances,
@@ -125,7 +131,7 @@ impl Handle {
     /// The same, or what it had before writes that are not yet durable.
     pub fn stat_with(&self, key: Key, sight: Sight) -> Pending<Option<Stat>> {
         match self.0.glances.get(&key) {
-            None => self.request(|store| store.stat(key, sight)),
+            None => self.request_or_leave(move |store| store.stat(key, sight)),
             stat => Pending::Now(Some(Ok(stat))),
         }
     }
@@ -161,7 +167,7 @@ impl Handle {
 
     /// The same, but unless it is in the foreground it lets other puts go first on a busy disk.
     pub fn put_at(&self, priority: Priority, header: Header, body: Vec<Block>) -> Pending<Written> {
-        self.request(|store| {
+        self.request_or_leave(move |store| {
             let size_bytes = body.iter().map(|block| block.bytes().len() as u64).sum();
             let upload = store.new_upload(size_bytes, priority);
             store.commit(upload, body, header, Vec::new())
@@ -201,7 +207,7 @@ impl Handle {
 
     /// Writes a tombstone. This works on a full disk.
     pub fn delete(&self, key: Key, version: Version) -> Pending<Written> {
-        self.request(|store| store.put_entry(key, Entry { version, object: None }))
+        self.request_or_leave(move |store| store.put_entry(key, Entry { version, object: None }))
     }
 
     /// Drops the entry of `key` altogether if it has exactly this version, and says whether it did.
@@ -280,10 +286,12 @@ impl Handle {
 
     /// How things stand, or stood when the store stopped.
     pub fn stats(&self) -> Stats {
-        match &*self.0.state.lock() {
+        let stats = match &*self.0.desk.lock() {
             State::Running(store) => store.stats(),
             State::Stopped(_, stats) => **stats,
-        }
+        };
+        self.serve_left();
+        stats
     }
 
     /// Only [`Stats::flush_count`], which costs nothing. It covers every answer given so far.
@@ -296,14 +304,31 @@ impl Handle {
         self.0.published.queued_bytes.load(Relaxed)
     }
 
-    /// Has the store take one step, and then passes on what came of it, with the lock released.
     fn step<T>(&self, step: impl FnOnce(&mut Store) -> T) -> Result<T, Error> {
-        let mut state = self.0.state.lock();
+        let value = self.step_locked(self.0.desk.lock(), step);
+        self.serve_left();
+        value
+    }
+
+    fn serve_left(&self) {
+        while let Some(state) = self.0.desk.lock_if_needed() {
+            drop(self.step_locked(state, |_| ()));
+        }
+    }
+
+    /// Has the store take one step, and then passes on what came of it, with the lock released.
+    fn step_locked<T>(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        step: impl FnOnce(&mut Store) -> T,
+    ) -> Result<T, Error> {
+        let left = self.0.desk.take_left();
         let store = match &mut *state {
             State::Running(store) => store,
             State::Stopped(error, _) => return Err(error.clone()),
         };
         store.set_time(self.0.device.now());
+        let taken: Vec<_> = left.into_iter().map(|request| request(store)).collect();
         let value = step(store);
         self.0.published.update(store);
         let outputs: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_output()).collect();
@@ -322,6 +347,7 @@ impl Handle {
         for io in ios {
             self.0.device.submit(io, &self.0.sink);
         }
+        taken.into_iter().for_each(|hand_over| hand_over());
         for output in outputs {
             match output {
                 Output::Answer(answer) => answer(),
@@ -338,9 +364,37 @@ impl Handle {
         &self,
         request: impl FnOnce(&mut Store) -> Outcome<T>,
     ) -> Pending<T> {
-        self.pending(self.step(request).unwrap_or_else(|error| Outcome::Now(Err(error))), |value| {
-            value
-        })
+        self.pending(self.step(request).unwrap_or_else(Outcome::failed), identity)
+    }
+
+    /// For the requests that clients make by the thousand. These never wait for the lock.
+    fn request_or_leave<T: Send + 'static>(
+        &self,
+        request: impl FnOnce(&mut Store) -> Outcome<T> + Send + 'static,
+    ) -> Pending<T> {
+        let pending = match self.0.desk.lock_if_soon() {
+            Some(state) => {
+                let outcome = self.step_locked(state, request);
+                self.pending(outcome.unwrap_or_else(Outcome::failed), identity)
+            }
+            None => {
+                let ((sender, taken), handle) = (oneshot::channel(), self.clone());
+                self.0.desk.leave(Box::new(|store| {
+                    let outcome = request(store);
+                    Box::new(|| drop(sender.send(outcome)))
+                }));
+                Pending::Later(Box::pin(async move {
+                    handle.pending(taken.await.map_err(|_| handle.refusal())?, identity).await
+                }))
+            }
+        };
+        self.serve_left();
+        pending
+    }
+
+    /// Why a request was dropped unanswered.
+    fn refusal(&self) -> Error {
+        self.step(|store| store.refusal()).unwrap_or_else(Some).unwrap_or(Error::Closed)
     }
 
     /// The hold is guarded from the start, so that it is released even if nobody takes the answer.
@@ -367,10 +421,7 @@ impl Handle {
             Outcome::Now(result) => Pending::Now(Some(result.map(wrap))),
             Outcome::Later(receiver) => {
                 let handle = self.clone();
-                let unanswered = move |_| {
-                    let refusal = handle.step(|store| store.refusal());
-                    Err(refusal.unwrap_or_else(Some).unwrap_or(Error::Closed))
-                };
+                let unanswered = move |_| Err(handle.refusal());
                 Pending::Later(
                     receiver.map(|sent| sent.unwrap_or_else(unanswered).map(wrap)).boxed(),
                 )

@@ -11,6 +11,7 @@ mod block;
 mod chunk;
 mod codec;
 mod config;
+mod desk;
 mod edge;
 mod entry;
 mod extent;

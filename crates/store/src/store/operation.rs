@@ -26,6 +26,10 @@ pub enum Outcome<T> {
 }
 
 impl<T> Outcome<T> {
+    pub fn failed(error: Error) -> Self {
+        Self::Now(Err(error))
+    }
+
     pub fn later() -> (Reply<T>, Self) {
         let (reply, receiver) = oneshot::channel();
         (reply, Self::Later(receiver))
