@@ -8,7 +8,7 @@ use std::convert::identity;
 use std::future::Future;
 use std::ops::Range;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -24,6 +24,7 @@ use crate::desk::Desk;
 use crate::entry::{Chunks, Entry, Object};
 use crate::glance::Glances;
 use crate::probe::Probe;
+use crate::published::Published;
 use crate::store::{Answer, HoldId, Outcome, Output, Store};
 use crate::{
     Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Piece,
@@ -45,29 +46,6 @@ struct Shared {
     published: Published,
     glances: Arc<Glances>,
     events: Box<dyn Fn(Event) + Send + Sync>,
-}
-
-/// What every request asks about, as of the last step, so that asking takes no lock.
-#[derive(Default)]
-struct Published {
-    seeks: AtomicBool,
-    flush_count: AtomicU64,
-    queued_bytes: AtomicU64,
-}
-
-impl Published {
-    fn update(&self, store: &Store) {
-        if self.seeks.load(Relaxed) != store.seeks() {
-            self.seeks.store(store.seeks(), Relaxed);
-        }
-        let counts =
-            [(&self.flush_count, store.flush_count()), (&self.queued_bytes, store.queued_bytes())];
-        // Even writing what is there already would take the line from every other core's cache.
-        for (copy, count) in counts.into_iter().filter(|(copy, count)| copy.load(Relaxed) != *count)
-        {
-            copy.store(count, Relaxed);
-        }
-    }
 }
 
 /// A request that found the store in use. It gives what hands its outcome over.

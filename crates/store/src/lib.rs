@@ -23,6 +23,7 @@ mod index;
 mod log;
 mod medium;
 mod probe;
+mod published;
 mod recovery;
 mod root;
 mod scheduler;

@@ -1,0 +1,27 @@
+//! What every request asks about a store, as of its last step, so that asking takes no lock.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use crate::store::Store;
+
+#[derive(Default)]
+pub struct Published {
+    pub seeks: AtomicBool,
+    pub flush_count: AtomicU64,
+    pub queued_bytes: AtomicU64,
+}
+
+impl Published {
+    pub fn update(&self, store: &Store) {
+        if self.seeks.load(Relaxed) != store.seeks() {
+            self.seeks.store(store.seeks(), Relaxed);
+        }
+        let counts =
+            [(&self.flush_count, store.flush_count()), (&self.queued_bytes, store.queued_bytes())];
+        // Even writing what is there already would take the line from every other core's cache.
+        for (copy, count) in counts.into_iter().filter(|(copy, count)| copy.load(Relaxed) != *count)
+        {
+            copy.store(count, Relaxed);
+        }
+    }
+}
