@@ -186,9 +186,8 @@ impl Body {
                 Err(Refusal::Missing) if !self.bound => return Err(Refusal::Missing),
                 Err(_) => {}
             }
-            answer = self
-                .await_source(timeout.max(self.node.config.quorum_timeout * LAST_RESORT_TIMEOUTS))
-                .await;
+            answer =
+                self.await_source(self.node.config.quorum_timeout * LAST_RESORT_TIMEOUTS).await;
         }
         if let Some(Ok(Reply::Window(window))) = answer {
             self.append(window);

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_store::{Header, Key, Span, Stat, Version};
+use cairn_store::{Header, Key, ObjectStat, Span, Stat, Version};
 
 use super::{Replica, is_damaged};
 use crate::Node;
@@ -17,7 +17,7 @@ use crate::message::{Op, Refusal};
 use crate::route::Route;
 
 impl Node {
-    /// Sets aside what `replica` has of `key`, if that is a good value older than `lost`.
+    /// Sets aside what `replica` has of `key`, if that is a good value or a tombstone, and older than `lost`.
     pub(super) async fn salvage(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
@@ -27,17 +27,23 @@ impl Node {
     ) -> Result<(), Refusal> {
         let is_object = Parsed::of(key).is_some_and(|parsed| parsed.kind == Kind::Object);
         let Some(reader) = replica.store.open(key.clone()).await? else { return Ok(()) };
-        let stat @ Stat { version, object: Some(object) } = *reader.stat() else { return Ok(()) };
+        let stat @ Stat { version, object } = *reader.stat();
         if !is_object || is_damaged(&stat) || version >= lost {
             return Ok(());
         }
-        let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
-        let metadata = reader.read(span).await?.metadata.unwrap_or_default();
-        let salvage = key::as_kind(key, Kind::Salvage);
-        let header =
-            Header { key: salvage.clone(), version, attributes: object.attributes, metadata };
-        let link = |_: &Route| replica.store.link(header, vec![(key.clone(), version)]);
-        self.visit(replica, route)?.admit(&salvage, link).await?.await?;
+        let (store, salvage) = (&replica.store, key::as_kind(key, Kind::Salvage));
+        let visit = self.visit(replica, route)?;
+        let kept = match object {
+            Some(ObjectStat { attributes, .. }) => {
+                let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
+                let metadata = reader.read(span).await?.metadata.unwrap_or_default();
+                let header = Header { key: salvage.clone(), version, attributes, metadata };
+                visit.admit(&salvage, |_| store.link(header, vec![(key.clone(), version)])).await?
+            }
+            // Or a member that missed the delete would offer the value that was deleted.
+            None => visit.admit(&salvage, |_| store.delete(salvage.clone(), version)).await?,
+        };
+        kept.await?;
         tracing::warn!(path = "salvaged", "kept the value of {key:?} before its loss");
         // A member that misses this gets it in its next round.
         for seat in route.seats() {

@@ -88,6 +88,7 @@ async fn rot_at_a(stage: &Stage) {
     let stat = stage.machine(A).perform(move |_| replica.store.stat(key)).await;
     let copy = stat.and_then(|stat| stat.ok()??.object).expect("the put reached A");
     assert_eq!(copy.size_bytes, 200);
+    stage.allowances.note_forgetful(A, 0);
     stage.machine(A).drives()[0].disk().flip_bit(copy.position + 100);
 }
 
@@ -130,6 +131,20 @@ fn a_failed_put_that_rots_while_the_other_members_have_crashed_leaves_the_value_
         assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
         let _cut = stage.cut(READER, [A]);
         assert_eq!(size_of(stage.client(READER).get_salvaged(KEY).await), Ok(Some(100)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_that_missed_a_delete_does_not_salvage_the_deleted_value() {
+    holds_uncached(async |stage| {
+        stage.machine(C).crash(Crash::Power);
+        stage.client(WRITER).delete(KEY).await.expect("two members are there");
+        strand_a_put(&stage).await;
+        stage.machine(B).crash(Crash::Power);
+        rot_at_a(&stage).await;
+        start_and_sync_b_and_c(&stage).await?;
+        assert_eq!(stage.client(READER).get_salvaged(KEY).await, Ok(None));
         Ok(())
     });
 }
