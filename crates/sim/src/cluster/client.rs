@@ -198,6 +198,9 @@ impl Client {
             if !right || at != wanted.end {
                 executor::fail(format!("a get of {range:?} of {name} garbled {value:?}"));
             }
+            if wanted == (0..value.size_bytes) {
+                history.note_whole_read(value.id);
+            }
             trace::count("answered gets");
             Ok(Some(value))
         })

@@ -80,11 +80,22 @@ impl World {
             tracing::info!(path = "an object was lost, and that was reported");
             return true;
         }
-        self.allowances.may_be_taken_for_lost(self, name) && {
+        let lost = self.newest_value(name);
+        lost.is_some_and(|value| self.allowances.excuse_loss_of(self, name, value.id)) && {
             tracing::info!(path = "a failed put rotted, and was taken for a loss");
-            self.allowances.note_salvage(self, name);
             self.client(self.any_machine().id).get_salvaged(name).await.is_ok()
         }
+    }
+
+    /// The newest value of `name` that a member has durably.
+    fn newest_value(&self, name: &str) -> Option<Value> {
+        let map = self.map();
+        let stat = |disk| {
+            let image = self.drive(map.seated(disk)).disk().snapshot();
+            Autopsy::of(image, self.layout.geometry)?.stat(self.store_key(name))
+        };
+        let newest = self.holders(name).into_iter().filter_map(stat).max_by_key(|it| it.version)?;
+        ObjectInfo::of(&newest).map(|info| Value::of(&info))
     }
 
     /// Repeats `attempt` on each name until it meets no obstacle.

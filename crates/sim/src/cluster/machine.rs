@@ -102,6 +102,11 @@ impl Machine {
         self.archive.counts().into_iter().filter(|it| it.0 == disk).map(|it| it.1).max()
     }
 
+    /// The same, of those that a power cut leaves.
+    pub fn saved_flush_count(&self, disk: DiskId) -> Option<u64> {
+        self.archive.flush_counts.lock().iter().find(|it| it.0 == disk).map(|it| it.1)
+    }
+
     /// The disks that its node serves.
     pub fn replicas(&self) -> Vec<Arc<Replica>> {
         self.host().map(|host| host.node().replicas()).unwrap_or_default()

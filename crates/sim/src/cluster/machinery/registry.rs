@@ -167,6 +167,11 @@ impl SimRegistry {
     /// Says that no node remembers more than the restored log has, so that it is the truth.
     pub fn pass_for_current(&self) {
         let mut contents = self.0.contents.lock();
+        let tail = contents.state.read(None).unwrap_or_default();
+        // A node may have learned better since it was asked.
+        if tail.entries.iter().any(|entry| entry.delta.is_empty()) {
+            return;
+        }
         contents.amnesia = false;
         let map = replay(&contents.state);
         contents.record(map, Vec::new());
@@ -197,8 +202,7 @@ fn replay(state: &State) -> Map {
     let snapshot = tail.snapshot.expect("a read from the start has a snapshot");
     let mut map = Map::decode(&snapshot.map).expect("a snapshot is a map");
     map.leave_trail(snapshot.position.digest);
-    let changes = tail.entries.iter().filter(|entry| !entry.delta.is_empty());
-    changes.fold(map, |map, entry| advance(map, entry).0)
+    tail.entries.iter().fold(map, |map, entry| advance(map, entry).0)
 }
 
 fn advance(mut map: Map, Entry { position, delta }: &Entry) -> (Map, Vec<Change>) {

@@ -25,8 +25,8 @@ pub struct Allowances {
     /// Drives that went back so little that only their node's unflushed note tells: each with its
     /// disk, and the flush count that it has kept.
     barely_old: RefCell<BTreeMap<(NodeId, usize), (DiskId, u64)>>,
-    /// Names whose failed put was lost, from when the value before it was asked for.
-    salvaged_from: RefCell<BTreeMap<String, u64>>,
+    /// Failed puts that were taken for losses.
+    lost_puts: RefCell<BTreeSet<ValueId>>,
     /// Whether a disk may be harmed before the cluster has recovered from the last.
     reckless: Cell<bool>,
     /// For a name, the time from which its history proves nothing.
@@ -62,11 +62,14 @@ impl Allowances {
 
     /// The drive in `slot` has gone back to a flush count of `kept`.
     pub fn note_roll_back(&self, machine: &Machine, slot: usize, disk: Option<DiskId>, kept: u64) {
-        match disk.filter(|&disk| machine.archived_flush_count(disk) > Some(kept)) {
-            Some(disk) => {
-                self.barely_old.borrow_mut().insert((machine.id, slot), (disk, kept));
-            }
-            None => self.note_forgetful(machine.id, slot),
+        let Some(disk) = disk.filter(|&disk| machine.archived_flush_count(disk) > Some(kept))
+        else {
+            return self.note_forgetful(machine.id, slot);
+        };
+        let mut barely_old = self.barely_old.borrow_mut();
+        barely_old.remove(&(machine.id, slot));
+        if machine.saved_flush_count(disk) <= Some(kept) {
+            barely_old.insert((machine.id, slot), (disk, kept));
         }
     }
 
@@ -79,11 +82,6 @@ impl Allowances {
             }
             node != machine.id
         });
-    }
-
-    /// A get is about to ask for the value before a failed put that has no good copy.
-    pub fn note_salvage(&self, world: &World, name: &str) {
-        self.salvaged_from.borrow_mut().entry(name.into()).or_insert(world.history.tick());
     }
 
     /// Whether a flush by `disk` may since have been undone.
@@ -102,13 +100,17 @@ impl Allowances {
     }
 
     /// A put that failed and then rotted is taken for a loss if a member that lacks it is unsynced.
-    /// Whether `name` had a failed put, and an unsynced member since.
-    pub fn may_be_taken_for_lost(&self, world: &World, name: &str) -> bool {
-        let Some(failed_at) = world.history.first_failed_put(name) else { return false };
-        self.unsynced_maps.borrow().iter().any(|(map, until)| {
+    /// Whether that can have become of `value`. If so, listings and the starts of gets may have shown
+    /// it, though the value before it is what must still be had.
+    pub fn excuse_loss_of(&self, world: &World, name: &str, value: ValueId) -> bool {
+        let Some(failed_at) = world.history.failed_unread_put(value) else { return false };
+        let unsynced_since = self.unsynced_maps.borrow().iter().any(|(map, until)| {
             let partition = world.partition(map, name);
             *until > failed_at && map.disks().any(|disk| disk.unsynced.contains(partition))
-        })
+        });
+        let excused = unsynced_since && !self.forgetful.borrow().is_empty();
+        self.lost_puts.borrow_mut().extend(excused.then_some(value));
+        excused
     }
 
     fn note_destruction(&self, world: &World) {
@@ -124,6 +126,9 @@ impl Allowances {
     /// Must see every map as it is made.
     pub(super) fn review(&self, world: &World, map: &Map, changes: &[Change]) {
         self.review_votes(world, map);
+        let is_unnoticed =
+            |disk| map.disk(disk).map_or(world.registry.has_amnesia(), |it| !it.is_lost());
+        self.barely_old.borrow_mut().retain(|_, &mut (disk, _)| is_unnoticed(disk));
         if world.registry.has_amnesia() {
             self.review_declarations(world, map);
         }
@@ -184,31 +189,16 @@ impl Allowances {
     /// Those of a key's operations that must be linearizable.
     pub(super) fn binding(&self, name: &str, operations: &[Operation]) -> Vec<Operation> {
         let void_from = self.void_from.borrow().get(name).copied().unwrap_or(u64::MAX);
-        let lost = self.lost_put(name, operations);
+        let is_lost = |value| self.lost_puts.borrow().contains(&value);
         let binds = |operation: &Operation| {
             let Action::Get(seen) = operation.action else { return true };
             let binds = operation.end < void_from
-                && (lost.is_none() || seen != lost)
+                && !seen.is_some_and(is_lost)
                 && !self.may_vanish(operation, operations);
             trace::count(if binds { "reads checked" } else { "reads excused" });
             binds
         };
         operations.iter().copied().filter(binds).collect()
-    }
-
-    /// A listing or the start of a get can show a failed put whose bytes are lost. The value before
-    /// it is then stale, as its reader agreed to, but must still be the last that was acknowledged.
-    fn lost_put(&self, name: &str, operations: &[Operation]) -> Option<ValueId> {
-        let salvaged_from = *self.salvaged_from.borrow().get(name)?;
-        let is_read =
-            |it: &&Operation| matches!(it.action, Action::Get(_)) && it.end < salvaged_from;
-        let Action::Get(seen) = operations.iter().filter(is_read).max_by_key(|it| it.start)?.action
-        else {
-            return None;
-        };
-        seen.filter(|&it| {
-            operations.iter().any(|put| put.action == Action::Put(it, Outcome::Unknown))
-        })
     }
 
     /// A write that was read but not acknowledged disappears if both disks that flushed it are

@@ -1,7 +1,7 @@
 //! Invariant: what clients are told is linearizable (P2, P3).
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_bench::history::{self, Action, Operation, Outcome, ValueId};
 use cairn_cluster::ObjectInfo;
@@ -18,6 +18,7 @@ pub struct History {
     /// The checker's number for each name.
     keys: RefCell<BTreeMap<String, u64>>,
     operations: RefCell<Vec<Operation>>,
+    read_whole: RefCell<BTreeSet<ValueId>>,
     values: Cell<u64>,
     /// In microseconds, but never the same twice, as the checker takes equal times to overlap.
     last_time: Cell<u64>,
@@ -82,11 +83,16 @@ impl History {
         self.enter(node, name, start, Action::Get(id));
     }
 
-    /// When the first put of `name` began that was never acknowledged.
-    pub fn first_failed_put(&self, name: &str) -> Option<u64> {
-        let key = *self.keys.borrow().get(name)?;
-        let failed = |it: &&Operation| matches!(it.action, Action::Put(_, Outcome::Unknown));
-        self.operations.borrow().iter().filter(|it| it.key == key).find(failed).map(|it| it.start)
+    /// When the put of `value` began, if it was never acknowledged and no get has returned all of it.
+    pub fn failed_unread_put(&self, value: ValueId) -> Option<u64> {
+        let failed = |it: &&Operation| it.action == Action::Put(value, Outcome::Unknown);
+        let start = self.operations.borrow().iter().find(failed).map(|it| it.start);
+        start.filter(|_| !self.read_whole.borrow().contains(&value))
+    }
+
+    /// A get has returned every byte of `value`.
+    pub fn note_whole_read(&self, value: ValueId) {
+        self.read_whole.borrow_mut().insert(value);
     }
 
     fn enter(&self, node: NodeId, name: &str, start: u64, action: Action) -> usize {
