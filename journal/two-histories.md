@@ -51,3 +51,7 @@ One of 65,000 runs of `forks` lost an acknowledged put, and the registry had lit
 second had rotted, and the third was away and had been given up. The rebuild copied the object as lost, and took the absent disk's seat. That disk
 came back 60 ms later with the only good copy, and duly forgot it. Such a move now waits. The price is a partition that does not become whole,
 in that case only, until the disk returns or an operator declares it lost.
+
+The independent check brought a revoked key back. The command had answered as soon as the registry had the change, the nodes were killed
+before their copies of the map had caught up, and the rebuilt registry lacked it. A vow says that something was missed, but not what. Changes
+to keys, rights and buckets are now answered only once they are ratified and the answering node has saved them.

@@ -7,12 +7,20 @@ use std::time::Duration;
 use cairn_map::{Change, Map, Presence};
 use futures::StreamExt;
 
-use crate::Node;
 use crate::message::Request;
+use crate::{Node, ProposeError};
 
 const NODES_AT_ONCE: usize = 256;
 
 impl Node {
+    /// Makes a change of shape, and gives a map that has it once no rebuilt registry can lack it.
+    pub async fn reshape(self: &Arc<Self>, change: Change) -> Result<Arc<Map>, ProposeError> {
+        let map = self.propose(change).await?;
+        self.ratify(self.config.quorum_timeout / 2).await;
+        self.secure(map.shape()).await.map_err(|_| ProposeError::Unratified)?;
+        Ok(map)
+    }
+
     /// Ratifies the present map, if most nodes answer within `patience`. Any node may.
     pub(crate) async fn ratify(self: &Arc<Self>, patience: Duration) -> bool {
         let map = self.map();

@@ -104,7 +104,7 @@ pub enum Change {
 
 impl Change {
     /// Whether it must be ratified. So must the end of a move, whichever change brings it about.
-    pub(crate) fn reshapes(&self) -> bool {
+    pub fn reshapes(&self) -> bool {
         matches!(
             self,
             Self::AddDisk { .. }

@@ -101,10 +101,7 @@ fn an_old_backup_is_noticed_even_by_nodes_that_restart_and_nothing_goes_back() {
     newer.put("key", b"value").unwrap();
     cluster.admin(&["revoke-key", &leaked.id, "--yes"]).unwrap();
 
-    // A node's copy of the map may lag by a second. One that stops cleanly brings it up to date.
-    for (node, signal) in [(1, Signal::KILL), (2, Signal::KILL), (0, Signal::TERM)] {
-        cluster.end(node, signal);
-    }
+    (0..3).for_each(|node| cluster.end(node, Signal::KILL));
     etcd.restore();
     (0..3).for_each(|node| cluster.spawn(node, &[]));
     cluster.wait_for_complaint(0, WHOLE_PATH, "restore");

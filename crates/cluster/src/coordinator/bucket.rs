@@ -45,9 +45,7 @@ impl Node {
     ) -> Result<(), Error> {
         let created_ms = self.env.runtime.wall_ms();
         let create = Change::CreateBucket { name: name.into(), created_ms, grouping_depth, access };
-        let map = self.change(create).await?;
-        self.ratify(self.config.quorum_timeout / 2).await;
-        Ok(self.secure(map.shape()).await?)
+        self.change(create).await.map(drop)
     }
 
     /// Lets anybody read a bucket, or stops that.
@@ -117,7 +115,9 @@ impl Node {
     }
 
     async fn change(self: &Arc<Self>, change: Change) -> Result<Arc<Map>, Error> {
-        self.propose(change).await.map_err(|unmade| match unmade {
+        let made =
+            if change.reshapes() { self.reshape(change).await } else { self.propose(change).await };
+        made.map_err(|unmade| match unmade {
             ProposeError::Refused(Refusal::BucketExists) => Error::BucketExists,
             ProposeError::Refused(Refusal::NoSuchBucket) => Error::NoSuchBucket,
             _ => Error::Unavailable,

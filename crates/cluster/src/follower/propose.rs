@@ -20,6 +20,12 @@ pub enum ProposeError {
     /// It may have been made, and may yet be.
     #[error(transparent)]
     Registry(#[from] Error),
+    /// It was made, but a registry that is rebuilt now might lack it.
+    #[error(
+        "the change is in force, but would not outlast a loss of the registry until most nodes \
+         answer; start them"
+    )]
+    Unratified,
 }
 
 /// For each change, whether it was made.
