@@ -2,7 +2,7 @@
 
 **The problem.** On an SSD the baseline (8fd3ddf) served `thumbnails` at 6.7 times the best other store, and the
 aim was 15. **That is missed:** we gained a tenth. `archive` was at 2.9 times, against an aim of 3, and I have shown no
-gain there.
+gain there. The work on `thumbnails` [went on later](cpu-per-request.md).
 
 Unless it says otherwise, a figure is from a quiet 32-core virtual machine: `cairn dev` with its defaults on
 16 cores, `cairn bench --clients 128` on the other 16, a fresh cluster and new data for each run, the

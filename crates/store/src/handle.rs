@@ -2,7 +2,8 @@
 //!
 //! There is no thread here either. Callers and the device take turns at a lock, and whoever holds
 //! it passes on the I/O and the answers that its step produced. So an answer from memory costs no
-//! hop between threads, and the same code runs under any executor, the simulator's included.
+//! hop between threads, and the same code runs under any executor, the simulator's included. The commonest
+//! requests never wait for the lock: they are answered from [`Glances`], or left at the [`Desk`].
 
 use std::convert::identity;
 use std::future::Future;

@@ -1,8 +1,8 @@
 //! Real disks: a locked file, a way to drive it, and for tests faults and a timing profile.
 //!
 //! ```text
-//! Disk ─ [Paced] ─┬─ Ring ─────────────────┬─ DiskFile
-//!                 └─ Threads ─ [FaultyFile] ┘
+//! Disk ─ [Paced] ─ [Split] ─┬─ Ring ───────────────────┬─ DiskFile
+//!                           └─ Threads ─ [FaultyFile] ─┘
 //! ```
 
 mod control;
@@ -57,7 +57,7 @@ pub enum Profile {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Interface {
-    /// io_uring where it is allowed, and otherwise threads.
+    /// Threads for commits, and for the rest io_uring where it is allowed.
     #[default]
     Auto,
     /// Plain blocking calls on a pool of threads. The fault layer always uses these.
