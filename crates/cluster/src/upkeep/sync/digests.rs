@@ -34,6 +34,10 @@ impl Slices {
         *self == Self::default()
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
     fn cover(&self, key: &[u8]) -> bool {
         let slice = slice_of(xxh3_64(key));
         self.0[slice / 64] & 1 << (slice % 64) != 0

@@ -26,6 +26,9 @@ const COMPARISONS: usize = 4;
 /// What a disk has missed lies at the top of its source's index, however large that is. So these
 /// shares of it are listed first, until the digests agree.
 const SHARES: [u64; 3] = [256, 32, 4];
+/// If no more than this share of the slices differ, they are given so many pauses to come to agree.
+const FEW_SLICES_SHARE: usize = 4;
+const PAUSES: usize = 4;
 /// So many keys are gathered, and then read in the order in which they lie on the source.
 const SORTED_KEYS: usize = 64 * 1024;
 /// How many objects a round copies at once, from all its sources together. Those of up to half a
@@ -71,27 +74,57 @@ pub(super) type Shortfalls = BTreeMap<PartitionId, Refusal>;
 impl Pull<'_> {
     /// `None` if the source could not be compared.
     pub async fn run(&self, partitions: &[PartitionId]) -> Option<Shortfalls> {
-        let (disk, partition_count) = (self.source, self.table.count());
         let everything = partitions.iter().map(|&id| (id, Slices::ALL)).collect();
         let mut slices = self.differences(everything).await?;
-
         if slices.iter().any(|(id, _)| self.table.entries(*id) > 0) {
-            let list = Question::ListRecent { disk, partition_count, slices: slices.clone() };
-            let mut newer = Vec::new();
-            self.gather(list, &mut newer).await?;
-            // Whatever fails here leaves its slice different, and is tried again below.
-            self.copy_all(newer, &Mutex::default()).await;
-            slices = self.differences(slices).await?;
+            slices = self.take_recent(slices).await?;
         }
 
         let entries: u64 = partitions.iter().map(|&id| self.table.entries(id)).sum();
-        for share in SHARES {
-            if !slices.is_empty() && entries / share >= self.host.upkeep.short_pass_entries {
-                self.pass(&slices, Some(share)).await?;
-                slices = self.differences(slices).await?;
-            }
+        let worthwhile = |share: &u64| entries / share >= self.host.upkeep.short_pass_entries;
+        for share in SHARES.into_iter().filter(worthwhile) {
+            slices = self.let_settle(slices, partitions.len()).await?;
+            self.pass(&slices, Some(share)).await?;
+            slices = self.differences(slices).await?;
+        }
+        if SHARES.iter().any(worthwhile) {
+            slices = self.let_settle(slices, partitions.len()).await?;
         }
         self.pass(&slices, None).await
+    }
+
+    /// Under load a few slices differ only by writes that have yet to reach one side. A pass would
+    /// find nothing there, and slow its source enough to have that one left behind in turn.
+    async fn let_settle(
+        &self,
+        mut slices: Vec<(PartitionId, Slices)>,
+        partitions: usize,
+    ) -> Option<Vec<(PartitionId, Slices)>> {
+        let few = 1..=partitions * Slices::ALL.count() / FEW_SLICES_SHARE;
+        let mut pauses = self.host.upkeep.backoff();
+        for _ in 0..PAUSES {
+            if few.contains(&slices.iter().map(|(_, slices)| slices.count()).sum()) {
+                self.host.node.env.runtime.sleep(pauses.next_delay()).await;
+                slices = self.take_recent(slices).await?;
+            }
+        }
+        Some(slices)
+    }
+
+    /// Copies the source's latest writes in `slices`, and gives those that differ even so.
+    async fn take_recent(
+        &self,
+        slices: Vec<(PartitionId, Slices)>,
+    ) -> Option<Vec<(PartitionId, Slices)>> {
+        if !slices.is_empty() {
+            let (disk, partition_count) = (self.source, self.table.count());
+            let list = Question::ListRecent { disk, partition_count, slices: slices.clone() };
+            let mut newer = Vec::new();
+            self.gather(list, &mut newer).await?;
+            // Whatever fails here leaves its slice different, and is tried again by a pass.
+            self.copy_all(newer, &Mutex::default()).await;
+        }
+        self.differences(slices).await
     }
 
     /// Copies what a pass over the source's index, or over its newest `share`th, finds in `slices`.
