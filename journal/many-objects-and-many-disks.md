@@ -33,7 +33,7 @@ one array, a cache line to a key, and fetch them for all runs at once.
 
 The same runs bear on the target that 50 million objects be within 25% as fast as one million. One disk, with a tenth of its index cached, at
 ten million against one: gets 56 to 58%, new puts 55 to 76%, overwrites 55 to 87%. Those are wall-clock rates on a busy machine, but they
-do not suggest that it is met. **No cluster has been run with 50 million objects.**
+do not suggest that it is met. [A cluster](#a-cluster-with-many-objects) did better.
 
 ## 150 nodes in the simulator
 
@@ -64,3 +64,35 @@ every disk is both a source and a target, where among 1,800 few would be. Over t
 on it, nearly all seeking. Filling just the failing disk's partitions, many times deeper, would tell a fixed delay from a low rate.
 
 The last run mixes two troubles, and says more about the other one: at the peak, hard disks cannot do without their caches.
+
+## A cluster with many objects
+
+The target is 50 million objects of 64 bytes in one bucket. **We reached 11.7 million**, on a quiet machine of 32 cores at e71263b: three nodes of two disks in memory.
+The fill had 17 minutes, and its rate fell from 19,000 puts a second to 10,000. Both clusters were then restarted and measured in turn, three times: servers on
+16 cores, 256 clients, uniform popularity, 5 s each, no failed request or wrong answer.
+
+| | 1 million | 11.7 million | Medians |
+|---|---|---|--:|
+| Gets a second | 93,552; 103,610; 83,859 | 80,346; 86,148; 73,975 | 86% |
+| Overwrites a second | 27,902; 32,123; 28,036 | 27,989; 29,199; 27,844 | 100% |
+| A page of 1,000 keys, 24 of each | 7 to 25 ms | 7 to 17 ms | |
+| From start until the index is in memory | 3 to 6 s | 6 s | |
+| The most memory that a node had | 303 MiB | 1,348 MiB (1,628 while filling) | |
+
+So lookups were not the trouble that one disk alone had suggested. For this run the index's cache got a new default, a quarter of the machine's
+memory over the node's disks: with the old 512 MiB, a disk of Lanternfold's would have needed a setting changed before it was an eighth full.
+
+**Catching up was the trouble.** A node was killed for a minute under 25,000 operations a second, sent to the other two. It was synced 73 s after its return, where a minute
+is the target, and meanwhile the others' clients waited up to 14 s and 521,000 of 2.9 million requests failed. On a busy machine with 1.5 million objects the
+same happened, and the logs showed two things.
+
+- A source remembers only its last 20,000 to 64,000 keys. Beyond that, every slice differs and its whole index was sent. Now the newest 256th, 32nd and quarter of the LSM tree are
+  listed first. That was already in the run above, so it was not enough.
+- Even with no fault, a cluster could stay in a loop: a disk is left behind for a moment, its round finds slices that differ only by writes still in
+  flight, it passes over its peers' whole indexes, and that leaves one of them behind. We saw 8 epochs a second at 8,000 operations a second. A pass costs more as the index
+  grows, so we suppose that this is also what slowed the fill.
+
+A round on a large index now waits up to 0.75 s for such slices to agree. In one run before and one after, on a machine too busy for times to mean
+anything, the returning node made 108 calls of whole passes and then none. **Its clients still saw a second's delay and 6% failures, and the large run has not been
+repeated.** One cause remains for certain: a disk whose *source* lacks writes can never agree with it, and passes over that source's whole index to find nothing. Next we
+would let the two exchange their newest keys, and make passes yield to clients as copies do.
