@@ -95,4 +95,5 @@ same happened, and the logs showed two things.
 A round on a large index now waits up to 0.75 s for such slices to agree. In one run before and one after, on a machine too busy for times to mean
 anything, the returning node made 108 calls of whole passes and then none. **Its clients still saw a second's delay and 6% failures, and the large run has not been
 repeated.** One cause remains for certain: a disk whose *source* lacks writes can never agree with it, and passes over that source's whole index to find nothing. Next we
-would let the two exchange their newest keys, and make passes yield to clients as copies do.
+would let the two exchange their newest keys, and make passes yield to clients. Charging each page to the allowance for copies was written and dropped, on reading it: every page would have waited behind
+all the copies that other disks had asked for.
