@@ -81,7 +81,7 @@ targets ask for that in an open loop, which this was not.
 operation, and kept 8.7 to 10.1 cores busy against 10.5 to 10.8, so it waited more. The pacing added for [hard disks](hard-disks.md) may cost that
 on flash. Or the machine did: the host kept its processors waiting for 25, 7 and 2 s in the three comparisons (of about 225 s each), which is
 the order of the results, and only the new build's `archive` runs came straight after another store's. Until the two builds are timed
-alone, with `--build` and longer runs, take it as a loss of a tenth.
+alone, with `--build` and longer runs, take it as a loss of a tenth. [Later runs](large-objects-on-flash.md) point to the machine.
 
 **What else to distrust.** All rounds used one seed. The baseline's third `thumbnails` run is a fifth below its others, and an
 [earlier pairing](speed-on-an-ssd.md) showed a gain of only a tenth. Each build was driven by its own `cairn bench`, with the same workloads; the

@@ -25,6 +25,8 @@ Four changes make that tenth. Each is too small to be told from the noise alone,
 - **The memtable is looked up by hash.** Index lookups were the largest single function, at 3.7%. It costs
   some 60 bytes more for each update since the last checkpoint.
 
+[Large objects on flash](large-objects-on-flash.md) has later work on `archive` and on one large object.
+
 ## What binds
 
 For `thumbnails` I guessed the flush. It is the cores: with the disks in memory the rate was the same (48,983 against 49,593),
