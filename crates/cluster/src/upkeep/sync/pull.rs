@@ -35,6 +35,9 @@ const SORTED_KEYS: usize = 64 * 1024;
 /// window are short.
 const SHORT_AT_ONCE: usize = 192;
 const LONG_AT_ONCE: usize = 12;
+/// No source gets more than one share in so many, or a busy one would claim what its idle partner
+/// could have given sooner.
+const LEAST_SHARES: usize = 8;
 /// A disk stops taking in new partitions when less than this share of it is free, as what is left
 /// is needed by those that it already has.
 const RESERVE_SHARE: u64 = 25;
@@ -49,7 +52,7 @@ pub(super) struct Crew {
 
 impl Crew {
     pub fn of(pulls: usize) -> Self {
-        let each = |all: usize| all.div_ceil(pulls.max(2));
+        let each = |all: usize| all.div_ceil(pulls.max(LEAST_SHARES));
         Self {
             turns: Turns::default(),
             short_each: each(SHORT_AT_ONCE),
