@@ -43,6 +43,9 @@ const WATCHED_TICKS: usize = 10;
 /// A line that has lost one part in this many during those ticks will be gone without help.
 const DRAINING_SHARE: u64 = 10;
 
+/// A limited line is as long as is served in one part in this many of a slow wait.
+const LIMITED_SHARE: u64 = 4;
+
 /// A line stays limited for so long after the last refusal.
 const WARINESS: Duration = Duration::from_millis(500);
 
@@ -200,7 +203,7 @@ impl Line {
         if self.stands(slow && mean_length > ALWAYS_ADMITTED) {
             self.limited_until_us.store(micros(now + WARINESS), Relaxed);
         }
-        let fitting = served * self.slow_wait.as_micros() as u64 / 2 / tick_us;
+        let fitting = served * self.slow_wait.as_micros() as u64 / LIMITED_SHARE / tick_us;
         let limit = if self.is_limited(now) { fitting.max(ALWAYS_ADMITTED) } else { UNLIMITED };
         self.limit.store(limit, Relaxed);
     }

@@ -46,7 +46,7 @@ fn three_times_capacity_is_served_in_full_with_a_short_line_and_refusals_end_wit
         assert!(counter.run(1500, 3 * capacity, capacity).1 > 0);
         counter.run(3000, 3 * capacity, capacity);
         assert_eq!(counter.run(2000, 3 * capacity, capacity).0, 2000 * capacity);
-        assert!(counter.queue.len() <= 256.max(51 * capacity), "{}", counter.queue.len());
+        assert!(counter.queue.len() <= 256.max(26 * capacity), "{}", counter.queue.len());
         assert_eq!(counter.run(1000, capacity / 2, capacity).1, 0);
     }
 }
