@@ -111,9 +111,21 @@ impl Store {
             Need::Move | Need::Survivors => checkpoints_keep_up,
             Need::Record => checkpoints_keep_up && index.runs.len() < MOST_RUNS,
             Need::Chunk => checkpoints_keep_up && medium.scheduler.has_window(),
-            Need::Stream => self.has_room(Need::Chunk) && !medium.scheduler.is_turn_full(),
+            Need::Stream => {
+                self.has_room(Need::Chunk)
+                    && !medium.scheduler.is_turn_full()
+                    && !self.is_rationing()
+            }
         };
         pace_is_right && medium.extents.free_count() > self.floor(need)
+    }
+
+    /// Whether a hard disk is reclaiming and not keeping up. What room it makes then goes to small
+    /// puts first, which are most of the requests and few of the bytes.
+    fn is_rationing(&self) -> bool {
+        self.medium.scheduler.seeks()
+            && self.reclaim.is_moving()
+            && self.medium.extents.free_count() < self.low_water()
     }
 
     /// The free extents that `need` must leave alone.
