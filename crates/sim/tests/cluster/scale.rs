@@ -1,6 +1,7 @@
 //! A cluster far larger than random runs draw.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use cairn_cluster::{Host, ListQuery};
@@ -8,8 +9,10 @@ use cairn_map::{Change, Map};
 use cairn_sim::Run;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{DELTA_BYTES, dice, trace};
-use cairn_sim::cluster::{Crash, Layout, Workload, ms, script, until};
+use cairn_sim::cluster::{Crash, Layout, Workload, World, ms, script, until};
 use futures::future::{join, join_all};
+
+use crate::stage::campaign;
 
 fn layout() -> Layout {
     let mut layout = Layout { drives: 12, zones: 3, ..Layout::plain(30) };
@@ -95,6 +98,34 @@ fn recovering_from_a_crash_of_each_node_takes_the_registry_less_than_a_byte_for_
         Ok(())
     });
     passed.expect("no promise is broken");
+}
+
+/// A round that misses a peer which opens late is recorded at length, so one seed says little.
+#[test]
+fn after_a_crash_of_all_most_rounds_wait_until_they_can_be_recorded_briefly() {
+    const SEATS: &str = "seats";
+    const BYTES: &str = "bytes of deltas since the crash";
+    let layout = || {
+        let mut layout = Layout { drives: 2, ..layout() };
+        layout.upkeep.partitions_per_disk = 100;
+        layout
+    };
+    let scene = async |world: Rc<World>| {
+        let before = trace::counted(DELTA_BYTES);
+        world.machines().iter().for_each(|machine| machine.crash(Crash::Power));
+        for machine in world.machines() {
+            machine.start();
+            sleep(ms(2)).await;
+        }
+        world.until_whole().await?;
+        trace::add(BYTES, trace::counted(DELTA_BYTES) - before);
+        trace::add(SEATS, 3 * u64::from(world.map().partition_count()));
+        Ok(())
+    };
+    let summary = campaign(32).run(|run| script(run, layout, scene).map(|it| it.counters));
+    let counters = summary.expect_no_violation();
+    let (bytes, seats) = (counters.get(BYTES), counters.get(SEATS));
+    assert!(bytes < 6 * seats, "{bytes} bytes for {seats} seats");
 }
 
 #[test]
