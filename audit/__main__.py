@@ -18,7 +18,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import doctored
+import forks  # noqa: F401 (these three add scenarios)
 import history
+import races  # noqa: F401
+import thieves  # noqa: F401
 from client import BUCKET, Client
 from judge import PROMISES, judge
 from rig import GaveUp, Rig
@@ -46,7 +49,7 @@ def play(arguments):
     scenario = SCENARIOS[folder.name]
     seed = f"{arguments.seed}/{folder.name}"
     history.pool()
-    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s, scenario.profile)
+    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s, scenario.profile, scenario.cache)
     reached = Counter()
     try:
         rig.start_all()

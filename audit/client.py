@@ -77,7 +77,8 @@ class Client:
         self.hosts = [urlsplit(node["s3"]).netloc for node in cluster["nodes"]]
         self.connections = {}
 
-    def call(self, node, method, key, query=None, headers=None, data=b"", withhold=0, dawdle_s=0):
+    def call(self, node, method, key, query=None, headers=None, data=b"", withhold=0, dawdle_s=0, midway=None):
+        """`midway` is called when all of the body but its last byte has been sent."""
         path = "/" + quote(key)
         query = "&".join(f"{name}={quote(str(value), safe='')}" for name, value in sorted((query or {}).items()))
         headers = signed(self.cluster, self.hosts[node], method, path, query, headers or {})
@@ -90,7 +91,10 @@ class Client:
                 connection.connect()
             answer.sent = not withhold
             headers["content-length"] = str(len(data))
-            connection.request(method, f"{path}?{query}" if query else path, data[: len(data) - withhold], headers)
+            connection.request(method, f"{path}?{query}" if query else path, data[: len(data) - withhold - bool(midway)], headers)
+            if midway:
+                midway()
+                connection.send(data[-1:])
             if withhold:
                 connection.sock.shutdown(socket.SHUT_WR)
             response = connection.getresponse()
@@ -117,14 +121,17 @@ class Client:
         offset = self.random.randrange(POOL_BYTES - size) if offset is None else offset
         return {"offset": offset, "size": size, "etag": hashlib.md5(body(offset, size)).hexdigest()}
 
-    def put(self, node, key, size, spoil=None, offset=None):
+    def put(self, node, key, size, spoil=None, offset=None, tagged=False, midway=None):
         """`spoil` makes a put that must be refused: "short" withholds a byte, "digest" gives a wrong one."""
         value = self.new_value(size, offset)
         headers = {"x-amz-meta-offset": value["offset"]}
+        if tagged:
+            value["tag"] = value["etag"]
+            headers["x-amz-tagging"] = f"mark={value['tag']}"
         if spoil == "digest":
             headers["content-md5"] = base64.b64encode(bytes(16)).decode()
         start = now()
-        answer = self.call(node, "PUT", key, None, headers, body(value["offset"], size), withhold=int(spoil == "short"))
+        answer = self.call(node, "PUT", key, None, headers, body(value["offset"], size), withhold=int(spoil == "short"), midway=midway)
         outcome = "refused" if spoil else answer.outcome()
         return self.record("put", node, key, start, answer, outcome=outcome, spoil=spoil, **value)
 
@@ -192,6 +199,20 @@ class Client:
             }
         op = "head" if head else "get"
         return self.record(op, node, key, start, answer, span=span, stale=stale, must=must, **details)
+
+    def set_tags(self, node, key, clear=False):
+        tag = None if clear else f"{self.random.getrandbits(64):x}"
+        request = b"" if clear else f"<Tagging><TagSet><Tag><Key>mark</Key><Value>{tag}</Value></Tag></TagSet></Tagging>".encode()
+        start = now()
+        answer = self.call(node, "DELETE" if clear else "PUT", key, {"tagging": ""}, data=request)
+        outcome = "absent" if answer.status == 404 else answer.outcome()
+        return self.record("set-tags", node, key, start, answer, outcome=outcome, tag=tag, stale=False)
+
+    def get_tags(self, node, key):
+        start = now()
+        answer = self.call(node, "GET", key, {"tagging": ""})
+        outcome = {200: "tagged", 404: "absent"}.get(answer.status, "failed") if answer.complete else "failed"
+        return self.record("get-tags", node, key, start, answer, outcome=outcome, tag=answer.xml().findtext(".//{*}Value"), stale=False)
 
     def list(self, node, prefix, delimited=False, page=1000, must=False):
         """All the pages of a listing, as one request."""

@@ -58,6 +58,9 @@ def forgeries(entries):
         yield "a put acknowledged alone", "P5", [put, alone]
         yield "a read before its put", "P2", [*story, {**read, "start": -2, "end": -1}]
         yield "an error where a value is due", "P1", [*story, {**read, "outcome": "failed", "must": True}]
+        if len(writes) == 1 and "tag" in put:
+            tagging = {"op": "set-tags", "node": 0, "key": key, "outcome": "acknowledged", "tag": "new", "start": end - 2, "end": end - 1}
+            yield "tags that revert", "T", [put, tagging, {**tagging, "op": "get-tags", "outcome": "tagged", "tag": put["tag"], **late}]
         if len(writes) == 1:
             yield "a false 404", "P1", [*story, {**read, "outcome": "absent", **late}]
             yield "a listing that lacks a key", "L", [*story, listing]

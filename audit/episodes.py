@@ -286,13 +286,7 @@ def sectors_rot(rig):
 def a_disk_goes_back_in_time_under_a_running_node(rig):
     rig.snapshot(ROTTEN)
     linger(rig)
-    old = rig.folder / f"snapshot-{ROTTEN}"
-    disk = rig.random.choice(rig.disks(ROTTEN))
-    rig.pause(ROTTEN)
-    with (old / disk.name).open("rb") as source, disk.open("r+b") as target:
-        shutil.copyfileobj(source, target)
-    shutil.rmtree(old)
-    rig.resume(ROTTEN)
+    rig.roll_back_in_place(ROTTEN, rig.random.choice(rig.disks(ROTTEN)))
     linger(rig)
     rig.kill(ROTTEN)
     rig.start(ROTTEN)

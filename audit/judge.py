@@ -5,6 +5,7 @@ import math
 import zlib
 from collections import Counter, defaultdict
 
+import tags
 from history import body
 from linearize import ABSENT, Step, linearizable
 
@@ -16,6 +17,8 @@ PROMISES = {
     "P5": "a node that has no peer acknowledges nothing",
     "P6": "faults cost no right answer, and the cluster heals",
     "L": "listings show every acknowledged write and no acknowledged delete",
+    "T": "tags are linearizable with their object, and change nothing else of it",
+    "K": "a key that is revoked, or lacks the right, gets and changes nothing",
     "S": "what is promised to be served is served",
 }
 
@@ -44,6 +47,9 @@ def judge(entries):
     reads = observations(verdicts, requests, puts, sorted(writes))
     for key in writes.keys() | reads.keys():
         check_order(verdicts, writes[key], excuse_vanished(events, writes[key], reads[key]))
+    for key, story in tags.stories(requests).items():
+        verdicts.checked.update(T=len(story) - 1)
+        verdicts.check("T", tags.linearizable(story), f"no order explains the tags of {key}", *story)
     check_service(verdicts, requests)
     check_lone_nodes(verdicts, requests, events)
     for event in events:
@@ -150,5 +156,5 @@ def check_lone_nodes(verdicts, requests, events):
         if event["what"] == "was-alone":
             for entry in requests:
                 if entry["node"] == event["node"] and event["since"] < entry["start"] < event["start"]:
-                    served = entry["outcome"] in ("acknowledged", "found", "absent", "listed")
+                    served = entry["outcome"] in ("acknowledged", "found", "absent", "listed", "tagged")
                     verdicts.check("P5", not served or entry["end"] > event["start"], "served alone", event, entry)

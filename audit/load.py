@@ -1,6 +1,7 @@
 """The clients that run while faults happen: one process for each node, so that a stuck node stalls only its own."""
 
 import contextlib
+import itertools
 import multiprocessing
 import threading
 import time
@@ -12,6 +13,7 @@ HOT_NAMES = ["a", "b", "folder/x", "folder/y"]
 # Hot keys are replaced this often. A delete of unknown outcome can excuse one 404 for ever after, so
 # keys that had collected many would prove little.
 HOT_LIFE_S = 5
+TAGGED_LIFE_S = 0.25
 BIG_KEYS = 8
 LEAST_BYTES = 64
 
@@ -87,6 +89,43 @@ def big(client, node, _name):
         time.sleep(0.05)
 
 
+def tagged(client, node, _name):
+    """Tags race puts and deletes. Each key gets a few requests from each client, and is read again later."""
+    chance, keys = client.random, []
+    while True:
+        time.sleep(TAGGED_LIFE_S - now() % TAGGED_LIFE_S)
+        keys.append(key := f"{BUCKET}/tagged/{int(now() / TAGGED_LIFE_S)}")
+        for _ in range(4):
+            yield chance.choices(*zip(
+                (lambda: client.put(node, key, sized(client, 20_000), tagged=True), 25),
+                (lambda: client.delete(node, key), 8),
+                (lambda: client.set_tags(node, key), 25),
+                (lambda: client.set_tags(node, key, clear=True), 4),
+                (lambda: client.get_tags(node, key), 30),
+                (lambda: client.get(node, key), 8),
+            ))[0]()
+        yield client.get_tags(node, chance.choice(keys))
+
+
+def fresh(client, node, name):
+    """Reads what was put a moment ago, through any node. The size stays, so only the bytes tell the values apart."""
+    chance = client.random
+    for number in itertools.count():
+        key, size = f"{BUCKET}/fresh/{name}/{number % 12}", 1000 + 1000 * 2 ** (number % 12)
+        yield chance.choices(*zip(
+            (lambda: client.put(node, key, size), 70),
+            (lambda: client.put(node, key, size, spoil=chance.choice(["short", "digest"])), 20),
+            (lambda: client.delete(node, key), 10),
+        ))[0]()
+        first = chance.randrange(size)
+        for span in chance.sample([None, (first, first + sized(client, size))], 2):
+            yield client.get(chance.choice([node, chance.randrange(len(client.hosts))]), key, span=span)
+        time.sleep(0.01)
+
+
+USUAL = (hot, hot, once, once, big)
+
+
 def run_clients(cluster, folder, node, name, seed, kinds, stop):
     def run(kind, name):
         for entry in kind(Client(cluster, recorder, f"{seed}/{name}"), node, name):
@@ -107,7 +146,7 @@ def run_clients(cluster, folder, node, name, seed, kinds, stop):
 
 
 @contextlib.contextmanager
-def running(rig, kinds=(hot, hot, once, once, big)):
+def running(rig, kinds=USUAL):
     stop, name = multiprocessing.Event(), f"{rig.random.getrandbits(24):06x}"
     processes = [
         multiprocessing.Process(target=run_clients, args=(rig.cluster, rig.folder, node, f"{name}-{node}", name, kinds, stop))

@@ -39,14 +39,14 @@ def copy_sparse(source, target):
 
 
 class Rig:
-    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s, profile):
+    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s, profile, cache):
         self.folder, self.random = folder, random.Random(seed)
         self.recorder = Recorder(folder, "faults")
         self.nodes, self.down, self.rebuild_after_s = list(range(nodes)), set(), rebuild_after_s
         # Upkeep is hurried, so that tombstones are dropped and disks scrubbed and rebuilt many times in a run.
         settings = {"rebuild_after": f"{rebuild_after_s}s", "seal_every": "2s", "scrub_every": "20s", "scrub_rate": "32MiB"}
         self.command = [binary, "dev", "--faults", "--dir", folder / "data", "--nodes", str(nodes), "--disks", str(disks)]
-        self.command += ["--disk-size", "256MiB", "--cache-size", "4MiB", "--disk-profile", profile]
+        self.command += ["--disk-size", "256MiB", "--cache-size", cache, "--disk-profile", profile]
         self.command += [word for name, value in settings.items() for word in ("--set", f"cluster.{name}={value}")]
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
@@ -94,6 +94,10 @@ class Rig:
             for name, count in re.findall(r"^cairn_(\w+)_total\S* (\d+)", self.admin(node, "/metrics")[1], re.MULTILINE):
                 counts[name] += int(count)
         return counts
+
+    def epoch(self, node):
+        status, text = self.admin(node, "/v1/status")
+        return json.loads(text)["epoch"] if status == 200 else None
 
     def order(self, command, via=0, **details):
         """An operator's command. Returns whether it was accepted."""
@@ -214,6 +218,27 @@ class Rig:
             copy_sparse(copy / path.name, path)
         shutil.rmtree(copy)
         self.recorder.event("roll-back", node=node, disks=disks and list(map(str, disks)))
+
+    def roll_back_in_place(self, node, disk):
+        """Into the very file that the running node has open."""
+        old = self.folder / f"snapshot-{node}"
+        self.pause(node)
+        with (old / disk.name).open("rb") as source, disk.open("r+b") as target:
+            shutil.copyfileobj(source, target)
+        shutil.rmtree(old)
+        self.recorder.event("roll-back", node=node, disks=[str(disk)])
+        self.resume(node)
+
+    def back_up_registry(self):
+        self.pause(REGISTRY)
+        copy_sparse(self.folder / "data/registry", self.folder / "backup")
+        self.resume(REGISTRY)
+
+    def restore_registry(self):
+        """It is left down. The nodes go on running, and `start_all` adopts them."""
+        self.kill(REGISTRY)
+        copy_sparse(self.folder / "backup", self.folder / "data/registry")
+        self.recorder.event("restore")
 
     @contextlib.contextmanager
     def mapped(self, disk):

@@ -12,7 +12,7 @@ import load
 from client import BUCKET, PART_BYTES, Client
 from episodes import EPISODES, one_is_declared_lost_while_it_sleeps
 from history import body, now
-from rig import REGISTRY, copy_sparse
+from rig import REGISTRY
 
 A, B, C = 0, 1, 2
 SCENARIOS = {}
@@ -25,12 +25,13 @@ class Scenario:
     disks: int
     rebuild_after_s: int
     profile: str
+    cache: str
     beyond_the_limits: bool  # Wrong answers are expected, and the audit must find them.
 
 
-def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", beyond_the_limits=False):
+def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", cache="4MiB", beyond_the_limits=False):
     def register(play):
-        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, beyond_the_limits)
+        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, cache, beyond_the_limits)
         return play
 
     return register
@@ -115,9 +116,9 @@ def destroy(rig, *nodes):
         rig.wipe(rig.disks(node))
 
 
-def random_faults(rig, client, seconds):
+def random_faults(rig, client, seconds, kinds=(*load.USUAL, load.tagged)):
     deck, deadline = [], now() + seconds
-    with load.running(rig):
+    with load.running(rig, kinds):
         put_all(rig, A, [f"{BUCKET}/ballast/{n}" for n in range(400)], size=300_000)
         while now() < deadline:
             deck = deck or rig.random.sample(EPISODES, len(EPISODES))
@@ -145,6 +146,12 @@ def random_on_hard_disks_in_a_grouped_bucket(rig, client, seconds):
     rig.wait_for("a bucket is removed", lambda: client.remove_bucket(A, BUCKET)["error"] in (None, "NoSuchBucket"))
     rig.wait_for("a bucket is made", lambda: client.call(A, "PUT", BUCKET, headers={"x-cairn-grouping-depth": 2}).status in (200, 409))
     random_faults(rig, client, seconds)
+
+
+@scenario(nodes=4, disks=2, cache="128MiB")
+def random_with_objects_cached_as_they_are_put(rig, client, seconds):
+    """The cache is large enough to take objects of several windows."""
+    random_faults(rig, client, seconds, kinds=(load.hot, load.fresh, load.fresh, load.big, load.tagged))
 
 
 @scenario(rebuild_after_s=600)
@@ -541,15 +548,12 @@ def the_registry_is_restored_from_a_backup(rig, client, _seconds):
         rig.heal()
 
     first_writes(rig)
-    registry, backup = rig.folder / "data/registry", rig.folder / "backup"
-    rig.pause(REGISTRY)
-    copy_sparse(registry, backup)
-    rig.resume(REGISTRY)
+    rig.back_up_registry()
     rig.isolate(C)
     later_writes(rig)
     time.sleep(4)  # Until the nodes have saved their copies of the map.
-    rig.kill(REGISTRY, *rig.nodes)
-    copy_sparse(backup, registry)
+    rig.kill(*rig.nodes)
+    rig.restore_registry()
     rig.isolate(B)
     rig.start_all(meanwhile=rebuild)
     conclude(rig, client)
