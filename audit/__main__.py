@@ -49,7 +49,7 @@ def play(arguments):
     scenario = SCENARIOS[folder.name]
     seed = f"{arguments.seed}/{folder.name}"
     history.pool()
-    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s, scenario.profile, scenario.cache)
+    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s, scenario.profile, scenario.cache, scenario.settings)
     reached = Counter()
     try:
         rig.start_all()

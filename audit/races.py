@@ -70,9 +70,9 @@ def reads_pass_unflushed_writes_on_hard_disks_that_then_lose_power(rig, client, 
     conclude(rig, client)
 
 
-@scenario(rebuild_after_s=600)
+@scenario(rebuild_after_s=600, upload_lifetime="1s")
 def tags_race_puts_and_deletes(rig, client, _seconds):
-    """With each disk in turn slow, and then away. At the end every pair of disks is asked for the tags."""
+    """And the sweep, which runs once in an upload's lifetime. At the end every pair of disks is asked for the tags."""
     with load.running(rig, kinds=(load.tagged,) * 2):
         for node in rig.nodes:
             with rig.misbehaving(rig.disks(node)[0], {"slowdown": 100}):

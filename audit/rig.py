@@ -39,12 +39,12 @@ def copy_sparse(source, target):
 
 
 class Rig:
-    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s, profile, cache):
+    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s, profile, cache, settings):
         self.folder, self.random = folder, random.Random(seed)
         self.recorder = Recorder(folder, "faults")
         self.nodes, self.down, self.rebuild_after_s = list(range(nodes)), set(), rebuild_after_s
         # Upkeep is hurried, so that tombstones are dropped and disks scrubbed and rebuilt many times in a run.
-        settings = {"rebuild_after": f"{rebuild_after_s}s", "seal_every": "2s", "scrub_every": "20s", "scrub_rate": "32MiB"}
+        settings = {"rebuild_after": f"{rebuild_after_s}s", "seal_every": "2s", "scrub_every": "20s", "scrub_rate": "32MiB", **settings}
         self.command = [binary, "dev", "--faults", "--dir", folder / "data", "--nodes", str(nodes), "--disks", str(disks)]
         self.command += ["--disk-size", "256MiB", "--cache-size", cache, "--disk-profile", profile]
         self.command += [word for name, value in settings.items() for word in ("--set", f"cluster.{name}={value}")]

@@ -26,12 +26,13 @@ class Scenario:
     rebuild_after_s: int
     profile: str
     cache: str
+    settings: dict
     beyond_the_limits: bool  # Wrong answers are expected, and the audit must find them.
 
 
-def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", cache="4MiB", beyond_the_limits=False):
+def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", cache="4MiB", beyond_the_limits=False, **settings):
     def register(play):
-        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, cache, beyond_the_limits)
+        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, cache, settings, beyond_the_limits)
         return play
 
     return register

@@ -16,7 +16,7 @@ def stories(requests):
     keys = {entry["key"] for entry in requests if "tag" in entry}
     found = defaultdict(list)
     for entry in requests:
-        if entry["key"] in keys and entry["outcome"] not in ("failed", "refused"):
+        if entry["key"] in keys and entry["outcome"] not in ("failed", "refused", "listed"):
             found[entry["key"]].append(entry)
     return found
 
