@@ -1,10 +1,14 @@
 """Scenarios that aim at the moments around a flush."""
 
+import contextlib
 import re
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import load
-from scenarios import KEPT, A, B, C, conclude, in_parallel, insist, probe, put_all, read_all, scenario, witnesses, written_keys
+from client import Client
+from scenarios import KEPT, REPLACED, A, B, C, conclude, in_parallel, insist, probe, put_all, read_all, scenario, witnesses, written_keys
 
 
 def lose_the_last_writes(rig, client, roll_back_and_kill):
@@ -68,6 +72,26 @@ def reads_pass_unflushed_writes_on_hard_disks_that_then_lose_power(rig, client, 
             rig.start(away)
             rig.wait_whole()
     conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600, profile="hdd")
+def the_power_fails_while_puts_that_are_being_read_wait_for_hard_disks(rig, client, _seconds):
+    """Every flush takes long, so that a value which is shown too early is then lost."""
+    for _ in range(6):
+        put_all(rig, A, REPLACED)
+        with contextlib.ExitStack() as slow, ThreadPoolExecutor(len(REPLACED) + 1) as writers:
+            for node in rig.nodes:
+                slow.enter_context(rig.misbehaving(rig.disks(node)[0], {"slowdown": 1000}))
+            time.sleep(0.2)
+            writers.submit(Client(rig.cluster, rig.recorder, rig.random.random()).put, A, KEPT[0], 2000)
+            time.sleep(0.2)  # So that the others queue behind this one, and have not even been written.
+            for key in REPLACED:
+                writers.submit(Client(rig.cluster, rig.recorder, rig.random.random()).put, A, key, 2000)
+            threading.Timer(rig.random.uniform(0.5, 2.5), rig.kill, rig.nodes).start()
+            while not rig.down:
+                in_parallel(rig, lambda c, key: c.get(c.random.choice(rig.nodes), key, head=c.random.random() < 0.5), REPLACED)
+        rig.start(*rig.nodes)
+        conclude(rig, client)
 
 
 @scenario(rebuild_after_s=600, upload_lifetime="1s")
