@@ -34,11 +34,11 @@ REACHED = ["disk_moved_bytes", "repairs", "write_backs", "resumed_streams", "fet
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=lambda path: Path(path).resolve(strict=True))
-    parser.add_argument("--seconds", type=int, default=300, help="of random faults, on three nodes and on five")
+    parser.add_argument("--seconds", type=int, default=300, help="of each run of random faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--only", default="", help="run the scenarios whose names match this pattern")
     parser.add_argument("--jobs", type=int, default=5, help="clusters at a time")
-    parser.add_argument("--dir", type=Path, help="for disks (about 7 GB) and, after a failure, the evidence")
+    parser.add_argument("--dir", type=Path, help="for disks (about 9 GB) and, after a failure, the evidence")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
 

@@ -12,9 +12,8 @@ def rebuild_registry(rig):
     rig.wait_for("the registry is rebuilt", lambda: rig.order("rebuild-registry"))
 
 
-def wait_for_a_second_history(rig, node):
-    first = rig.epoch(node) or 0
-    rig.wait_for("the restored registry is written to", lambda: (rig.epoch(node) or 0) > first)
+def wait_for_a_second_history(rig, node, backed_up_at):
+    rig.wait_for("the restored registry is written to", lambda: (rig.epoch(node) or 0) > backed_up_at)
 
 
 def fork(rig, client, aware):
@@ -22,7 +21,7 @@ def fork(rig, client, aware):
     unaware, long_enough_s = rig.others(*aware), rig.rebuild_after_s + 8
 
     def second_history():
-        wait_for_a_second_history(rig, unaware[0])
+        wait_for_a_second_history(rig, unaware[0], backed_up_at)
         probe(rig, client, WITNESSES, rig.nodes, long_enough_s)
         rig.cut(aware, [REGISTRY])
         probe(rig, client, WITNESSES, rig.nodes, 6)
@@ -30,6 +29,7 @@ def fork(rig, client, aware):
 
     rig.cut(unaware, [*aware, REGISTRY])
     rig.back_up_registry()
+    backed_up_at = rig.epoch(unaware[0])
     time.sleep(long_enough_s)
     rig.restore_registry()
     rig.cut(aware, [*unaware, REGISTRY])

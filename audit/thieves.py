@@ -72,14 +72,15 @@ def a_backup_brings_back_a_revoked_key(rig, client, _seconds):
     """C has missed the revocation, and follows the restored registry. A and B lose power just after it."""
 
     def second_history():
-        wait_for_a_second_history(rig, C)
+        wait_for_a_second_history(rig, C, backed_up_at)
         expect_nothing(rig, thief, [A, B])
         rebuild_registry(rig)
 
     first_writes(rig)
     thief = new_client(rig, "write")
     insist(rig, lambda: thief.put(C, KEPT[1], 5000))
-    rig.isolate(C)
+    backed_up_at = rig.epoch(C)
+    rig.kill(C, cleanly=True)  # Were it only cut off, the kernel might still deliver the news once the registry is dead.
     rig.back_up_registry()
     revoke(rig, thief)
     wait_until_denied(rig, thief, [A, B])
