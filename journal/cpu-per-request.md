@@ -2,6 +2,7 @@
 
 **The problem.** After [the first work on speed](speed-on-an-ssd.md), `thumbnails` ran at 8.2 times the best other store, and the aim
 is 15: about 96,000 operations a second on 16 cores, and 6,600 for each core-second. With 128 clients only 12.5 of the 16 cores were busy.
+**It is still missed.** With 128 clients we gained three tenths, and [with 512](#old-and-new) the rate is close to the aim, but no other store was run so.
 
 Unless it says otherwise, a figure is from a quiet 32-core virtual machine, with `cairn dev` on 16 cores and `cairn bench --clients 128` on
 the other 16, and a fresh cluster and new data for each run. The experiments are single runs of 2 or 3 s, with one binary switched by
@@ -29,8 +30,8 @@ few calls share. The profile of our own code is flat: `hyper` is under 5% and th
 
 ## Waiting for a store
 
-The calls of `sched_yield` all came from the store's lock. Over 0.8 s, one node's threads waited 0.58 s for its two stores, which were held
-for 0.42 s. Most holds take 2 to 50 µs, and most of the waiting was in stretches of 50 µs to 1 ms: a waiter yields seven times and sleeps, and
+Traced on the busy machine, the calls of `sched_yield` came from the store's lock. Over 0.8 s, one node's threads waited 0.60 s for its two stores, which were held
+for 0.41 s. Most holds take 2 to 50 µs, and most of the waiting was in stretches of 50 µs to 1 ms: a waiter yields seven times and sleeps, and
 comes back late. Often the waiter is the task of a connection, and then every call behind it waits too.
 
 | | ops/s | a core-second | p99 of gets and puts, ms |
@@ -85,3 +86,43 @@ cores and not 1.5.
 
 **Reading from the coordinator's own replica**, to spare the bytes a trip between nodes, gained nothing once the members kept small objects in
 free cache as they were written (56,722 without it, and 51,136 and 55,394 with it). It would also make three caches hold the same.
+
+**Writing the next batch while the last is flushed** was meant to shorten a put, and lengthened it: the median went from 4.70, 4.05 and 4.19 ms
+to 5.31, 4.80 and 5.25, and the rate from 56,819, 66,081 and 64,277 to 55,497, 59,898 and 57,556. I take it that the smaller batches only
+queued for more flushes. The same runs also asked the coordinator's own replica for its receipt at once, so they say nothing of that alone.
+Neither was committed. The first is one condition in `Log::commit`: seal also while fewer than two batches are sealed.
+
+## Old and new
+
+Old is 9b1c334 and new is fcabf34, taking turns, and both driven by the new load generator. New has all else that was done meanwhile, of which
+caching an object as it is put probably matters most here. Runs lasted 5 s in the first row, and 2 or 3 s in the others. The host was busy
+during the first pair. None failed a request or gave a wrong answer, and all the closed loops were within the latency limits.
+
+| `thumbnails`, ops/s | Old | New | A core-second, medians |
+|---|---|---|---|
+| **128 clients** | 43,852, 53,655, 49,022 | **56,819, 66,081, 64,277** | 3,982 → 5,041 |
+| 512 clients | 52,180, 69,802, 57,522 | 77,253, 92,353, 94,916 | 4,654 → 6,349 |
+| Uniform, ten times the cache | 35,182, 45,126, 40,816 | 37,724, 42,789, 42,559 | 3,314 → 3,454 |
+| All three nodes on 2 cores, 64 clients | 6,542, 8,414, 7,700 | 7,996, 10,236, 10,424 | 4,529 → 5,331 |
+| 12 disks a node, once | 32,832 | 44,384 | 2,912 → 3,883 |
+| 85% full, once | 41,398 | 44,508 | 3,652 → 4,087 |
+
+With data ten times the cache **no gain is shown**. On the full disk the new code's p99 of puts was 52 ms against 12, in that one run, and I do not know
+why. One pair of `archive` gave 12,416 and 14,543, so it has not paid for this.
+
+| New, open loop, 3 s | p99 to first byte, ms | p99 of puts, ms | A core-second |
+|---|--:|--:|--:|
+| 70,000 a second | 9.0 | 23.8 | 5,229 |
+| 78,000 | **68.6** | 85.0 | 5,461 |
+| 86,000 | 12.7 | 25.7 | 5,887 |
+
+The second is outside the limits. The host withheld the machine's processors for 8.8 s in all during that round, and for 1.0 s during the third.
+
+## What binds now
+
+With 128 clients it is the time that a write takes. Three in ten operations are writes, at 4.2 ms against 0.9 for a get, so two clients in three are
+waiting for one. A disk commits every 1.2 ms, of which its thread runs for a fifth, waits for a processor for another fifth, and waits for the device
+for the rest: a commit into a sparse file is nearly three requests to it. With 512 clients the cores bind, at 155 µs an operation.
+
+**Next**, by reasoning: write to blocks that were written before, so that a flush has no metadata to save; serve reads that miss the cache without
+the hop to the ring's thread and back; and allocate less, which is 8% of the time and has no single large source.
