@@ -294,6 +294,7 @@ impl Body {
             true => ByteRange::Nothing,
             false => ByteRange::Between(self.unread.start, self.unread.end - 1),
         };
+        let next_byte = self.unread.start..self.unread.end.min(self.unread.start + 1);
         let mut verdict = Verdict::default();
         for seat in self.node.by_health(&route, 0, Cost::Disk) {
             if Some(route.disks[seat].disk) == stalled {
@@ -303,6 +304,8 @@ impl Body {
             match self.node.ask_once(&route, seat, open).await {
                 Ok(Reply::Opened(Some(stat), contents)) if self.continues_in(&stat) => {
                     match contents {
+                        // It would be opened again and again, with nothing else getting a turn.
+                        Some(it) if !it.window.covers(&next_byte) => verdict.note(Refusal::Missing),
                         Some(contents) => return Ok(self.start(route, seat, contents)),
                         None => verdict.note(Refusal::Damaged),
                     }

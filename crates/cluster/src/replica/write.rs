@@ -27,6 +27,7 @@ pub(super) struct Progress {
     /// `None` before the first append, and after one has failed.
     upload: Option<Upload>,
     received_bytes: u64,
+    size_bytes: u64,
     /// The body so far, if it is to be offered to the cache.
     kept: Option<Kept>,
 }
@@ -69,7 +70,7 @@ impl Visit<'_> {
             if !blocks.is_empty() {
                 upload.append(blocks).await?;
             }
-            *progress = Progress { upload: Some(upload), received_bytes, kept };
+            *progress = Progress { upload: Some(upload), received_bytes, size_bytes, kept };
             Ok(Reply::Done)
         };
         appended.await.inspect_err(|_| drop(uploads.release(lease)))
@@ -131,7 +132,11 @@ impl Visit<'_> {
     }
 
     fn take_kept(&self, lease: LeaseId) -> Option<Kept> {
-        self.replica.uploads.renew(lease, self.node.now()).ok()?.try_lock().ok()?.kept.take()
+        let incoming = self.replica.uploads.renew(lease, self.node.now()).ok()?;
+        let mut progress = incoming.try_lock().ok()?;
+        // A member that the stream left behind is sent the commit too.
+        let is_whole = progress.received_bytes == progress.size_bytes;
+        progress.kept.take_if(|_| is_whole)
     }
 
     pub(super) async fn received(&self, key: &[u8], version: Version) -> Response {

@@ -109,6 +109,26 @@ async fn a_replica_that_is_behind_is_left_by_streams_only_while_it_is_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_member_that_a_stream_left_behind_does_not_cache_what_it_got_as_the_whole() {
+    let home =
+        crate::route::home_seat(&crate::key::object(&Stage::new().await.bucket, "k").unwrap());
+    let config = Config { cache_bytes: 64 << 20, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    let bytes = body(1, 4 * WINDOW);
+    let mut put = stage.client.put(&stage.bucket, "k", bytes.len() as u64);
+    put.write(bytes.slice(..2 * WINDOW)).await.unwrap();
+    sleep(Duration::from_millis(50)).await;
+    stage.obstruct(&[
+        (home as u32 + 1, "Append", Fate::Refused),
+        (home as u32 + 1, "Release", Fate::Refused),
+    ]);
+    put.write(bytes.slice(2 * WINDOW..)).await.unwrap();
+    put.commit([0; 16], "metadata".into()).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(stage.nodes[home].cached_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_disk_soon_refuses_work_rather_than_hold_up_its_connections() {
     let config = Config { disk_queue_bytes: 16 << 20, ..Stage::config() };
     let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
