@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use cairn_cluster::key::Parsed;
 use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
-use cairn_map::{Disk, DiskId};
+use cairn_map::{Disk, DiskId, REPLICAS};
 use cairn_store::Key;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 
 use super::machinery::executor::{self, Scheduling};
 use super::oracle::Autopsy;
@@ -117,10 +117,36 @@ impl World {
             self.operate(self.any_machine().id, Operation::Scrub).await.ok();
             if self.allowances.is_reckless() {
                 self.read_everything().await.ok();
+            } else if self.has_lost_only_failed_uploads() {
+                tracing::info!(path = "a failed part or upload rotted, and was taken for a loss");
+                self.expire_uploads();
             }
             Some(flaw)
         })
         .await
+    }
+
+    /// Whether some upload has an entry that all three members have as damaged, and each such one may
+    /// be from a request that failed.
+    fn has_lost_only_failed_uploads(&self) -> bool {
+        let mut damaged = BTreeMap::<Key, usize>::new();
+        for replica in self.machines().iter().flat_map(|machine| machine.replicas()) {
+            let page =
+                replica.store.scan(Key::new(), None, 4096).now_or_never().and_then(Result::ok);
+            for (key, stat) in page.into_iter().flat_map(|page| page.entries) {
+                *damaged.entry(key).or_default() +=
+                    usize::from(stat.object.is_some_and(|it| it.damaged));
+            }
+        }
+        let lost = damaged.iter().filter(|(_, count)| **count >= REPLICAS);
+        let mut uploads = lost
+            .filter_map(|(key, _)| Parsed::of(key))
+            .filter(|it| it.upload().is_some())
+            .peekable();
+        let excused = |it: Parsed| {
+            self.allowances.excuses_lost_upload(self, &String::from_utf8_lossy(it.name))
+        };
+        uploads.peek().is_some() && uploads.all(excused)
     }
 
     /// Looks only at durable bytes, and behind the nodes' backs: a read would set off the repair

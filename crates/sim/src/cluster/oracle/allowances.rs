@@ -113,6 +113,11 @@ impl Allowances {
         excused
     }
 
+    /// The same may become of an upload record or a part of `name`. It stays until the upload expires.
+    pub fn excuses_lost_upload(&self, world: &World, name: &str) -> bool {
+        world.history.has_failed_upload_step(name) && !self.forgetful.borrow().is_empty()
+    }
+
     fn note_destruction(&self, world: &World) {
         if self.is_reckless() {
             self.destructions.borrow_mut().push(world.history.tick());

@@ -19,6 +19,8 @@ pub struct History {
     keys: RefCell<BTreeMap<String, u64>>,
     operations: RefCell<Vec<Operation>>,
     read_whole: RefCell<BTreeSet<ValueId>>,
+    /// For each name, how many upload records and parts were written and not acknowledged.
+    unacknowledged_steps: RefCell<BTreeMap<String, usize>>,
     values: Cell<u64>,
     /// In microseconds, but never the same twice, as the checker takes equal times to overlap.
     last_time: Cell<u64>,
@@ -88,6 +90,23 @@ impl History {
         let failed = |it: &&Operation| it.action == Action::Put(value, Outcome::Unknown);
         let start = self.operations.borrow().iter().find(failed).map(|it| it.start);
         start.filter(|_| !self.read_whole.borrow().contains(&value))
+    }
+
+    /// Runs the write of an upload record or a part of `name`.
+    pub async fn upload_step<T, E>(
+        &self,
+        name: &str,
+        write: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        *self.unacknowledged_steps.borrow_mut().entry(name.into()).or_default() += 1;
+        let written = write.await?;
+        *self.unacknowledged_steps.borrow_mut().entry(name.into()).or_default() -= 1;
+        Ok(written)
+    }
+
+    /// Whether any such write was never acknowledged.
+    pub fn has_failed_upload_step(&self, name: &str) -> bool {
+        self.unacknowledged_steps.borrow().get(name).is_some_and(|&count| count > 0)
     }
 
     /// A get has returned every byte of `value`.
