@@ -47,3 +47,13 @@ written (about 24,000 requests unanswered) and a second kill after a short chain
 The fault layer needed one change for F2. It aimed "drop exactly one" by the number of writes before
 the previous flush, which after any pause is a handful, so a chain of 20,000 would always have been
 cut near its start. It now remembers bursts for a few flushes.
+
+## A disk that refused every write for ever
+
+After an unrelated change the test of reclamation at 85% full stopped ending, and after the next one it passed again. It was tempting to leave it at that. Run at the commit
+between (bbe26c1), it showed a disk with 2 free extents, 219 runs in its index and 1.7 million writes refused after they had been admitted.
+
+Moves must leave room for a merge of the whole index, and checkpoints need not. We infer that a checkpoint took the free count below that line, so that neither a move
+nor a merge could go on. The last resort then let one record through at a time, each followed by a checkpoint, until the merge's room was all gone. No data was lost, but nothing could have freed
+that disk. Now the moves borrow that room first, since they give back more than they take. At that commit the same seed then gets past the place with nothing refused. The test now fails, rather than hangs, at the first such refusal.
+On today's code its seed takes another path, so **no test is known to reach the borrowing**.

@@ -50,6 +50,8 @@ fn f1_reclamation_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
                 let get = Op::Get(key as u32, (0, 255), Pace::Slow);
                 run.apply(&if rng.random() { put(key as u32, sizes[key]) } else { get }).unwrap();
             }
+            // A disk that once got into this state refused every write from then on.
+            assert_eq!(run.stats().refused_after_admission, 0);
             if run.stats().put_bytes > disk_bytes / 4 {
                 break;
             }

@@ -62,6 +62,8 @@ pub struct Reclaim {
     idle: bool,
     /// One extent is to be reclaimed, needed or not.
     forced: bool,
+    /// It may use the room that is kept for a merge, until clients can write again.
+    pub borrows: bool,
     /// Nothing was worth reclaiming, after this many checkpoints and released bytes.
     barren_at: Option<(u64, u64)>,
     /// Extents that the disk counts as live although nothing points into them. No sweep can help.
@@ -104,6 +106,7 @@ impl Store {
 
     /// Returns whether it got anywhere.
     pub(super) fn advance_reclaim(&mut self) -> bool {
+        self.reclaim.borrows = self.reclaim.borrows && !self.has_room(Need::Record);
         let mut progressed = false;
         while self.apply_move() {
             progressed = true;

@@ -131,9 +131,17 @@ impl Store {
     /// The free extents that `need` must leave alone.
     pub(super) fn floor(&self, need: Need) -> u32 {
         let merge = self.index_extents_for(self.index.tally.bytes);
-        self.checkpoint_extents()
-            + merge.saturating_sub(self.merges.extents())
-            + need.spare_extents()
+        let mut merge = merge.saturating_sub(self.merges.extents());
+        if self.reclaim.borrows && matches!(need, Need::Move | Need::Survivors) {
+            merge = merge.min(1);
+        }
+        self.checkpoint_extents() + merge + need.spare_extents()
+    }
+
+    /// Checkpoints may have eaten into the room that moves must leave for a merge, so that neither
+    /// can go on. Moves then borrow that room, as they give back more. Returns whether that is new.
+    fn lend_to_reclaim(&mut self) -> bool {
+        self.reclaim.is_moving() && !std::mem::replace(&mut self.reclaim.borrows, true)
     }
 
     /// The free extents that reclamation keeps ready even when the disk is busy.
@@ -183,7 +191,7 @@ impl Store {
         if !self.log.filled().is_empty() || self.index.unwritten_bytes() > 0 || self.merges.retired
         {
             self.checkpoints.request();
-        } else if !self.merges.merge_all_if_loose() {
+        } else if !self.merges.merge_all_if_loose() && !self.lend_to_reclaim() {
             // Only a delete can still help, so it may have what a merge was being saved for.
             self.last_resort = self.medium.extents.free_count() > self.checkpoint_extents() + 1;
             if !(self.last_resort && self.resume_first(Need::Record)) {
