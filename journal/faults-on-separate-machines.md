@@ -64,6 +64,20 @@ links, so that probably explains it; but we did not see them finish. It does sho
 waits for ever**, although another target would do, because the controller hears from both. The same schedule on 30 nodes, shorter
 and at 30% of the rate, ended whole.
 
+### The second run
+
+After [the work on healing](healing-a-large-cluster.md), at the same rate and with the same faults, at 9, 24 and 37 s. There were 25 client machines of six nodes each, and three ran `cairn verify`.
+The machine that lost power ran with the fault layer. It was run once.
+
+**The histories are linearizable: 32,681,050 operations**, with no wrong byte, and no violation in `verify`'s 30,000 answers. **The cluster was whole at 115 s**, 18 s after the heal and
+still under load, with the destroyed machine's disks rebuilt. This time the network restored every link, so the run does not show stranded moves being given to others; only the simulator does.
+
+| | Clients of untouched nodes (20 of 25) | All clients |
+|---|---|---|
+| Requests that failed | 21,881 of 25.7 million (0.09%), all during the partition | 1,093,541 of 32.2 million |
+| p99 of the run, get and put | 17 ms and 38 ms | 22 s, from the queues for cut-off nodes |
+| Worst second | p99 of 62 ms for gets, at 99 s; 230 ms for puts, at 39 s | 227,862 successes; p99 of 36 s |
+
 ## 1,000 nodes
 
-See [scaling-out.md](scaling-out.md#a-thousand-nodes).
+See [scaling-out.md](scaling-out.md#1000-nodes).

@@ -9,7 +9,7 @@ each of 50 machines of four cores, so a node had a fifth of a core, and whatever
 | After a crash of all | 10,779 disks unsynced at 134 s | no disk marked at 79 s; then 244 nodes fell silent | whole at 36 s |
 | After losing 20 under load | not whole two minutes later | 1,470 disks behind at 100 s, and no rebuild begun | whole at 41 s, of which 15 are the wait to give them up |
 
-Each is one run. The first crash came in the middle of 6,600 moves, and the others in an idle cluster. In the middle column, the load began while the cluster was still rebuilding disks that it had wrongly given up.
+The [last runs](scaling-out.md#1000-nodes) have all eight steps. Each column here is one run. The first crash came in the middle of 6,600 moves, and the others in an idle cluster. In the middle column, the load began while the cluster was still rebuilding disks that it had wrongly given up.
 
 ## 1. A move that cannot end
 
@@ -38,8 +38,9 @@ the usual one.
 | Bytes of deltas | 3,209,000 | 528,000 |
 | Processor time of the whole simulation | 366 s | 115 s |
 
-The waiting works only in part. With 30 simulated nodes the bytes were between 850 and over 20,000, by the seed (66,518 before, on one), because a round
-that misses a late peer is still recorded at length. A short form for that is the next step.
+The waiting works only in part, because a round that misses a late peer is still recorded at length. We first demanded less than a byte a seat after a crash of all, on a seed that happened to
+give it. **That is not met.** With 30 simulated nodes and 6,144 seats, 96 seeds gave from 834 to 83,440 bytes, and 28 met it. Without the waiting they gave from 22,844 to 88,782. The old code took 66,518
+on the one seed that was run. The test now bounds the mean and the best. A short form for a round that lacks a peer is the next step.
 
 ## 3. Handshakes
 

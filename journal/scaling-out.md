@@ -3,24 +3,84 @@
 What was measured on separate machines, each bottleneck that showed, and the targets that were missed.
 
 The machines were virtual, of four cores, with a round trip of 1 to 2 ms. Each node had twelve files on one virtual disk, at its
-native speed: **no run here used the `hdd` profile**. Traffic went through tunnels that use the machines' own cores (half a core
+native speed: **only one row here used the `hdd` profile**. Traffic went through tunnels that use the machines' own cores (half a core
 of each server under load), processors differed by up to a factor of two, and neighbours stole up to 23% of some. So objects were
-**4 KiB**. etcd had three members on machines of their own. Builds were optimized, without link-time optimization. Each figure is from one
+**4 KiB**. etcd had three members on machines of their own. The first runs' builds were optimized without link-time optimization, and the second runs' with it. Each figure is from one
 short run unless it says otherwise, and every answer was checked.
 
 ## Where it stands
 
-| Target | Seen | |
+| Target | Seen in the second runs | |
 |---|---|---|
-| 150 nodes serve 180,000 gets and 40,000 puts a second within the limits | They serve the rate; within the limits in one run of two | at the edge |
-| Throughput per node at 150 is 80% of that at 6 | 44% and 48% | **missed** |
-| Faults at that load: a right history, and whole at the end | [Right; 13 partitions short of whole](faults-on-separate-machines.md#150-nodes-at-the-peak-rate) | in part |
-| 1,000 nodes serve, and survive losing 20 | No wrong answer, but overloaded, and not whole at the end | in part |
-| They start in under a minute | 12 to 21 s new; 30 s after a clean stop; **not after a crash of all** | in part |
-| A change reaches all in under 2 s | 0.35 to 0.39 s, three times | met |
-| An idle node costs at most twice what it does at 150 | CPU and messages level; memory about 2.2 times | memory **missed** |
+| 150 nodes serve 180,000 gets and 40,000 puts a second within the limits | Twice of twice: p99 of 16 to 18 ms for gets, and 37 ms for puts | met |
+| Throughput per node at 150 is 80% of that at 6 | 43%; 72% on the `hdd` profile | **missed** |
+| Faults at that load: a right history, and whole at the end | [Right, and whole 18 s after the heal](faults-on-separate-machines.md#the-second-run) | met |
+| 1,000 nodes serve, and survive losing 20 | No wrong answer; whole 45 and 47 s later, under load; slow meanwhile | met |
+| They start in under a minute | 11 and 15 s new; after a crash of all, ready in 3 s and whole in 30 | met |
+| A change reaches all in under 2 s | Under 0.1 s, six times | met |
+| An idle node costs at most twice what it does at 150 | CPU and messages level; resident memory 1.9 times | met, narrowly |
 
-## 150 machines
+The second runs come first here. The rest of the page is the first runs, and [another page](healing-a-large-cluster.md) tells what was changed in between.
+
+## The second runs
+
+### Throughput
+
+One build, on one fleet of 150 machines with 25 for clients. The mix is 180 gets to 40 puts to 36 deletes, by Zipf's law, and nearly all gets came from memory.
+
+| Open loop, 257,500 offered, 15 s | Gets/s | Puts/s | p99 of gets | p99 of puts | Worst second's p99 | Failed |
+|---|--:|--:|--:|--:|--:|--:|
+| First run | 181,000 | 40,200 | 17.9 ms | 36.6 ms | 26 and 67 ms | 0 |
+| Second, just after it | 181,200 | 40,300 | 16.1 ms | 36.9 ms | 25 and 69 ms | 0 |
+
+Those are over all clients. The worst single client saw 103 and 140 ms in the first. A server was 58% busy, and Cairn took 0.7 of a core.
+
+| Closed loop, 8 s, one run each | 6 nodes | 30 | 150 |
+|---|--:|--:|--:|
+| Operations/s per node, 128 clients a node | 10,340 | 6,640 | 4,430 (43%) |
+| Packets that a server sent for each request | 2.3 | 4.5 | 7.3 |
+| Packets a second from a server | 24,000 | 31,000 | 32,000 |
+| The same load on the `hdd` profile, with 64 clients a node and caches of 1 MiB | 3,680 | not run | 2,660 (72%) |
+
+The first row's 6 and 30 are twelve and two clusters side by side, with the rest of the fleet idle, so that each client machine had only three nodes to load.
+The last row's 6 is 25 clusters, on the whole fleet. Both of its runs were within the latency limits.
+
+**The ratio is missed, and is no better than before**, although a node among 150 is half as fast again: a node among 6 gained more. What binds is packets. At every
+size the tunnel took 0.55 of a core, and a server sent a like number of packets. Among 150 a request cost 10 before. Three things have gone since: a heartbeat after every
+quiet beat, a question about a receipt before a round trip had passed, and hedges by a third of all requests. They were not measured apart. The protocol needs about 6.8 if each message travels alone:
+two calls for a get and five for a write, their replies, and the answer to the client. So little is left to gain, and by that count the cost should grow no further with the cluster.
+Six nodes are the exception, where a sixth or more of the calls are local and the rest share packets.
+
+Holding frames back would not help: a connection among 150 carries a call every 10 ms. Sending by way of a second node, so that few connections carry everything, would double the bytes and add a
+hop, and was not built. On the `hdd` profile the machines were still about 60% busy with objects so small, so disks were not all that bound. To try next: that profile with the `archive` workload, on a real network.
+
+With `seal_every` at 10 s instead of ten minutes, 150 nodes on 50 machines served 30,000 requests a second with a get p99 of 10 ms, while the map changed 127 times a second.
+
+### 1,000 nodes
+
+Two runs, half an hour and some builds apart, on 50 machines of 20 nodes. The 150 were on the same machines, and both were measured 15 s after a first start.
+
+| | First | Second |
+|---|--:|--:|
+| A new cluster is ready | 14.5 s | 11.3 s |
+| An idle node, resident: 150 nodes, 1,000 | 35.3, 68.4 MiB | 37.4, 70.6 MiB |
+| The same without the program's own pages | 17.5, 50.9 MiB | 19.6, 53.1 MiB |
+| Its CPU | 0.17, 0.18% | 0.17, 0.15% |
+| Its packets a second | 9.3, 9.5 | 9.1, 9.3 |
+| After all are killed: ready, whole | 3.3 s, 29 s | 3.0 s, 30 s |
+| After one machine's 20 are killed, under load: whole | 45 s | 47 s |
+| Requests that failed, of 360,000 | 11 | 82 |
+| p99 of gets before the loss, and in the worst second | 9 ms, 1.2 s | 9 ms, 3.2 s |
+
+The load was 6,000 requests a second to the other nodes, with `cairn verify` beside it. Every history was linearizable, and `verify` saw no violation. The dead were given up after 15 s.
+
+Memory is within twice only as resident size: what a node allocates is nearly three times as much, as it holds the whole map. It had been 95 MiB with mimalloc, which is now asked
+every five seconds to return what is free; the map is also encoded into a buffer of the right size. And those figures are for a node with few connections. After a crash of all it has 1,800 for a minute, and about 125 MiB; during the rebuild it had over 200.
+
+The rebuild is slow for clients. Every node takes in some 31,000 moves and saves the whole map, on a fifth of a core, and over 1,000 disks fell behind meanwhile. To try next: save only
+what has changed.
+
+## 150 machines, the first time
 
 One client machine for each three nodes. The mix is 180 gets to 40 puts to 36 deletes, by Zipf's law over 750,000 objects.
 
@@ -82,7 +142,7 @@ keeps changing: about 1% of `verify`'s requests failed under faults, and 2% are 
 That was with the system's allocator; mimalloc came later, and was not measured. Sharing equal records among partitions would have looked better,
 but only until the first seals made them differ.
 
-## A thousand nodes
+## A thousand nodes, the first time
 
 Fifty machines of 20 nodes, so a fifth of a core each, with 12,000 sparse files, in ten zones.
 
