@@ -43,6 +43,11 @@ const WATCHED_TICKS: usize = 10;
 /// A line that has lost one part in this many during those ticks will be gone without help.
 const DRAINING_SHARE: u64 = 10;
 
+/// A long line in which requests have waited this long, for so long, stands whatever its trend. Very
+/// slow disks answer seldom and many at a time, so that it always seems to be draining.
+const HOPELESS_WAIT: Duration = Duration::from_secs(1);
+const HOPELESS_FOR: Duration = Duration::from_secs(4);
+
 /// A limited line is as long as is served in one part in this many of a slow wait.
 const LIMITED_SHARE: u64 = 4;
 
@@ -132,8 +137,15 @@ pub(crate) struct Line {
     served_slowly: AtomicU64,
     waited_us: AtomicU64,
     tick_began_us: AtomicU64,
+    history: Mutex<History>,
+}
+
+#[derive(Default)]
+struct History {
     /// The length at the end of each of the last ticks, if it was crowded.
-    history: Mutex<VecDeque<Option<u64>>>,
+    lengths: VecDeque<Option<u64>>,
+    /// Since when the mean wait of every tick has been hopeless.
+    hopeless_since: Option<Instant>,
 }
 
 /// A place in a [`Line`], which is left when dropped.
@@ -172,7 +184,7 @@ impl Line {
         let now = now();
         let limited = self.is_limited(now);
         if limited {
-            self.limited_until_us.store(micros(now + WARINESS), Relaxed);
+            self.limited_until_us.fetch_max(micros(now + WARINESS), Relaxed);
         }
         !limited
     }
@@ -195,29 +207,42 @@ impl Line {
         let (served, tick_us) = (self.served.swap(0, Relaxed), now_us - began_us);
         let slow = self.served_slowly.swap(0, Relaxed) * SLOW_SHARE > served;
         let waited_us = self.waited_us.swap(0, Relaxed);
-        let mean_length = waited_us / tick_us;
+        let (mean_length, mean_wait_us) = (waited_us / tick_us, waited_us / served.max(1));
         if mean_length > STRAINING {
-            self.mean_wait_us.store(waited_us / served.max(1), Relaxed);
+            self.mean_wait_us.store(mean_wait_us, Relaxed);
             self.strained_until_us.store(micros(now + 2 * TICK), Relaxed);
         }
-        if self.stands(slow && mean_length > ALWAYS_ADMITTED) {
-            self.limited_until_us.store(micros(now + WARINESS), Relaxed);
+        let (mut history, length) = (self.history.lock(), self.length.load(Relaxed));
+        let stands = history.stands(slow && mean_length > ALWAYS_ADMITTED, length);
+        let hopeless = history.is_hopeless(Duration::from_micros(mean_wait_us), now);
+        if stands || (hopeless && length > ALWAYS_ADMITTED) {
+            // The next verdict comes only with the next answers.
+            let until = now + WARINESS.max(Duration::from_micros(mean_wait_us));
+            self.limited_until_us.fetch_max(micros(until), Relaxed);
         }
         let fitting = served * self.slow_wait.as_micros() as u64 / LIMITED_SHARE / tick_us;
         let limit = if self.is_limited(now) { fitting.max(ALWAYS_ADMITTED) } else { UNLIMITED };
         self.limit.store(limit, Relaxed);
     }
+}
 
+impl History {
     /// Notes a tick, and says whether the line has been crowded for long and is not draining.
-    fn stands(&self, crowded: bool) -> bool {
-        let (mut history, length) = (self.history.lock(), self.length.load(Relaxed));
-        if history.len() == WATCHED_TICKS {
-            history.pop_front();
+    fn stands(&mut self, crowded: bool, length: u64) -> bool {
+        if self.lengths.len() == WATCHED_TICKS {
+            self.lengths.pop_front();
         }
-        history.push_back(crowded.then_some(length));
-        let mut lengths = history.iter().flatten();
+        self.lengths.push_back(crowded.then_some(length));
+        let mut lengths = self.lengths.iter().flatten();
         lengths.clone().count() >= CROWDED_TICKS
             && lengths.all(|&earlier| earlier - earlier / DRAINING_SHARE <= length)
+    }
+
+    /// Notes a tick's mean wait, and says whether it has been hopeless for long.
+    fn is_hopeless(&mut self, mean_wait: Duration, now: Instant) -> bool {
+        let since = self.hopeless_since.unwrap_or(now);
+        self.hopeless_since = (mean_wait > HOPELESS_WAIT).then_some(since);
+        self.hopeless_since.is_some() && now - since >= HOPELESS_FOR
     }
 }
 

@@ -104,3 +104,17 @@ fn requests_that_wait_for_a_lost_quorum_keep_nobody_out_however_slow_the_rest() 
     let mut counter = Counter::new(&line);
     assert_eq!(counter.run(150, 1, 0).1 + counter.run(5000, 1, 1).1, 0);
 }
+
+#[test]
+fn a_crowd_is_turned_away_from_disks_that_answer_seldom_and_many_at_a_time() {
+    let line = Line::new(SLOW_COMMIT);
+    let mut counter = Counter::new(&line);
+    let mut batch = || {
+        let returning = 600 - counter.queue.len();
+        let refused = counter.run(1, returning, 0).1;
+        counter.run(2000, 0, 0);
+        counter.run(300, 0, 1);
+        refused
+    };
+    assert!((0..4).map(|_| batch()).sum::<u32>() > 0);
+}
