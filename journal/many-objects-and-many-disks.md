@@ -45,6 +45,8 @@ lost its seats, which is stricter, and that passed with no change to the system.
 
 ## How fast a disk is rebuilt
 
+These are the first measurements; [later work](rebuilding-on-hard-disks.md) went further.
+
 13.6 TB in four hours is 944 MB/s. **That was not shown.** I scaled down to 150 nodes of *one* hard disk of 4 GiB, a fifth full, with default
 settings and so about 160 partitions on each, and killed one:
 
