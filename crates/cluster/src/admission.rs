@@ -43,10 +43,9 @@ const WATCHED_TICKS: usize = 10;
 /// A line that has lost one part in this many during those ticks will be gone without help.
 const DRAINING_SHARE: u64 = 10;
 
-/// A long line in which requests have waited this long, for so long, stands whatever its trend. Very
+/// A line that has been slow for this long, and crowded on average, stands whatever its trend. Very
 /// slow disks answer seldom and many at a time, so that it always seems to be draining.
-const HOPELESS_WAIT: Duration = Duration::from_secs(1);
-const HOPELESS_FOR: Duration = Duration::from_secs(4);
+const CHRONIC: Duration = Duration::from_secs(5);
 
 /// A limited line is as long as is served in one part in this many of a slow wait.
 const LIMITED_SHARE: u64 = 4;
@@ -144,8 +143,17 @@ pub(crate) struct Line {
 struct History {
     /// The length at the end of each of the last ticks, if it was crowded.
     lengths: VecDeque<Option<u64>>,
-    /// Since when the mean wait of every tick has been hopeless.
-    hopeless_since: Option<Instant>,
+    /// The last ticks, as far back as all were slow but no further than [`CHRONIC`] needs.
+    slow_ticks: VecDeque<Tick>,
+}
+
+/// What was served in one tick, which lasts until an answer comes.
+#[derive(Clone, Copy)]
+struct Tick {
+    length_us: u64,
+    served: u64,
+    served_slowly: u64,
+    waited_us: u64,
 }
 
 /// A place in a [`Line`], which is left when dropped.
@@ -204,25 +212,41 @@ impl Line {
         {
             return;
         }
-        let (served, tick_us) = (self.served.swap(0, Relaxed), now_us - began_us);
-        let slow = self.served_slowly.swap(0, Relaxed) * SLOW_SHARE > served;
-        let waited_us = self.waited_us.swap(0, Relaxed);
-        let (mean_length, mean_wait_us) = (waited_us / tick_us, waited_us / served.max(1));
-        if mean_length > STRAINING {
+        let tick = Tick {
+            length_us: now_us - began_us,
+            served: self.served.swap(0, Relaxed),
+            served_slowly: self.served_slowly.swap(0, Relaxed),
+            waited_us: self.waited_us.swap(0, Relaxed),
+        };
+        let mean_wait_us = tick.waited_us / tick.served.max(1);
+        if tick.mean_waiting() > STRAINING {
             self.mean_wait_us.store(mean_wait_us, Relaxed);
             self.strained_until_us.store(micros(now + 2 * TICK), Relaxed);
         }
-        let (mut history, length) = (self.history.lock(), self.length.load(Relaxed));
-        let stands = history.stands(slow && mean_length > ALWAYS_ADMITTED, length);
-        let hopeless = history.is_hopeless(Duration::from_micros(mean_wait_us), now);
-        if stands || (hopeless && length > ALWAYS_ADMITTED) {
+        let mut history = self.history.lock();
+        let stands = history.stands(tick.is_crowded(), self.length.load(Relaxed));
+        if history.is_chronic(tick) || stands {
             // The next verdict comes only with the next answers.
-            let until = now + WARINESS.max(Duration::from_micros(mean_wait_us));
+            let until = now + WARINESS.max(Duration::from_micros(mean_wait_us).min(CHRONIC / 2));
             self.limited_until_us.fetch_max(micros(until), Relaxed);
         }
-        let fitting = served * self.slow_wait.as_micros() as u64 / LIMITED_SHARE / tick_us;
-        let limit = if self.is_limited(now) { fitting.max(ALWAYS_ADMITTED) } else { UNLIMITED };
-        self.limit.store(limit, Relaxed);
+        let target_us = self.slow_wait.as_micros() as u64 / LIMITED_SHARE;
+        let fitting = (tick.served * target_us / tick.length_us).max(ALWAYS_ADMITTED);
+        self.limit.store(if self.is_limited(now) { fitting } else { UNLIMITED }, Relaxed);
+    }
+}
+
+impl Tick {
+    fn mean_waiting(&self) -> u64 {
+        self.waited_us / self.length_us
+    }
+
+    fn is_slow(&self) -> bool {
+        self.served_slowly * SLOW_SHARE > self.served
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.is_slow() && self.mean_waiting() > ALWAYS_ADMITTED
     }
 }
 
@@ -238,11 +262,18 @@ impl History {
             && lengths.all(|&earlier| earlier - earlier / DRAINING_SHARE <= length)
     }
 
-    /// Notes a tick's mean wait, and says whether it has been hopeless for long.
-    fn is_hopeless(&mut self, mean_wait: Duration, now: Instant) -> bool {
-        let since = self.hopeless_since.unwrap_or(now);
-        self.hopeless_since = (mean_wait > HOPELESS_WAIT).then_some(since);
-        self.hopeless_since.is_some() && now - since >= HOPELESS_FOR
+    /// Notes a tick, and says whether the line has been crowded for long without relief.
+    fn is_chronic(&mut self, tick: Tick) -> bool {
+        if !tick.is_slow() {
+            self.slow_ticks.clear();
+            return false;
+        }
+        self.slow_ticks.push_back(tick);
+        let sum = |part: fn(&Tick) -> u64| self.slow_ticks.iter().map(part).sum::<u64>();
+        let (length_us, waited_us) = (sum(|it| it.length_us), sum(|it| it.waited_us));
+        let is_long = length_us >= CHRONIC.as_micros() as u64;
+        self.slow_ticks.drain(..usize::from(is_long));
+        is_long && waited_us / length_us > ALWAYS_ADMITTED
     }
 }
 
