@@ -43,9 +43,10 @@ const WATCHED_TICKS: usize = 10;
 /// A line that has lost one part in this many during those ticks will be gone without help.
 const DRAINING_SHARE: u64 = 10;
 
-/// A line that has been slow for this long, and crowded on average, stands whatever its trend. Very
+/// A line stands whatever its trend if it has had no relief for this long, with this mean wait. Very
 /// slow disks answer seldom and many at a time, so that it always seems to be draining.
 const CHRONIC: Duration = Duration::from_secs(5);
+const CHRONIC_WAIT: Duration = Duration::from_millis(500);
 
 /// A limited line is as long as is served in one part in this many of a slow wait.
 const LIMITED_SHARE: u64 = 4;
@@ -143,7 +144,7 @@ pub(crate) struct Line {
 struct History {
     /// The length at the end of each of the last ticks, if it was crowded.
     lengths: VecDeque<Option<u64>>,
-    /// The last ticks, as far back as all were slow but no further than [`CHRONIC`] needs.
+    /// The last ticks, since the line was last quick and short but no further than [`CHRONIC`] needs.
     slow_ticks: VecDeque<Tick>,
 }
 
@@ -224,8 +225,9 @@ impl Line {
             self.strained_until_us.store(micros(now + 2 * TICK), Relaxed);
         }
         let mut history = self.history.lock();
-        let stands = history.stands(tick.is_crowded(), self.length.load(Relaxed));
-        if history.is_chronic(tick) || stands {
+        let length = self.length.load(Relaxed);
+        let stands = history.stands(tick.is_crowded(), length);
+        if history.is_chronic(tick, length) || stands {
             // The next verdict comes only with the next answers.
             let until = now + WARINESS.max(Duration::from_micros(mean_wait_us).min(CHRONIC / 2));
             self.limited_until_us.fetch_max(micros(until), Relaxed);
@@ -263,17 +265,17 @@ impl History {
     }
 
     /// Notes a tick, and says whether the line has been crowded for long without relief.
-    fn is_chronic(&mut self, tick: Tick) -> bool {
-        if !tick.is_slow() {
+    fn is_chronic(&mut self, tick: Tick, length: u64) -> bool {
+        if !tick.is_slow() && (length <= ALWAYS_ADMITTED || self.slow_ticks.is_empty()) {
             self.slow_ticks.clear();
             return false;
         }
         self.slow_ticks.push_back(tick);
         let sum = |part: fn(&Tick) -> u64| self.slow_ticks.iter().map(part).sum::<u64>();
-        let (length_us, waited_us) = (sum(|it| it.length_us), sum(|it| it.waited_us));
-        let is_long = length_us >= CHRONIC.as_micros() as u64;
+        let is_long = sum(|it| it.length_us) >= CHRONIC.as_micros() as u64;
+        let mean_wait = Duration::from_micros(sum(|it| it.waited_us) / sum(|it| it.served).max(1));
         self.slow_ticks.drain(..usize::from(is_long));
-        is_long && waited_us / length_us > ALWAYS_ADMITTED
+        is_long && mean_wait > CHRONIC_WAIT && length > ALWAYS_ADMITTED
     }
 }
 
