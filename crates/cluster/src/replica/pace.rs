@@ -20,12 +20,11 @@ const OVERHEAD_BYTES: u64 = 4096;
 /// A shorter wait is carried over to the next copy, rather than cost a timer.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 
-/// Whether bytes go to a disk, come from it, or are of its index. None waits behind another.
+/// Whether bytes go to a disk or come from it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Way {
     In,
     Out,
-    Listed,
 }
 
 /// One disk's allowance for background copies, each way.
@@ -40,9 +39,9 @@ struct Allowance {
     bytes_per_second: u64,
     adjusted_at: Instant,
     /// By [`Way`].
-    spent_until: [Instant; 3],
+    spent_until: [Instant; 2],
     /// Since it was adjusted, by [`Way`].
-    spent_bytes: [u64; 3],
+    spent_bytes: [u64; 2],
 }
 
 impl Replica {
@@ -52,7 +51,7 @@ impl Replica {
     /// as well would not make those any quicker. So it is paced only for the sake of its node.
     pub(crate) async fn pace_copy(&self, node: &Node, way: Way, bytes: u64) {
         let strained = node.is_strained();
-        if !strained && self.store.seeks() {
+        if !strained && self.store.stats().seeks {
             return;
         }
         let wait = self.pace.spend(way, bytes, node.now(), strained, &node.config);
@@ -92,15 +91,15 @@ impl Pace {
         let fresh = Allowance {
             bytes_per_second: floor,
             adjusted_at: now,
-            spent_until: [now; 3],
-            spent_bytes: [0; 3],
+            spent_until: [now; 2],
+            spent_bytes: [0; 2],
         };
         let Allowance { bytes_per_second: rate, adjusted_at, spent_until, spent_bytes } =
             allowance.get_or_insert(fresh);
         if now - *adjusted_at >= ADJUST_EVERY {
             let (all, slow) = (self.requests.swap(0, Relaxed), self.slow_requests.swap(0, Relaxed));
-            let most_bytes = std::mem::take(spent_bytes).into_iter().fold(0, u64::max);
-            let used = (most_bytes as f64 / (now - *adjusted_at).as_secs_f64()) as u64;
+            let [bytes_in, bytes_out] = std::mem::take(spent_bytes);
+            let used = (bytes_in.max(bytes_out) as f64 / (now - *adjusted_at).as_secs_f64()) as u64;
             let hurts = strained || slow > all / TOLERATED;
             let wanted =
                 if hurts { used.min(*rate) / 2 } else { (*rate + *rate / 4).min(2 * used) };

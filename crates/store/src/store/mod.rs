@@ -238,7 +238,6 @@ impl Store {
             }
             let progressed = self.keep_house();
             self.log.commit(&mut self.medium);
-            self.schedule_walks();
             if !progressed && !self.medium.scheduler.has_notices() && !self.relieve_stall() {
                 break;
             }
@@ -256,6 +255,7 @@ impl Store {
             self.reset_empty_extents();
         }
         self.release_barriers();
+        self.schedule_walks();
         progressed
     }
 

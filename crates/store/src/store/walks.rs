@@ -1,11 +1,10 @@
 //! Background work that goes through the index, a slice at a time.
 //!
 //! Between slices the store yields, so a pass over millions of entries delays no request by more
-//! than one slice. A busy store also rests, or its requests would get one step for each slice.
+//! than one slice.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::time::Duration;
 
 use super::audit::Audit;
 use super::operation::Reply;
@@ -15,9 +14,6 @@ use crate::entry::Entry;
 use crate::index::{Layers, Load, Pocket, Stop};
 use crate::scheduler::Dependency;
 use crate::{Geometry, Observer};
-
-/// The pace of walks in a busy store. An entry takes about a quarter of this.
-const BUSY_ENTRY_TIME: Duration = Duration::from_micros(3);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WalkId(u64);
@@ -49,8 +45,6 @@ pub struct Walks {
     walks: BTreeMap<WalkId, Walk>,
     next_id: u64,
     yielding: bool,
-    /// When the last slices began.
-    stepped_at: Duration,
     /// The observer, once it has seen the whole index.
     observer: Option<Box<dyn Observer>>,
 }
@@ -134,27 +128,15 @@ impl Store {
     }
 
     pub(super) fn schedule_walks(&mut self) {
-        let ready = !self.walks.yielding && self.walks.walks.values().any(|walk| !walk.loading);
-        if ready && !self.walks_rest() {
+        if !self.walks.yielding && self.walks.walks.values().any(|walk| !walk.loading) {
             self.walks.yielding = true;
             self.medium.scheduler.yield_now();
         }
     }
 
-    /// They rest only while a completion is coming, which ends the rest without a timer. A disk
-    /// that seeks has too few requests to be in their way, and a device without a clock is never busy.
-    fn walks_rest(&self) -> bool {
-        let (scheduler, stepped_at) = (&self.medium.scheduler, self.walks.stepped_at);
-        let pause = BUSY_ENTRY_TIME.saturating_mul(self.config.slice_entries as u32);
-        (!scheduler.is_idle() || scheduler.is_busy())
-            && !scheduler.seeks()
-            && !stepped_at.is_zero()
-            && scheduler.now() < stepped_at + pause
-    }
-
     /// Gives each walk that is not waiting for a leaf one slice.
     pub(super) fn step_walks(&mut self) {
-        (self.walks.yielding, self.walks.stepped_at) = (false, self.medium.scheduler.now());
+        self.walks.yielding = false;
         let ready = self.walks.walks.iter().filter(|(_, walk)| !walk.loading);
         for id in ready.map(|(id, _)| *id).collect::<Vec<_>>() {
             let Some(mut walk) = self.walks.walks.remove(&id) else { continue };

@@ -8,14 +8,11 @@ use cairn_store::{Key, Stat};
 
 use super::digests::{Digest, Slices, Table};
 use crate::message::Refusal;
-use crate::replica::Way;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
 /// How many entries the store is asked for at a time. It is locked meanwhile.
 pub(super) const PAGE_ENTRIES: usize = 512;
-/// A pass over the index is paced as copies are, with each entry counted as so many bytes.
-const ENTRY_COST_BYTES: u64 = 64;
 /// One call looks through no more pages than this, so that it ends well within its timeout.
 const PAGES_PER_CALL: usize = 256;
 /// Nor does it give more than about so many bytes of keys.
@@ -83,23 +80,17 @@ impl Host {
         let table = self.table_of(disk, partition_count).await?;
         let wanted = table.filter(slices);
         let (mut entries, mut key_bytes, mut next) = (Vec::new(), 0, Some(from));
-        let end = self.node.now() + self.upkeep.work_timeout() / 4;
         for _ in 0..PAGES_PER_CALL {
             let Some(from) = next.take_if(|_| key_bytes < KEY_BYTES_PER_CALL) else { break };
             let page = match share {
                 Some(share) => disk.replica.store.scan_newest(share, from, PAGE_ENTRIES).await?,
                 None => disk.replica.store.scan(from, None, PAGE_ENTRIES).await?,
             };
-            let cost_bytes = page.entries.len() as u64 * ENTRY_COST_BYTES;
-            disk.replica.pace_copy(&self.node, Way::Listed, cost_bytes).await;
             for (key, stat) in page.entries.into_iter().filter(|(key, _)| wanted(key)) {
                 key_bytes += key.len();
                 entries.push((key, stat));
             }
             next = page.next;
-            if self.node.now() > end {
-                break;
-            }
             yield_now().await;
         }
         Ok((entries, next))
