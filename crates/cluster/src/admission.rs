@@ -48,6 +48,11 @@ const DRAINING_SHARE: u64 = 10;
 const CHRONIC: Duration = Duration::from_secs(5);
 const CHRONIC_WAIT: Duration = Duration::from_millis(500);
 
+/// One stall is a hiccup. A long line that gets no answer for [`CHRONIC_WAIT`] so often in so short a
+/// time has more than its disks can take.
+const RECURRING_STALLS: usize = 3;
+const STALLS_WITHIN: Duration = Duration::from_secs(7);
+
 /// A limited line is as long as is served in one part in this many of a slow wait.
 const LIMITED_SHARE: u64 = 4;
 
@@ -146,6 +151,9 @@ struct History {
     lengths: VecDeque<Option<u64>>,
     /// The last ticks, since the line was last quick and short but no further than [`CHRONIC`] needs.
     slow_ticks: VecDeque<Tick>,
+    served_slowly: u64,
+    /// When each recent stall ended, and `served_slowly` then.
+    stalls: VecDeque<(Instant, u64)>,
 }
 
 /// What was served in one tick, which lasts until an answer comes.
@@ -232,6 +240,9 @@ impl Line {
             let until = now + WARINESS.max(Duration::from_micros(mean_wait_us).min(CHRONIC / 2));
             self.limited_until_us.fetch_max(micros(until), Relaxed);
         }
+        if history.keeps_stalling(tick, length, now) {
+            self.limited_until_us.fetch_max(micros(now + CHRONIC / 2), Relaxed);
+        }
         let target_us = self.slow_wait.as_micros() as u64 / LIMITED_SHARE;
         let fitting = (tick.served * target_us / tick.length_us).max(ALWAYS_ADMITTED);
         self.limit.store(if self.is_limited(now) { fitting } else { UNLIMITED }, Relaxed);
@@ -262,6 +273,19 @@ impl History {
         let mut lengths = self.lengths.iter().flatten();
         lengths.clone().count() >= CROWDED_TICKS
             && lengths.all(|&earlier| earlier - earlier / DRAINING_SHARE <= length)
+    }
+
+    /// Notes a tick, and says whether it was one stall too many. Few answers beside many stuck
+    /// requests look like stalls too, so a crowd must have been served late in between.
+    fn keeps_stalling(&mut self, tick: Tick, length: u64, now: Instant) -> bool {
+        self.served_slowly += tick.served_slowly;
+        if tick.length_us < CHRONIC_WAIT.as_micros() as u64 || length <= ALWAYS_ADMITTED {
+            return false;
+        }
+        self.stalls.retain(|&(ended, _)| now - ended < STALLS_WITHIN);
+        self.stalls.push_back((now, self.served_slowly));
+        self.stalls.len() >= RECURRING_STALLS
+            && self.served_slowly - self.stalls[0].1 > ALWAYS_ADMITTED
     }
 
     /// Notes a tick, and says whether the line has been crowded for long without relief.

@@ -118,3 +118,8 @@ fn a_crowd_is_turned_away_from_disks_that_answer_seldom_and_many_at_a_time() {
     };
     assert!((0..4).map(|_| batch()).sum::<u32>() > 0);
 }
+
+#[test]
+fn a_crowd_is_turned_away_from_disks_that_stall_again_and_again() {
+    assert!(refused_in(&[(1000, 1, 4), (1000, 1, 0)].repeat(5)) > 0);
+}
