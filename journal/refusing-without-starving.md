@@ -81,6 +81,40 @@ connection, nearly all in the seconds in which throughput dipped too, and served
 That run also cut 58 gets in the middle of their bodies. Later windows of large objects yield to first bytes, gets were taking up to
 22 s, and a stream gave its last source 5 s. It now gives it 20, and logs why when it is cut. That the limit was the cause is inferred, not shown.
 
+## Keeping the peak
+
+A strained node now hedges only after three times its mean wait, since asking twice lengthens the very queues that made it late. On the quiet machine,
+with `thumbnails` at three times peaks of 64,000 to 72,000 ops/s, one run each:
+
+| | Refusals at a time | Served, % of peak | Of the surge's excess, told `SlowDown` | Steady clients' median get, ms |
+|---|--:|--:|---|--:|
+| before that | 8 | 77 | about 5% | 70 to 130 |
+| line limited to 50 ms | 8 | **85** | about 5% | 50 to 85 |
+| line limited to 12 ms | 8 | **85** | about 8% | 13 |
+| line limited to 50 ms | 64 | 72 | about a fifth | 50 |
+| line limited to 25 ms | 512 | 47 | all, after two seconds | 27 |
+
+Other work on the hot path also lies between the first two rows. I kept 8 and 25 ms, which was not itself run. No node took more than 710 MiB, and nothing failed from a
+second after the surge. **So 80% is met, and "early" is still missed when processors bind**: the rest of the excess found no free connection. The last row shows
+why both cannot be had yet. A refusal would have to be several times cheaper, which means answering below `hyper`.
+
+## Long bodies on hard disks
+
+In simulated time, 700 ops/s a disk for 12 s failed 104 to 365 requests by timeout, and large gets still took over 12 s, seconds after it had ended. Later
+windows are in no line and wait behind all that is, so the cluster went on beginning bodies that it could not finish. An overloaded node now begins one only while
+it holds under 32 MiB of them. Then 1 or 2 requests failed, and from a second after the surge gets had a p99 of about 40 ms. The price is that **nearly all large
+objects are refused during an overload**, which also flatters the count of operations served.
+
+On the quiet machine, one run each, before and after: 160% of a peak of 3,417 ops/s was served (187% before); requests that failed otherwise than by `SlowDown` fell
+from 5,125 to 4, none of them sent; the largest node from 1,563 to 718 MiB; and the p99 of served gets from 2.5 to 1.4 s, against the scenario's 1 s.
+
+## Too patient
+
+The independent check then found the opposite fault: 600 clients on disks 100 times slower were never turned away, and many timed out. Such disks stall
+for seconds and then answer hundreds at once, so the line always seemed to be draining. Three rules about how long the waits had been slow did not cure it; I should have
+printed the ticks first. A line is now also limited after five seconds of a mean wait over half a second, or at its third stall in seven.
+**That check then held in one run of two.** In the other, all 6,000 puts were acknowledged after about a second each, and nobody was refused.
+
 ## One hot key
 
 With half of all gets going to one key, throughput was 105% of 51,328 ops/s (quiet machine, one run). Nothing needed changing.

@@ -1,4 +1,6 @@
-# The slowest requests while something fails, on flash
+# The slowest requests while something fails
+
+## The first runs, on flash
 
 `cargo xtask bench` on a quiet machine, one run each: four nodes sharing 16 cores, `thumbnails` at half of peak (about 25,000
 ops/s) through three of them, for 20 s with the fault at 5 s. The build was release without LTO, from before the work on the hot path, and had
@@ -27,3 +29,46 @@ one it missed, as above, and there was no run without it to compare. So it was t
 
 Next I would profile the first seconds of a rebuild, as the index passes and comparisons are not paced at all, and start the allowance
 from its floor.
+
+## Copies start gently, and yield to the node
+
+The allowance now starts from its floor, is never more than twice what is used, and also halves while more than 64 inquiries wait at the node.
+The scenarios now bring the node back after 10 s and run on while it catches up. These are all the runs on the quiet machine, in release, at
+28,000 to 41,000 ops/s, which was half of each cluster's peak. The code changed between them, and the old code was not run beside them.
+
+| Fault | Failed | Worst second's p99: get, put, ms | Whole run's p99 | |
+|---|--:|--:|--:|---|
+| node killed and restarted | 0 | 40, 54 | 12, 29 | met |
+| the same, on later code | 0 | 7, 65 | 3, 11 | met |
+| node paused | 0 | 57, 102 | 17, 51 | met |
+| a disk 100 times slower | 0 | 41, 215 | 12, 36 | met |
+| rebuilt in 19 s, from one source a partition | 0 | 266, 313 | 131, 279 | **missed** |
+| rebuilt in 11 s, from both | 0 | 262, 330 | 84, 220 | **missed** |
+| the same with disks in memory, 9 s | 0 | 132, 200 | 61, 107 | **missed** |
+| later code, 7 s | 0 | 60, 109 | 21, 46 | met |
+| the same again, 15 s | 29,886 | 1,802, 518 | 229, 334 | **missed** |
+| with index passes resting, 17 s | 6,547 | 799, 371 | 193, 279 | **missed** |
+| the same again, 11 s | 0 | 426, 313 | 146, 237 | **missed** |
+
+**A rebuild on flash is still missed, and can still get requests refused. I did not find what binds.** In the first of these the copying was at its
+floor throughout, so slowing it further is not obviously the answer. In the run with most failures the median get took 3 ms or less, gets were slower than puts, and
+throughput fell by a quarter for three seconds, which suggests the one device that all disks share. Three of the last four runs also had processor time taken by
+the host, but not that one. Next I would record each disk's read and flush times by the second, and give a node's copies one allowance between them.
+
+A wrong guess: small spikes came every four seconds, as checkpoints do, so I took passes over the index to be hogging the store's lock. No single step
+took over 4 ms of processor time. Making the passes rest between slices, and pacing a round's listing (commit 9622c42), gave the last two rows, and was
+removed. With it, two simulator campaigns also did not end and one had a violation whose seed I failed to keep. I did not establish that it was the cause.
+
+## On hard disks
+
+Four nodes of three disks, `archive` at 71 ops/s a disk. In simulated time, p99s of gets/puts during the 10 s of the fault alone, two seeds each:
+
+| Fault | Before | After | Worst second, after |
+|---|---|---|---|
+| killed | 32/93, 34/118 | 29/85, 27/89 | 43/238 |
+| paused | 33/132, 34/173 | 32/103, 30/95 | 58/281 |
+| slow disk | 34/70, 32/76 | 33/78, 34/86 | 80/115 |
+
+A put waited its full 200 ms for a member that other requests had meanwhile found to be silent. It now looks again every 25 ms. [Other changes to
+hard disks](hard-disks.md) also lie between the two columns. On real processes, on a busy machine, one run each and no failed request: killed 36/92,
+paused 28/90, slow disk 27/68 over the whole run, with no second above 60/268. That is met, with little slack for puts.
