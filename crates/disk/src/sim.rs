@@ -44,26 +44,16 @@ struct InFlight {
 pub struct Counters {
     /// Requests of any kind that were submitted.
     pub submitted: u64,
-    /// Reads that completed, well or badly.
-    pub reads: u64,
-    /// The bytes that they asked for.
+    /// The bytes asked for by reads that completed, well or badly.
     pub read_bytes: u64,
     /// Writes that completed, well or badly.
     pub writes: u64,
-    /// The bytes that they carried.
-    pub written_bytes: u64,
-    /// Flushes that completed, well or badly.
-    pub flushes: u64,
     /// Requests that failed.
     pub errors: u64,
     /// Requests that succeeded with a wrong bit.
     pub flips: u64,
     /// Writes that landed in the wrong place.
     pub misdirected_writes: u64,
-    /// Writes of which a crash or an error left nothing.
-    pub dropped_writes: u64,
-    /// Writes of which a crash or an error left a part.
-    pub torn_writes: u64,
 }
 
 impl SimDisk {
@@ -215,7 +205,6 @@ impl SimDisk {
     }
 
     fn read(&mut self, offset: u64, len: usize, fault: Option<Fault>) -> Result<Bytes, IoError> {
-        self.counters.reads += 1;
         self.counters.read_bytes += len as u64;
         if let Some(sector) = self.unreadable_sectors.range(self.sectors(offset, len)).next() {
             return Err(IoError(format!("sector {sector} is unreadable")));
@@ -229,7 +218,6 @@ impl SimDisk {
 
     fn write(&mut self, offset: u64, data: &[u8], fault: Option<Fault>) {
         self.counters.writes += 1;
-        self.counters.written_bytes += data.len() as u64;
         self.counters.misdirected_writes += u64::from(matches!(fault, Some(Fault::Misdirected(_))));
         // A copy, because the submitter's buffer may be far larger than the write.
         let data = Bytes::copy_from_slice(data);
@@ -244,7 +232,6 @@ impl SimDisk {
     }
 
     fn flush(&mut self, mark: Mark, fault: Option<Fault>) {
-        self.counters.flushes += 1;
         if fault != Some(Fault::Refused) {
             let writes = self.cache.take_before(mark);
             let writes = if fault.is_some() { self.survivors(writes) } else { writes };
@@ -291,8 +278,6 @@ impl SimDisk {
         write: CachedWrite,
         fate: Fate,
     ) -> impl Iterator<Item = CachedWrite> + use<> {
-        self.counters.dropped_writes += u64::from(fate == Fate::Dropped);
-        self.counters.torn_writes += u64::from(fate == Fate::Torn);
         let parts = fate.parts(&mut self.rng, write.offset, &write.data, self.sector_bytes);
         parts.map(|(offset, data)| CachedWrite { offset, data })
     }

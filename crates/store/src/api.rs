@@ -26,7 +26,7 @@ pub struct Version {
     /// Unique to the operation that chose it.
     #[serde(with = "postcard::fixint::le")]
     pub writer: u64,
-    /// Room for conditional puts, which must follow a version with nothing between. Zero so far.
+    /// Zero for a client's write. One more makes a version that follows another with none between.
     pub step: u32,
 }
 

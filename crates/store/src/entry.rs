@@ -35,7 +35,7 @@ pub struct Object {
 enum Stored<O> {
     Tombstone(Version),
     Object(Version, O),
-    /// Intact, in one chunk, and put neither in parts nor on a condition.
+    /// Intact, in one chunk, not put in parts, and with its version's `step` at zero.
     Plain {
         epoch: u64,
         counter: u64,

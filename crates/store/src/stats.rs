@@ -45,8 +45,6 @@ pub struct Stats {
     pub put_bytes: u64,
     /// Bytes copied by reclamation.
     pub moved_bytes: u64,
-    /// Bytes verified by scrub.
-    pub scrubbed_bytes: u64,
     /// Extents that reclamation set out to empty.
     pub reclaimed_extents: u64,
     /// Passes over the index for reclamation and scrub.
@@ -59,8 +57,6 @@ pub struct Stats {
     pub abandoned_merges: u64,
     /// Reads that failed or did not verify. On a healthy disk there are none.
     pub rereads: u64,
-    /// Puts refused because the disk was full.
-    pub refused_puts: u64,
     /// Times that writers waited for room which reclamation alone could not make.
     pub stalls: u64,
     /// Times that no remedy helped, and writes that had been admitted were refused after all.

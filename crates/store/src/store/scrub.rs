@@ -79,7 +79,6 @@ impl Store {
     fn spend(&mut self, bytes: u32) {
         self.scrub.allowance_bytes = self.scrub.allowance_bytes.saturating_sub(bytes.into());
         self.scrub.done_bytes += u64::from(bytes);
-        self.stats.scrubbed_bytes += u64::from(bytes);
     }
 
     fn judge_stretch(&mut self) {

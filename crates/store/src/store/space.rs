@@ -82,7 +82,6 @@ impl Store {
         if bytes > capacity_bytes {
             return Err(Error::TooLarge);
         } else if used_bytes + bytes > capacity_bytes {
-            self.stats.refused_puts += 1;
             return Err(Error::Full);
         }
         state.reserved_bytes = Some(bytes);
