@@ -188,6 +188,16 @@ pub(crate) fn bucket_of(key: &[u8]) -> Option<BucketId> {
     Some(BucketId(u64::from_be_bytes(*key.first_chunk()?)))
 }
 
+/// Whether `key` is garbage, because its bucket has been removed.
+pub(crate) fn is_in_removed_bucket(map: &Map, key: &[u8]) -> bool {
+    bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket))
+}
+
+/// Whether the bucket of `key` takes no writes, while it is found out whether it is empty.
+pub(crate) fn is_in_closing_bucket(map: &Map, key: &[u8]) -> bool {
+    bucket_of(key).and_then(|bucket| map.bucket(bucket)?.closing).is_some()
+}
+
 /// The least key of a bucket.
 pub(crate) fn bucket_start(bucket: BucketId) -> Key {
     Bytes::copy_from_slice(&bucket.0.to_be_bytes())

@@ -127,7 +127,7 @@ impl Node {
     /// Asks one peer, chosen at random, for the deltas that this node lacks.
     pub async fn ask_a_peer(self: &Arc<Self>) {
         let (runtime, (head, map)) = (&self.env.runtime, self.follower.head());
-        let peers: Vec<_> = map.nodes().map(|node| node.id).filter(|&id| id != self.id).collect();
+        let peers: Vec<_> = map.node_ids().filter(|&id| id != self.id).collect();
         if let Some(&peer) = peers.get(runtime.random() as usize % peers.len().max(1)) {
             let answer = self.call(peer, Request::Deltas(head));
             if let Some(Ok(Reply::Deltas(deltas))) =

@@ -34,7 +34,7 @@ impl Node {
 
     async fn canvass(self: &Arc<Self>, map: &Map, patience: Duration) -> bool {
         let landmark = map.shape();
-        let mut nodes: Vec<_> = map.nodes().map(|node| node.id).collect();
+        let mut nodes: Vec<_> = map.node_ids().collect();
         nodes.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
         let ask = |id| {
             let answer = self.call(id, Request::Vow(landmark));

@@ -115,6 +115,11 @@ impl Map {
         self.nodes.values().map(Arc::as_ref)
     }
 
+    /// The same, but only their ids.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().map(|node| node.id)
+    }
+
     /// How many nodes there are.
     pub fn node_count(&self) -> usize {
         self.nodes.len()

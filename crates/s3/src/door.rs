@@ -38,31 +38,10 @@ pub struct Door {
     next_request_id: AtomicU64,
 }
 
-impl Door {
-    /// A door to `node`.
-    pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
-        let budget = Budget::new(config.upload_memory_mib);
-        let guard = Guard::new(node.clone(), config.clone(), budget.clone());
-        let operations = Operations {
-            node: node.clone(),
-            config: config.clone(),
-            budget,
-            metrics: metrics.clone(),
-        };
-        let service = S3ServiceBuilder::new(operations.clone()).build();
-        Self {
-            node,
-            turnstile: Turnstile::new(),
-            guard,
-            operations,
-            service,
-            metrics,
-            next_request_id: AtomicU64::new(rand::random()),
-        }
-    }
+impl Handler for Door {
+    type Body = Body;
 
-    /// Answers a request.
-    pub async fn answer(&self, request: Request<Incoming>) -> HttpResponse {
+    async fn answer(&self, request: Request<Incoming>) -> HttpResponse {
         let began = Instant::now();
         let id = format!("{:016X}", self.next_request_id.fetch_add(1, Ordering::Relaxed));
         if !overload::admits(&self.node, request.method()) {
@@ -118,6 +97,30 @@ impl Door {
         self.metrics.answered(operation, status, began.elapsed());
         response
     }
+}
+
+impl Door {
+    /// A door to `node`.
+    pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
+        let budget = Budget::new(config.upload_memory_mib);
+        let guard = Guard::new(node.clone(), config.clone(), budget.clone());
+        let operations = Operations {
+            node: node.clone(),
+            config: config.clone(),
+            budget,
+            metrics: metrics.clone(),
+        };
+        let service = S3ServiceBuilder::new(operations.clone()).build();
+        Self {
+            node,
+            turnstile: Turnstile::new(),
+            guard,
+            operations,
+            service,
+            metrics,
+            next_request_id: AtomicU64::new(rand::random()),
+        }
+    }
 
     fn headers_for_browser(&self, head: &Head) -> Option<Box<HeaderMap>> {
         let Parts { method, headers, .. } = &head.parts;
@@ -153,14 +156,6 @@ impl Door {
             Err(error) => refusal(error),
         };
         (response, submission.is_none_or(|submission| submission.is_read()))
-    }
-}
-
-impl Handler for Door {
-    type Body = Body;
-
-    fn answer(&self, request: Request<Incoming>) -> impl Future<Output = HttpResponse> + Send {
-        Door::answer(self, request)
     }
 }
 

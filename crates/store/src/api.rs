@@ -50,6 +50,18 @@ pub struct Stat {
     pub object: Option<ObjectStat>,
 }
 
+impl Stat {
+    /// The length of the body. A tombstone has none.
+    pub fn size_bytes(&self) -> u64 {
+        self.object.map_or(0, |object| object.size_bytes)
+    }
+
+    /// Whether it is an object that is known to be damaged.
+    pub fn is_damaged(&self) -> bool {
+        self.object.is_some_and(|object| object.damaged)
+    }
+}
+
 /// What the index knows of an object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectStat {

@@ -103,6 +103,11 @@ impl Entry {
         self.object.as_ref().is_some_and(|object| object.damage.is_some())
     }
 
+    /// What a reader can tell of it. Where its bytes lie is no part of that.
+    pub fn appearance(&self) -> (Version, bool) {
+        (self.version, self.is_damaged())
+    }
+
     pub fn into_damaged(mut self) -> Self {
         if let Some(object) = &mut self.object {
             object.damage.get_or_insert(0);

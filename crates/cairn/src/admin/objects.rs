@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use cairn_cluster::{ByteRange, Error, ListQuery};
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
@@ -167,8 +167,5 @@ async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
         (header::CONTENT_LENGTH, object.info.size_bytes.to_string()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename*=UTF-8''{file_name}")),
     ];
-    let pieces = stream::try_unfold(object.body, |mut body| async move {
-        Ok::<_, Error>(body.next().await?.map(|piece| (piece, body)))
-    });
-    Ok((headers, Body::from_stream(pieces)).into_response())
+    Ok((headers, Body::from_stream(object.body.into_stream())).into_response())
 }

@@ -165,7 +165,7 @@ impl Cache {
         let Some(first) = self.get(key, 0).filter(|entry| outdated(entry.stat.version)) else {
             return false;
         };
-        let size_bytes = first.stat.object.map_or(0, |object| object.size_bytes);
+        let size_bytes = first.stat.size_bytes();
         for offset in (0..size_bytes.max(1)).step_by(self.window_bytes as usize) {
             let (slot, shard) = self.slot(key, offset);
             shard.write().remove(slot);

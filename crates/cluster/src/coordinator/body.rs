@@ -13,6 +13,7 @@ use cairn_disk::Priority;
 use cairn_map::Presence;
 use cairn_store::{Block, Key, Stat, Version};
 use futures::future::{BoxFuture, MaybeDone};
+use futures::{Stream, stream};
 
 use super::attempts::{Attempts, Verdict};
 use crate::budget::Share;
@@ -80,7 +81,7 @@ impl Body {
             bound: true,
             priority,
             ready: VecDeque::new(),
-            unread: range.clip(stat.object.map_or(0, |object| object.size_bytes)),
+            unread: range.clip(stat.size_bytes()),
             source: None,
             standbys: Vec::new(),
             held_at: None,
@@ -140,6 +141,13 @@ impl Body {
             tracing::warn!("a get of {:?} is cut short: {refusal:?}", self.key);
         })?;
         Ok(self.ready.pop_front().map(|block| block.bytes().clone()))
+    }
+
+    /// The same as a stream.
+    pub fn into_stream(self) -> impl Stream<Item = Result<Bytes, Error>> {
+        stream::try_unfold(self, |mut body| async {
+            Ok(body.next().await?.map(|piece| (piece, body)))
+        })
     }
 
     /// The same a window at a time, with the checksums that the bytes were stored under.
@@ -325,7 +333,7 @@ impl Body {
     /// Whether the rest can be had from what `stat` describes. A shorter object of this version
     /// would be opened over and over.
     fn continues_in(&self, stat: &Stat) -> bool {
-        let size_bytes = stat.object.map_or(0, |object| object.size_bytes);
+        let size_bytes = stat.size_bytes();
         stat.version == self.version && self.unread.end <= size_bytes
     }
 

@@ -32,8 +32,8 @@ impl Node {
 
     /// Every bucket, in order of name, as the registry has them. While it is down nothing changes,
     /// so this node's map serves instead.
-    pub async fn buckets(self: &Arc<Self>) -> Result<Vec<Arc<Bucket>>, Error> {
-        Ok(self.latest_map().await.unwrap_or_else(|_| self.map()).buckets().cloned().collect())
+    pub async fn buckets(self: &Arc<Self>) -> Vec<Arc<Bucket>> {
+        self.latest_map().await.unwrap_or_else(|_| self.map()).buckets().cloned().collect()
     }
 
     /// Creates a bucket. Keys that share `grouping_depth` path segments will share a partition.

@@ -12,7 +12,6 @@ use super::Body;
 use super::attempts::{Access, Attempts};
 use super::inquiry::{Finding, Goal, Inquiry};
 use super::tally::version;
-use crate::replica::is_damaged;
 use crate::{ByteRange, Error, Node, ObjectInfo, Read, key};
 
 /// An object that is being read.
@@ -47,7 +46,7 @@ impl Node {
     /// The value before, if the key's own has no good copy and that one was kept.
     async fn open_salvage(self: &Arc<Self>, key: &Key, read: Read) -> Option<Object> {
         match self.inquire(key, Goal::Stat).await {
-            Ok(finding) if finding.holding.as_ref().is_some_and(is_damaged) => {}
+            Ok(finding) if finding.holding.is_some_and(|stat| stat.is_damaged()) => {}
             Err(Error::Damaged) => {}
             _ => return None,
         }

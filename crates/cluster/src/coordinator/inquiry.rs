@@ -17,7 +17,6 @@ use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::health::Cost;
 use crate::message::{Contents, Op, Opener, Refusal, Reply, Response};
-use crate::replica::is_damaged;
 use crate::route::{MAX_SEATS, Route, Seat, home_seat};
 use crate::{ByteRange, Instant, Node, key};
 
@@ -254,7 +253,7 @@ impl<'a> Inquiry<'a> {
 
     fn promise(&self, seat: Seat, least: &Holding) -> Promise {
         match self.tally.holding(seat) {
-            Some(stat) if Some(stat.version) >= version(least) => match is_damaged(&stat) {
+            Some(stat) if Some(stat.version) >= version(least) => match stat.is_damaged() {
                 true => Promise::Damaged,
                 false => self.asked[seat].wait.map_or(Promise::Holds, Promise::Occupied),
             },
@@ -274,7 +273,7 @@ impl<'a> Inquiry<'a> {
         }
         let has = |seat: Seat| version(&self.tally.holding(seat)) >= Some(stat.version);
         let holders = self.order.iter().copied().filter(|&seat| has(seat));
-        let damaged = |&seat: &Seat| self.tally.holding(seat).is_some_and(|stat| is_damaged(&stat));
+        let damaged = |&seat: &Seat| self.tally.holding(seat).is_some_and(|stat| stat.is_damaged());
         let Some(holder) = holders.min_by_key(damaged) else { return };
         let from = self.calls.route.disks[holder].disk;
         for &seat in &self.order {
@@ -282,10 +281,9 @@ impl<'a> Inquiry<'a> {
                 self.asked[seat].pull = true;
                 let pull = Op::Pull { key: self.key.clone(), version: stat.version, from };
                 self.calls.send(seat, Purpose::Pull, pull);
-                let (node, size_bytes) =
-                    (&self.calls.node, stat.object.map_or(0, |o| o.size_bytes));
+                let node = &self.calls.node;
                 node.counters.note(Event::WriteBack);
-                self.deadline = node.now() + node.config.copy_timeout(size_bytes);
+                self.deadline = node.now() + node.config.copy_timeout(stat.size_bytes());
             }
         }
     }
@@ -311,8 +309,8 @@ impl<'a> Inquiry<'a> {
     /// A closing bucket is removed if it lists as empty. So a write that was let in before it closed
     /// must be waited for, though it is not acknowledged yet and any other read could pass it by.
     fn may_decide_removal(&self) -> bool {
-        let closing = |bucket| self.calls.node.peek_map().bucket(bucket)?.closing;
-        matches!(self.goal, Goal::Stat) && key::bucket_of(self.key).and_then(closing).is_some()
+        matches!(self.goal, Goal::Stat)
+            && key::is_in_closing_bucket(&self.calls.node.peek_map(), self.key)
     }
 
     fn open(&mut self, seat: Seat, range: ByteRange, patience: Option<Duration>, home: bool) {

@@ -11,7 +11,7 @@ use cairn_disk::Priority;
 use cairn_map::DiskId;
 use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 
-use super::{Replica, Visit, holds, is_damaged};
+use super::{Replica, Visit, holds};
 use crate::coordinator::Body;
 use crate::health::Cost;
 use crate::message::{Op, Refusal, Reply, Response};
@@ -36,6 +36,19 @@ impl Visit<'_> {
 }
 
 impl Node {
+    /// Has each member copy `version` from disk `from`. One that fails gets it in its next round.
+    pub(super) async fn spread(
+        self: &Arc<Self>,
+        route: &Route,
+        key: &Key,
+        version: Version,
+        from: DiskId,
+    ) {
+        for seat in route.seats() {
+            self.ask_once(route, seat, Op::Pull { key: key.clone(), version, from }).await.ok();
+        }
+    }
+
     /// Gives `replica` what disk `from` has under `key`, durably, unless its own is newer.
     ///
     /// Both must be members of the key's partition. Bytes that are damaged at `from` are taken
@@ -61,7 +74,7 @@ impl Node {
                 Err(refusal) => return Err(refusal),
             };
             match &staged {
-                Some((version, _)) if *version == stat.version && !is_damaged(&stat) => {}
+                Some((version, _)) if *version == stat.version && !stat.is_damaged() => {}
                 Some(_) => {
                     staged = None;
                     continue;

@@ -12,7 +12,7 @@ use cairn_disk::Priority;
 use cairn_map::{Change, DiskId, Presence, REPLICAS};
 use cairn_store::{Header, Key, Stat, Version};
 
-use super::{Replica, holds, is_damaged};
+use super::{Replica, holds};
 use crate::Node;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply};
@@ -100,10 +100,7 @@ impl Node {
         };
         self.visit(replica, &route)?.admit(key, |_| submit(&replica.store)).await?.await?;
         self.counters.note(Event::Void);
-        for seat in route.seats() {
-            let pull = Op::Pull { key: key.clone(), version, from: replica.disk };
-            self.ask_once(&route, seat, pull).await.ok();
-        }
+        self.spread(&route, key, version, replica.disk).await;
         Ok(())
     }
 
@@ -121,7 +118,7 @@ impl Node {
             }
         }
         let at_holder = answers.iter().find(|(seat, _)| *seat == holder).and_then(|(_, it)| *it);
-        let damaged = at_holder.filter(is_damaged).ok_or(Refusal::Missing)?;
+        let damaged = at_holder.filter(Stat::is_damaged).ok_or(Refusal::Missing)?;
         if answers.iter().any(|(_, stat)| holds(*stat, damaged.version)) {
             return Err(Refusal::Missing);
         }

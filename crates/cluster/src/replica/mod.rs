@@ -191,7 +191,7 @@ impl Visit<'_> {
             return Ok(Standing::Unsecured(map.landmark(seated_at)));
         }
         // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not.
-        if key::bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket)) {
+        if key::is_in_removed_bucket(&map, key) {
             return Err(Refusal::Stale(map.epoch()));
         }
         Ok(Standing::Level(route))
@@ -288,9 +288,5 @@ pub(crate) fn counts(stat: &Stat, floor: Epoch) -> bool {
 
 /// Whether `stat` is that of `version` or a higher one, with nothing lost.
 pub(crate) fn holds(stat: Option<Stat>, version: Version) -> bool {
-    stat.is_some_and(|stat| stat.version >= version && !is_damaged(&stat))
-}
-
-pub(crate) fn is_damaged(stat: &Stat) -> bool {
-    stat.object.is_some_and(|object| object.damaged)
+    stat.is_some_and(|stat| stat.version >= version && !stat.is_damaged())
 }

@@ -10,7 +10,7 @@ use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
-use super::{Visit, Way, is_damaged};
+use super::{Visit, Way};
 use crate::ByteRange;
 use crate::budget::Share;
 use crate::message::{
@@ -47,7 +47,7 @@ impl Visit<'_> {
         };
         let stat = *reader.stat();
         let Some(object) = stat.object else { return Ok(Reply::Opened(Some(stat), None)) };
-        if is_damaged(&stat) {
+        if stat.is_damaged() {
             self.node.report_damage(self.replica.disk, key.clone());
         }
         let range = range.clip(object.size_bytes);
@@ -95,7 +95,7 @@ impl Visit<'_> {
         });
         let Some((contents, entry)) = cached else { return Ok(None) };
         let stat = self.look_up(key, sight, Handle::stat_with, |stat| stat).await?;
-        let stat = stat.filter(|stat| stat.version == entry.stat.version && !is_damaged(stat));
+        let stat = stat.filter(|stat| stat.version == entry.stat.version && !stat.is_damaged());
         Ok(stat
             .map(|stat| Reply::Opened(Some(stat), Some(Contents { hot: entry.hit(), ..contents }))))
     }

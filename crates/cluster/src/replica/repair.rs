@@ -8,7 +8,7 @@ use cairn_map::DiskId;
 use cairn_store::Key;
 use parking_lot::Mutex;
 
-use super::{Replica, is_damaged};
+use super::Replica;
 use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::{Node, key};
@@ -65,7 +65,7 @@ impl Node {
         let wanted =
             member && key::bucket_of(key).is_some_and(|id| self.peek_map().bucket(id).is_some());
         match replica.store.stat(key.clone()).await {
-            Ok(Some(stat)) if wanted && is_damaged(&stat) => {
+            Ok(Some(stat)) if wanted && stat.is_damaged() => {
                 let fetched = self.fetch(replica, key, stat.version, Priority::Background).await;
                 fetched.inspect(|()| self.counters.note(Event::Repair)).is_ok()
                     || Box::pin(self.void_stray(replica, key)).await.is_ok()

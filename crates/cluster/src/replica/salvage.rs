@@ -10,10 +10,10 @@ use std::sync::Arc;
 use cairn_disk::Priority;
 use cairn_store::{Header, Key, ObjectStat, Span, Stat, Version};
 
-use super::{Replica, is_damaged};
+use super::Replica;
 use crate::Node;
-use crate::key::{self, Kind, Parsed};
-use crate::message::{Op, Refusal};
+use crate::key::{self, Kind};
+use crate::message::Refusal;
 use crate::route::Route;
 
 impl Node {
@@ -25,10 +25,9 @@ impl Node {
         key: &Key,
         lost: Version,
     ) -> Result<(), Refusal> {
-        let is_object = Parsed::of(key).is_some_and(|parsed| parsed.kind == Kind::Object);
         let Some(reader) = replica.store.open(key.clone()).await? else { return Ok(()) };
         let stat @ Stat { version, object } = *reader.stat();
-        if !is_object || is_damaged(&stat) || version >= lost {
+        if !key::is_object(key) || stat.is_damaged() || version >= lost {
             return Ok(());
         }
         let (store, salvage) = (&replica.store, key::as_kind(key, Kind::Salvage));
@@ -45,11 +44,7 @@ impl Node {
         };
         kept.await?;
         tracing::warn!(path = "salvaged", "kept the value of {key:?} before its loss");
-        // A member that misses this gets it in its next round.
-        for seat in route.seats() {
-            let pull = Op::Pull { key: salvage.clone(), version, from: replica.disk };
-            self.ask_once(route, seat, pull).await.ok();
-        }
+        self.spread(route, &salvage, version, replica.disk).await;
         Ok(())
     }
 
@@ -62,7 +57,7 @@ impl Node {
     ) {
         let key = key::as_kind(salvage, Kind::Object);
         let outdated = match replica.store.stat(key.clone()).await {
-            Ok(Some(stat)) => stat.version > kept && !is_damaged(&stat),
+            Ok(Some(stat)) => stat.version > kept && !stat.is_damaged(),
             // This disk may have yet to copy the key, or may have dropped its tombstone.
             Ok(None) => self.stat(&key, false).await == Ok(None),
             Err(_) => false,

@@ -16,8 +16,7 @@ impl Visit<'_> {
     pub(super) async fn scan(&self, scan: Scan) -> Response {
         self.catch_up(self.target.basis.epoch).await?;
         let (store, limit) = (&self.replica.store, scan.limit.clamp(1, MAX_ENTRIES));
-        let closing = |bucket| self.node.peek_map().bucket(bucket)?.closing;
-        if key::bucket_of(&scan.range.start).and_then(closing).is_some() {
+        if key::is_in_closing_bucket(&self.node.peek_map(), &scan.range.start) {
             // Whether the bucket may go depends on this answer: it must show every write let in.
             self.replica.drain().await?;
         }

@@ -90,7 +90,7 @@ impl Host {
     }
 
     async fn scrub_everywhere(&self) -> Result<(), OperationError> {
-        let nodes: Vec<_> = self.node.map().nodes().map(|node| node.id).collect();
+        let nodes: Vec<_> = self.node.map().node_ids().collect();
         let answers = join_all(nodes.iter().map(|&node| self.ask_briefly(node, Question::Scrub)));
         let silent = nodes.iter().zip(answers.await).find(|(_, answer)| answer.is_none());
         silent.map_or(Ok(()), |(&node, _)| Err(self.unanswered(node)))

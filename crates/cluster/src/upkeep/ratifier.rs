@@ -19,7 +19,7 @@ impl Host {
         let follower = self.follower();
         loop {
             let map = follower.until(cairn_map::Map::awaits_ratification).await;
-            let (ratified, nodes) = (map.ratified(), map.nodes().count() as u32);
+            let (ratified, nodes) = (map.ratified(), map.node_count() as u32);
             drop(map);
             let progress = follower.until(|map| map.ratified() > ratified);
             let step_in_at = self.node.now() + self.deference(nodes);

@@ -64,7 +64,7 @@ impl Host {
     /// The node whose map is ratified furthest, and then the newest. If there are two histories,
     /// nobody has acted on a change of shape that this one lacks.
     async fn best_map(&self, without: &[NodeId]) -> Result<NodeId, OperationError> {
-        let nodes = self.node.map().nodes().map(|node| node.id).collect::<Vec<_>>();
+        let nodes = self.node.map().node_ids().collect::<Vec<_>>();
         let asked = nodes.into_iter().filter(|node| !without.contains(node));
         let standings = join_all(asked.map(|node| async move {
             match self.ask(node, Question::Standing).await {

@@ -80,7 +80,7 @@ impl Host {
     pub async fn troubles(&self) -> Vec<String> {
         let runtime = &self.node.env.runtime;
         let holds_data = |disk: &&cairn_map::Disk| !disk.partitions.is_empty() && !disk.is_gone();
-        let nodes: Vec<_> = self.node.map().nodes().map(|node| node.id).collect();
+        let nodes: Vec<_> = self.node.map().node_ids().collect();
         let ask = |node| async move { (node, self.ask_briefly(node, Question::Report).await) };
         let answers: Vec<_> =
             futures::stream::iter(nodes).map(ask).buffered(NODES_AT_ONCE).collect().await;

@@ -88,7 +88,7 @@ impl Operations {
 
     /// Asks the registry. Requests for objects need not: the replicas notice a deleted bucket.
     async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
-        let buckets = self.node.buckets().await.or_s3_error()?;
+        let buckets = self.node.buckets().await;
         let exists = buckets.iter().any(|bucket| bucket.name == name);
         exists.then_some(()).ok_or(Error::NoSuchBucket).or_s3_error()
     }
@@ -106,7 +106,7 @@ impl Operations {
             ));
         };
         let region = &self.config.region;
-        let mut found = self.node.buckets().await.or_s3_error()?;
+        let mut found = self.node.buckets().await;
         let (map, signer) = (self.node.map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {

@@ -137,9 +137,7 @@ impl Operations {
 
 /// The rest of an object's bytes.
 pub fn pieces(body: Body) -> impl Stream<Item = S3Result<Bytes>> {
-    stream::try_unfold(body, |mut body| async {
-        Ok(body.next().await.or_s3_error()?.map(|piece| (piece, body)))
-    })
+    body.into_stream().map(OrS3Error::or_s3_error)
 }
 
 /// An object that was put in one piece is its own first part.

@@ -105,8 +105,7 @@ fn tell(
     new: Option<&Entry>,
     geometry: &Geometry,
 ) {
-    let seen = |entry: &Entry| (entry.version, entry.is_damaged());
-    if old.map(seen) != new.map(seen) {
+    if old.map(Entry::appearance) != new.map(Entry::appearance) {
         let [old, new] = [old, new].map(|entry| entry.map(|entry| entry.stat(geometry)));
         observer.changed(key, old.as_ref(), new.as_ref());
     }

@@ -191,9 +191,11 @@ impl Store {
         let record = Record::Update { key, value: &value, old_value_bytes, released };
         let logged = self.log.append_record(&mut self.medium, &record);
         // A move changes nothing that a reader could see, so gives it nothing more to wait for.
-        let seen = |entry: &Entry| (entry.version, entry.is_damaged());
-        let shown =
-            if old.map(seen) == new.map(seen) { self.index.dependency_of(key) } else { logged };
+        let shown = if old.map(Entry::appearance) == new.map(Entry::appearance) {
+            self.index.dependency_of(key)
+        } else {
+            logged
+        };
         self.index.memtable.insert(key, value, shown);
         logged
     }

@@ -70,10 +70,9 @@ impl Host {
         partitions: &BTreeSet<PartitionId>,
     ) -> Result<bool, Refusal> {
         let matters = |(key, stat): &(Key, Stat)| {
-            let removed = key::bucket_of(key).is_some_and(|it| map.removed_buckets().contains(&it));
             let partition = key::partition(map, key);
             stat.object.is_some()
-                && !removed
+                && !key::is_in_removed_bucket(map, key)
                 && partition.is_some_and(|it| partitions.contains(&it))
         };
         let mut next = Some(Key::new());

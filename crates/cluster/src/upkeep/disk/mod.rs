@@ -149,7 +149,7 @@ impl Host {
             vacant
         });
         if vacant {
-            self.node.env.runtime.spawn(Box::pin(self.clone().keep(spec, leave)));
+            self.node.spawn(self.clone().keep(spec, leave));
         }
     }
 

@@ -14,7 +14,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::recent::Recent;
 use crate::key::Parsed;
-use crate::replica::is_damaged;
 
 /// 2 KiB for each partition. A missed write costs the listing of a 256th of its partition.
 const SLICES: usize = 256;
@@ -169,7 +168,7 @@ impl Observer for Watcher {
         let Tally { partitions, walked, damaged, recent } = &mut *self.0.tally.lock();
         match new {
             Some(_) if *walked => recent.note(key),
-            Some(new) if is_damaged(new) => damaged.push(Key::copy_from_slice(key)),
+            Some(new) if new.is_damaged() => damaged.push(Key::copy_from_slice(key)),
             _ => {}
         }
         let summary = partitions.entry(partition).or_insert_with(|| {

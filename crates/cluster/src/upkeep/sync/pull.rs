@@ -200,8 +200,7 @@ impl Pull<'_> {
 
     async fn lacks(&self, key: &Key, theirs: &Stat) -> Option<bool> {
         let floor = self.map.partition(self.table.partition_of(key)?)?.floor;
-        let removed = |bucket| self.host.node.map().removed_buckets().contains(&bucket);
-        if !counts(theirs, floor) || key::bucket_of(key).is_some_and(removed) {
+        if !counts(theirs, floor) || key::is_in_removed_bucket(&self.host.node.map(), key) {
             return Some(false);
         }
         let ours = self.disk.replica.store.stat(key.clone()).await.ok()?;
@@ -213,12 +212,11 @@ impl Pull<'_> {
     /// go a few at a time, which shares them out by how quick each source is; and the longest
     /// first, or it would be the one that everybody waits for.
     async fn copy_all(&self, newer: Vec<(Key, Stat)>, shortfalls: &Mutex<Shortfalls>) {
-        let size_bytes = |stat: &Stat| stat.object.map_or(0, |object| object.size_bytes);
         let short_bytes = self.host.node.config.window_bytes / 2;
         let (mut short, mut long): (Vec<_>, Vec<_>) =
-            newer.into_iter().partition(|(_, stat)| size_bytes(stat) <= short_bytes);
+            newer.into_iter().partition(|(_, stat)| stat.size_bytes() <= short_bytes);
         short.sort_by_key(|(_, stat)| stat.object.map(|object| object.position));
-        long.sort_by_key(|(_, stat)| Reverse(size_bytes(stat)));
+        long.sort_by_key(|(_, stat)| Reverse(stat.size_bytes()));
         let Crew { short_each, long_each, .. } = *self.crew;
         join(self.share(short, short_each, shortfalls), self.share(long, long_each, shortfalls))
             .await;
@@ -261,7 +259,7 @@ impl Pull<'_> {
 
     async fn copy(&self, partition: PartitionId, key: &Key, stat: &Stat) -> Result<(), Refusal> {
         let (node, replica) = (&self.host.node, &self.disk.replica);
-        let size_bytes = stat.object.map_or(0, |object| object.size_bytes);
+        let size_bytes = stat.size_bytes();
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
         let _room = (joining && size_bytes > 0).then(|| self.claim_room(size_bytes)).transpose()?;
         replica.pace_copy(node, Way::In, size_bytes.min(node.config.window_bytes)).await;
