@@ -56,4 +56,4 @@ between (bbe26c1), it showed a disk with 2 free extents, 219 runs in its index a
 Moves must leave room for a merge of the whole index, and checkpoints need not. We infer that a checkpoint took the free count below that line, so that neither a move
 nor a merge could go on. The last resort then let one record through at a time, each followed by a checkpoint, until the merge's room was all gone. No data was lost, but nothing could have freed
 that disk. Now the moves borrow that room first, since they give back more than they take. At that commit the same seed then gets past the place with nothing refused. The test now fails, rather than hangs, at the first such refusal.
-On today's code its seed takes another path, so **no test is known to reach the borrowing**.
+Its seed has since taken another path. Of eight that were tried, seed 5 reaches the borrowing and has writes refused without it, so it is a test too.

@@ -24,14 +24,24 @@ fn setup(seed: u64, extent_bytes: u32, keys: u32, largest_bytes: u32, config: Co
     }
 }
 
-/// Every recovery reads all objects back and audits every pointer, and so does the store while
-/// the requests are in flight.
 #[test]
 fn f1_reclamation_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
+    overwrite_a_full_disk(1);
+}
+
+/// With this seed, checkpoints leave so little room that neither a move nor a merge can go on.
+#[test]
+fn a_disk_whose_checkpoints_ate_into_the_room_for_a_merge_goes_on_taking_writes() {
+    overwrite_a_full_disk(5);
+}
+
+/// Every recovery reads all objects back and audits every pointer, and so does the store while
+/// the requests are in flight.
+fn overwrite_a_full_disk(seed: u64) {
     const IN_FLIGHT: usize = 2_000;
-    let setup = setup(1, 256 << 10, 30_000, 24_000, Config::default());
+    let setup = setup(seed, 256 << 10, 30_000, 24_000, Config::default());
     let disk_bytes = setup.geometry.disk_bytes;
-    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut run = Conformance::new(setup).unwrap();
 
     // Each key keeps its size, so that overwrites hold the disk at the level it was filled to.
