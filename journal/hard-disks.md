@@ -2,6 +2,9 @@
 
 The target: `archive` at 142 operations a second a disk, with p99 under 50 ms to a get's first byte and under 100 ms for a put.
 
+This page has the first design, which met it with no slack. [Choosing a disk](choosing-a-disk.md) goes on from there, and has the
+present figures.
+
 **How it was measured.** Unless it says otherwise, every figure is from `crates/sim/examples/hard_disks`: the shipped store and
 cluster, with default settings, at the `hdd` profile's prices, in simulated time. That leaves out the S3 front door and all
 computing, and sends the 0.01% of very large objects as plain puts. Caches hold 2% of the live bytes, each object counted once.
@@ -71,12 +74,12 @@ puts from 98 to 82, and doubled the p99 of large puts.
 Counting misses alone, hedging helps: 37/89 against 43/85.
 
 **Healthy disks were left behind** by streamed puts, which allowed a member to be only 1.5 times slower than the others. It is 4 now.
-That still happens a few times a minute in some runs.
+That was [not the cause](healthy-disks-left-behind.md).
 
 **Reclamation** spent more on seeks than on bytes and hovered at the floor, so puts stalled (37/730). It now reads 2 MiB at a time,
 gathers its writes, and keeps a quarter of the spare room free: 34/90 at 88% full. An eighth was not enough (34/359).
 
-## What is missed, and what binds
+## What was missed then, and what bound
 
 **24 nodes, one killed** fails no request, but is within the limits on one seed of three: 40/94, 51/105, 46/109. A node's cache is 3 MB there, so a popular
 large object cannot be cached and saturates its disk. And a get waits while its key's overwrite is being flushed: on 12 disks, half

@@ -4,7 +4,7 @@ Under load on the `hdd` profile, with no fault at all, disks were recorded as be
 and while it stands that disk cannot be promoted if the other two are lost.
 
 We had blamed the time that a streamed put gives its slowest member, and had already made it longer once. This time we printed every
-member that a stream left, with the time that it had been given. Of the last 63 in an overloaded run, **61 had been given no time at
+member that a stream left, with the time that it had been given. Of the last sixty or so in an overloaded run, **all but two had been given no time at
 all**, and some were left a third of a millisecond after the put began.
 
 The rule was that a disk which is on record as behind is not waited for, so that a dead one costs nothing. But one of three members
@@ -29,6 +29,9 @@ What remained there was real: disks that were seconds behind with their reads. A
 the order given. Half of all seeds do now, with requests overtaking each other, and with quick spells in which the store changes its
 mind about the disk. The choice is drawn last, so old seeds keep their operations, and those that once failed run both ways. 20,000
 fresh seeds had 65,029 crashes in that mode, and no violation.
+
+A later campaign did find a put refused for lack of room, on a disk that was 60% full and did not seek. Four extents were about to
+be reset, and waited only for a read that kept failing. The check for a stall ignored reads, and so concluded that nothing was coming.
 
 **A rebuild could fill a disk to the brim.** The change above moved the dice of the test that rebuilds without room, and a put was
 refused. Over 24 seeds it failed four times, so it had been passing by luck. A joining disk stops 4% short of full, but asked so

@@ -1,0 +1,112 @@
+# Choosing a disk for each read
+
+[The first design for hard disks](hard-disks.md) met 142 operations a second a disk with no slack, and failed at 160. This page is
+about getting from there to about 230. The figures are from the same simulated-time example: 12 disks of 4 GiB, 10% full, `archive`,
+caches of 2%. Latencies are get/put, p99, in ms.
+
+## The physical limit
+
+At 142 a disk is sent 100 gets and 126 writes a second. Counted by kind, what it cannot avoid is:
+
+| ms a second, at 142 | | Grows with the load |
+|---|--:|---|
+| Seeks for the 29 gets that miss the cache | 203 | yes |
+| Seeks for the later windows of large objects | 48 | yes |
+| Transfer, half read and half written | 144 | yes |
+| A seek and a flush for each of 17 commits, which is what 100 ms allows | 255 | no |
+
+So the disk is full at about 270. The first design failed long before that, because each key had one disk: a get waited behind a
+commit and a large read there, while another disk with the same bytes was free. The time was there, and queueing wasted it.
+
+## Step by step
+
+Seeds 1, 2 and 3, for 40 s after 25 s of warm-up. The builds meet the same requests. Misses are in bold.
+
+| | 142 | 200 | 230 | 260 |
+|---|---|---|---|---|
+| One disk for each key (the loser, last in `ab5d020`; timed a little earlier) | 40/83, 42/87, 41/95 | **188/196, 125/167, 285/256** | | |
+| `bb6eb89`: choose the disk, and read past unflushed writes | | 32/87, 33/89, 38/97 | | |
+| `9f9e639`: no seeks at the ends of extents | 22/67, 22/66, 23/70 | 26/81, 26/83, 29/90 | 28/88, 30/91, 44/99 | 38/96, **60/103, 131/112** |
+
+The last row also has the cache that takes objects as they are put. At 230 a disk's second is 550 ms of seeks, 233 of transfer, 210 of
+flushes and 6 of housekeeping. It still makes 26 commits a second there, because it commits whenever it is idle.
+
+Other traffic gains as much, on one seed and 20 s each:
+
+| | Before | After |
+|---|---|---|
+| Uniform popularity, 100 ops/s | **81/134** | 36/79 |
+| `thumbnails`, 300 ops/s | **120/164** | 22/78 |
+| As many puts as gets, 142 ops/s | 40/77 | 30/69 |
+| 24 nodes, one killed, 142 ops/s, three seeds | 40/94, **51/105, 46/109** | 22/70, 24/76, 24/77 |
+
+REAL
+## Decisions
+
+**Ask, and be told the wait.** A load figure carried on earlier replies would be stale: what matters is the run that the disk is in
+now, which lasts 7 to 20 ms. Racing two replicas spends the very seeks that are short. A round trip is cheap beside a seek, so the
+home answers "occupied for so long", and the coordinator asks the others. At 200 that is about 42 more answers a second a disk. On
+flash the question is never asked. Holding out for a disk that is wholly idle, rather than free within 4 ms, gained nothing
+(66/89 against 67/87, in an early build at 220), and taking any within 10 ms was worse (76/88).
+
+**Caches must still add up.** Only the home caches, so a read that goes elsewhere is missed again. The home counts the use all the
+same, and accepts 15 ms more for an object that it would keep. Without that there were 6% more first reads.
+
+**A get no longer waits for its key's overwrite.** By our arithmetic about 2% of gets meet an unflushed write of their key, which alone
+would decide the p99, and each also brought a commit forward. The exhaustive model had always answered with the durable version; only
+the store waited. It now keeps the old entry readable. When two votes differ, the third is heard before newer bytes are asked
+for, since it often allows the ones in hand.
+
+**A commit lets one read pass between its steps.** At 200, commits that nothing may interrupt gave 53/93 (every 75 ms), and with 10 ms of
+patience 34/92 (every 65). With 30 ms the puts were late at 220 (38/117). The interval went from 50 to 60 ms; at 235, 65 was a little better for gets and took puts over the limit on one seed of two.
+
+**The ends of extents cost a twentieth of the disk.** A 4 GiB disk has extents of 4 MiB, so the log crossed into the next five times a
+second, each time over a gap of under 128 KiB, and a quarter of all windows lay in two. Writing through the gap, and asking for both
+halves of a window at once, took 220 from outside the limits to 230 within them. Disks with 128 MiB extents never had this cost.
+
+**Impatience caused collapse.** A stream that waited 250 ms for a window went to another replica, while the first went on reading. In
+overload that doubled the bytes read. Waiting longer, by a multiple of the usual latency, only moved the cliff: at 240 one seed still
+had 2,289 such switches, and large gets took 18 s. Now the stream asks its source whether first reads are prompt, and stays if they are.
+
+**The first second was the worst** (203/329), as a store needed twelve slow reads to believe in its disk, and each waited behind
+unordered commits. Four are enough for a new one, and with a cache that the puts had filled it was 77/129. From a cold cache, 200 and more still miss the limits for the first seconds.
+
+## What did not help
+
+**A better cache.** In a separate model of the cache alone, ours costs the disk 272 ms for each 100 gets. One that *knows* every key's
+popularity costs 239. The best that we found without knowing, which divides uses by age, costs 257, and longer memories were all worse.
+Giving each new object room as if it had been read once and a half saved five seeks a second on small objects, and lost as much on large
+ones. So the policy stayed.
+
+**A lazy third replica** was only worked out, not built. With 126 writes a second, a disk that may skip a third of them still has one
+waiting at every turn. It gains only if the three members of *every* partition take turns, which needs exactly three zones and a
+common clock, and then it saves a third of the commits: a tenth of the disk. That is what we would try next.
+
+## Full disks
+
+Twelve disks of 4 GiB, 85% full and aged by replacing half of the objects; 140 s at 70 ops/s, of which the last 40 count, and then 60 s
+at 142. Seeds 1 and 2.
+
+| | 70 | The burst | Failed requests |
+|---|---|---|--:|
+| The first design (its own run) | | **65/418** | 4 |
+| Two thirds of the spare room kept free, not a quarter | 24/71, 25/72 | **31/386, 31/396** | 0, 0 |
+| `55724a6`: and when room is short, small puts get it first | 24/69, 25/72 | 30/84, 30/84 | **1**, 0 |
+
+The burst writes 870 MB to a disk that has 640 MB to spare, so free extents alone cannot absorb it. Reclamation supplies the rest, in
+the 300 ms a second that clients leave. On three disks, a quarter ran out after 40 s (49/700), and 60% lasted (63/109).
+
+On twelve the *average* disk lasts, but some are 90% full, and those ran out; on disks of 16 GiB it was no better (28/375). Seven
+tenths of the bytes are in a twentieth of the objects, so those now wait instead. **That has a price**: the fullest disks are left behind by
+large puts until the burst is over, and one request of about 100,000 failed. We did not find out which.
+
+The reserve has a price too. At 70 reclamation now takes nearly all the idle time (410 to 460 ms a second) and moves three bytes for each
+one put; with a quarter kept free, on three disks, it took 184 ms and moved little more than one. The reserve stops at 1 GiB, so a disk of
+real size never notices.
+
+Not kept: reading 4 MiB at a time gained more room, and took gets from 52 to 84 ms. Greedy choice of victims was a fifth cheaper under these
+even deletes, but is [much dearer under skew](what-a-store-costs.md). Keeping large and small survivors apart should help both, and
+is untried.
+
+While housekeeping has reads queued, the disk is never idle and so never commits early. Its turn then comes 10 ms sooner. In the middle of a
+rebuild that took puts from 104, 104 and 99 ms to 96, 86 and 88, and cost the rebuild 8 to 21% of its speed.
