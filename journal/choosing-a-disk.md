@@ -40,7 +40,33 @@ Other traffic gains as much, on one seed and 20 s each:
 | As many puts as gets, 142 ops/s | 40/77 | 30/69 |
 | 24 nodes, one killed, 142 ops/s, three seeds | 40/94, **51/105, 46/109** | 22/70, 24/76, 24/77 |
 
-REAL
+## On real processes
+
+`cairn dev` with the `hdd` profile and `cairn bench`, through S3, on a quiet machine of 32 cores, with the dev profile and disk files in memory.
+Two clusters ran at a time, old and new alternately, for 25 s after 12 s of warm-up. No request failed, and no answer was wrong.
+
+| | Three runs |
+|---|---|
+| `9b1c334`, the first design, at 142 | **46/108**, 42/98, **49/103** |
+| `49da6e9` at 142 | 25/72, 25/70, 25/77 |
+| `49da6e9` at 200 | 29/86, 29/84, 30/89 |
+| `49da6e9` at 142 on 24 nodes, one killed after 5 s | 26/79, 26/78, 25/80 |
+
+That is within 10 ms of simulated time. Nothing above 200 was tried, and neither were full disks.
+
+**The runs before those were much worse**, at `3f6eeed`. We had started four clusters at once, with all their nodes on 16 cores, thinking
+the load light. Together they offered 9,200 operations a second, which is about all that those cores can serve, and even the median get took 3 to 100 ms.
+
+| Short of cores | Three runs |
+|---|---|
+| `9b1c334` at 142 | **848/1049** (56 requests failed), **56/122, 105/293** |
+| `3f6eeed` at 142 | **440/309**, 33/86, **44/101** |
+| `3f6eeed` at 200 | **2490/2245** (4,979 failed), **49/112, 100/173** |
+| `3f6eeed` on 24 nodes, one killed | **160/243**, 32/89, **48/110** |
+
+So the slack is in the disks, and does not make up for a node that waits for a core: its disk, given one run at a time, waits too. That may also
+be what spoiled the first design's runs, which shared their cores in the same way.
+
 ## Decisions
 
 **Ask, and be told the wait.** A load figure carried on earlier replies would be stale: what matters is the run that the disk is in
