@@ -85,3 +85,6 @@ One client, MB/s, in the same three rounds. Objects of 128 MiB were read past a 
 Neither changed by much, and reads are counted in steps of 67. Four parts at a time write 1,309 to 1,460 MB/s to the device, 86 to 96% of what `fio` did. On the faster
 device above, objects of 256 MiB went up at 604. A lone part takes 29 ms, of which MD5 explains 11, and hashing twice as much a trip gained 0 to 6%. A member is sent its next
 window only when it has answered for the last, so two windows in flight are what to try next.
+
+Thumbnails beside a large object were run only on the busy machine, at a load of 80 on 32 cores, where they were outside the limits (112 and 217 ms beside reads, 77 and 150
+beside uploads). That says nothing either way; `cargo xtask bench large-object` on a quiet machine would.

@@ -55,6 +55,8 @@ allocator keeps, each step below was also run with `MIMALLOC_PURGE_DELAY=0`. The
 On 2 cores, one step before the last, it was 42, 42 and 46. The other two nodes grow by 27 to 65 MiB, most of it while they serve the
 object, and a 256 MiB chunk costs 27 MiB where 128 are allowed.
 
+With the rest of that day's work in, seven more runs on 32 cores gave 61, 61, 68, 69, 74, 77 and 85, and one on 2 cores 45.
+
 The first guess, that the pool was to blame, was worth little. What held the memory was **a lead for every put**: each could be three
 windows ahead of its slowest replica, and one of three is always the slowest. A lead helps a lone put, and ten keep the disks busy
 without one, so it now comes out of a budget for the node, and a put that gets none waits. A slow client gets none, since it would
