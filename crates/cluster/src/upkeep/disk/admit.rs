@@ -193,7 +193,14 @@ impl<'a> Admission<'a> {
             return too_old();
         }
         let (found, opened_before) = (stamp.count(), disk.opened_at);
+        let store = candidate.store.clone();
         let opened = self.open(candidate, disk, stamp).await;
+        // The rot may lie where only the first write looks, and would stop every attempt there.
+        if opened.is_err()
+            && let Err(error @ cairn_store::Error::Unknown) = store.flush().await
+        {
+            return remains(Loss::Failed, error.to_string());
+        }
         // What the disk told the map in its last life may have arrived only now.
         let outstamped = |now: &Disk| now.opened_at == opened_before && now.stamp > found;
         if opened.is_err() && self.host.node.map().disk(id).is_some_and(outstamped) {
