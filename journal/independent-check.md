@@ -91,7 +91,7 @@ The history of the fault tests and of the simulator's checks was read up to d857
 | Uploads expire before three good copies are demanded | Weaker than it need be: only runs that destroy every copy of a part needed it. |
 | The simulated operator; the moment from which a limit excuses reads; the model's stories | As strict, or stricter. |
 
-## Again, on the final code
+## A second time
 
 A second checker, who also wrote none of Cairn, repeated the check after the changes for speed and scale. The load was 30 to 160.
 
@@ -143,3 +143,85 @@ to spare, the cluster must first become whole unaided. Somebody else read the ch
 
 Limit 6 and the first placement remain weaker, as found above. Limit 2 was widened for [seed 73473](simulating-the-cluster.md), which still
 gives a stale read: that is another promise narrowed, not kept.
+
+## A third time
+
+A third checker, who wrote none of Cairn either, repeated the check after the work on restored registries, caches, hard disks, tags and
+access. The load was 50 to 170. By then findings 1, 4 and 5, limit 6 as it stood, the first placement and seed 73473 had been worked on. Of
+those the audit tests the first, which is gone, and the restored registry.
+
+### What the documents now promise
+
+The promises of the first table stand, and all were checked again. These are new, or were not reached before.
+
+| Promise | Where | Verdict |
+|---|---|---|
+| A restored registry that is written to by nodes which know no better costs errors and nothing worse | healing | held, under load, with two and with three of five nodes knowing better |
+| A survivor that the backup takes for current is not promoted, if the folders of the two wiped nodes remain | healing | held |
+| A disk that goes back by only its last few writes is known to be old, unless the power failed too | healing | held, rolled back just before a kill and just after |
+| An object that is cached as it is put is never served in place of another value, and a refused one never | replication | held |
+| On hard disks a read that passes a write, or goes to another disk, shows only what is durable | store, replication | held |
+| Tags change nothing else of an object, and are linearizable with its puts and deletes | s3, replication | held |
+| A new right holds at once; a put cannot outlive its key by sending slowly; a node without the registry learns of a revocation | access | held |
+| A key is revoked for ever | access | **broken**, then fixed: finding 7 |
+| An overloaded node refuses the excess | overload | **broken**, then fixed in part: finding 8 |
+| Two old disks on three nodes make room for new writes | healing | held |
+
+Still **not checked here**: times, memory and space, etcd, TLS, public buckets, forms and presigned URLs, conditional reads, an object's time when its
+tags change, and limits 5 to 7. A kill in the audit loses a disk's unflushed writes but not the node's note of its flushes, so it is not a whole power cut.
+
+Each new kind of scenario was tried on a build with one thing wrong.
+
+| Made wrong | Caught by | Times |
+|---|---|---|
+| No note of each flush | `a_disk_loses_its_last_writes_just_after_a_kill`, and `..._just_before_a_kill` | 9 and 6 keys |
+| No vows | `the_backup_takes_the_survivor_of_two_wiped_disks_for_current` | 71 keys |
+| Later windows come from the cache whatever their version | `random_with_objects_cached_as_they_are_put` | 61 reads |
+| Some reads of tags overlook those set since the put | `tags_race_puts_and_deletes` | 14 keys |
+| Reads show what is not yet flushed | `the_power_fails_while_puts_that_are_being_read_wait_for_hard_disks` | 24 keys |
+
+The last **passed** my first three attempts. The emulated hard disk does a request at the start of its turn and only reports it late, so the writes had to
+be queued behind another before a kill could lose them. `the_map_forks_under_load` did not notice the missing vows: its nodes keep running, and remember.
+
+### Runs
+
+| Commit | Seed | Random faults | Clusters | Requests | Wrong answers about objects | Verdict |
+|---|---|---|---|---|---|---|
+| Just before c51324c, the new scenarios only | 11 | 90 s | 8 | 92,473 | 0 | **Failed**: finding 7. A ninth hit an error in my judge of tags. |
+| c51324c | 13 | 200 s | 35 | 484,890 | 0 | **Failed**: findings 7 and 8. |
+| **ee6b3a9, the final code**, run once | 5 | 300 s | 36 | 593,043 | 0 | **35 held, and the run beyond limit 2 was caught.** |
+
+The last had 117 episodes: 200 kills, 170 pauses, 146 partitions, 37 wipes, 26 roll-backs, 60 misbehaving disks, 5 restored registries and 5 revoked keys.
+Its nodes moved 433 MiB to reclaim space, repaired 37 objects, wrote back 3,588 values, resumed 9 streams and turned away 2,110 requests.
+
+### Findings
+
+7. **A revoked key came back.** The registry was backed up, and a key revoked. Two nodes refused it and were killed 60 ms later, and the third had been
+   cut off. After a restore and a rebuild the key could put, delete, get and list through all three. The command had answered before any node had saved the change.
+   It now waits (fa960cf). The scenario then hung in two runs of four, through my own fault: the third node learned of the revocation after all, I think from
+   a packet that the kernel sent again for the dead registry. That node is now stopped instead. So changed, it passed three of three runs, and none of three on the code before the fix.
+8. **An overloaded node had stopped refusing.** With 600 clients and disks a hundred times too slow, nobody was turned away in six runs of six. In the worst,
+   2,311 of 6,000 puts timed out with their outcome unknown. The code of that morning (9b1c334) refused 1,044 and 376 in the same scenario. Admission was
+   changed (41284d6 to 6d67568) and the scenario was not. It has passed my three runs since, but **failed one of its author's two**, in which every put was
+   acknowledged within 13 s and none refused. So expect it to fail now and then; [overload.md](../docs/overload.md) says what is left.
+
+The audit **missed** a bug that others found meanwhile: a member that a stream had left behind cached its first windows as the whole object, and a get that
+resumed there never ended (39d7fa0). It ran for 290 s with a large cache on code that had the bug. A get that hangs is to the audit only a get that failed.
+
+### Changes to tests, from 9b1c334 to ee6b3a9
+
+These were judged by reading, and were not undone and run.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| A failed put that rots while the others have crashed may read as damaged (2c5bbcf, ae098a9) | Yes: it demanded a value that in a like state is stale | **Weaker at first**: it needed no rot, any old failed put would do, and a value that had been read whole could vanish. Narrowed in c51324c to just that case. The promise itself is narrower: an error where there was a value. |
+| A roll-back is excused if a later power cut loses the note of it (ae098a9) | Yes: that is limit 2 | **Weaker at first**: any later cut excused the drive's bay for good, even with a new disk in it. As strict since c51324c. |
+| An upload whose failed part rotted may expire before three copies are demanded (49da6e9) | Yes | A little wider than need be: it goes by the object's name, so it could hide the loss of an acknowledged part of an open upload. |
+| The registry's bytes after a crash of all (8d8e672, cfa31bd, b0dc310) | It passed by the luck of its seed | **Weaker.** First the crash of all was taken out. It is back, but the bound went from 1 byte a seat to 6 and then 9, with at least one seed of 48 under 1. It bounds a cost, not an answer, and [the miss is recorded](healing-a-large-cluster.md). |
+| A rebuild need outlast six crashes on 4 seeds of 12, not on each of 4 (76dccc0) | Yes: how long it lasts is chance | As strict, on three times the seeds. |
+| Runs go on after a restored registry is written to, and may start at the first instant (2466030) | | Much stricter. One narrow excuse is new, and is limit 6. |
+| A drive whose store has failed does not count as recovered (2466030) | Yes: it let two disks be harmed in a run that promised one | As strict. |
+| No history is passed over as undecided (bbdd8ca) | | Stricter. |
+| Two old disks on three nodes must take new writes (766c017) | | Stricter. |
+| Three scenes of rot run with no cache (f1a9a07) | Yes: a cache now holds a good copy | As strict, and a fourth demands that rescue. |
+| The store's seeds for hard disks joined the others; scripted moves are ratified; a test of secrets runs under load | No, only adapted | As strict. |
