@@ -189,10 +189,11 @@ be queued behind another before a kill could lose them. `the_map_forks_under_loa
 |---|---|---|---|---|---|---|
 | Just before c51324c, the new scenarios only | 11 | 90 s | 8 | 92,473 | 0 | **Failed**: finding 7. A ninth hit an error in my judge of tags. |
 | c51324c | 13 | 200 s | 35 | 484,890 | 0 | **Failed**: findings 7 and 8. |
-| **ee6b3a9, the final code**, run once | 5 | 300 s | 36 | 593,043 | 0 | **35 held, and the run beyond limit 2 was caught.** |
+| ee6b3a9, meant to be final | 5 | 300 s | 36 | 593,043 | 0 | **35 held, and the run beyond limit 2 was caught.** |
+| 26be957, after one more fix (64c71da) | 6 | 300 s | 36 | 822,500 | 0 | **The same.** |
 
-The last had 117 episodes: 200 kills, 170 pauses, 146 partitions, 37 wipes, 26 roll-backs, 60 misbehaving disks, 5 restored registries and 5 revoked keys.
-Its nodes moved 433 MiB to reclaim space, repaired 37 objects, wrote back 3,588 values, resumed 9 streams and turned away 2,110 requests.
+Each of the last two was run once. The last had 127 episodes: 195 kills, 193 pauses, 163 partitions, 39 wipes, 30 roll-backs, 61 misbehaving disks, 5 restored
+registries and 5 revoked keys. Its nodes moved 613 MiB to reclaim space, repaired 115 objects, wrote back 5,450 values, resumed 3 streams and turned away 2,016 requests.
 
 ### Findings
 
@@ -202,13 +203,13 @@ Its nodes moved 433 MiB to reclaim space, repaired 37 objects, wrote back 3,588 
    a packet that the kernel sent again for the dead registry. That node is now stopped instead. So changed, it passed three of three runs, and none of three on the code before the fix.
 8. **An overloaded node had stopped refusing.** With 600 clients and disks a hundred times too slow, nobody was turned away in six runs of six. In the worst,
    2,311 of 6,000 puts timed out with their outcome unknown. The code of that morning (9b1c334) refused 1,044 and 376 in the same scenario. Admission was
-   changed (41284d6 to 6d67568) and the scenario was not. It has passed my three runs since, but **failed one of its author's two**, in which every put was
+   changed (41284d6 to 6d67568) and the scenario was not. It has passed my four runs since, but **failed one of its author's two**, in which every put was
    acknowledged within 13 s and none refused. So expect it to fail now and then; [overload.md](../docs/overload.md) says what is left.
 
 The audit **missed** a bug that others found meanwhile: a member that a stream had left behind cached its first windows as the whole object, and a get that
 resumed there never ended (39d7fa0). It ran for 290 s with a large cache on code that had the bug. A get that hangs is to the audit only a get that failed.
 
-### Changes to tests, from 9b1c334 to ee6b3a9
+### Changes to tests, from 9b1c334 to 26be957
 
 These were judged by reading, and were not undone and run.
 
