@@ -43,7 +43,8 @@ That leaves reading less. A cache of 2 GiB, which held everything, still read 0.
 quarter of them reads, where we moved 1,920, 1,806 and 1,975. That is 93 to 96% of its writing; of the best writing seen on any of these machines (2,372, over old blocks) it is 60 to 63%.
 
 **The 0.89 is not explained for certain.** The old build itself ran at 10,400 to 12,300 here, as fast as the baseline had, and no store on a quiet machine was ever seen to
-take itself for a hard disk. The slow rounds were those in which the host was short of processors, which is also when the gauge errs. The baseline was not run again.
+take itself for a hard disk. The slow rounds were those in which the host was short of processors, which is also when the gauge errs.
+In [the final comparison](baseline.md#the-final-comparison) the new build ran at 1.27 times the baseline.
 
 ## What did not help
 
