@@ -191,9 +191,15 @@ be queued behind another before a kill could lose them. `the_map_forks_under_loa
 | c51324c | 13 | 200 s | 35 | 484,890 | 0 | **Failed**: findings 7 and 8. |
 | ee6b3a9, meant to be final | 5 | 300 s | 36 | 593,043 | 0 | **35 held, and the run beyond limit 2 was caught.** |
 | 26be957, after one more fix (64c71da) | 6 | 300 s | 36 | 822,500 | 0 | **The same.** |
+| cd370a4, which refuses the second of two racing drains | 7 | 240 s | 36 | 738,507 | 0 | **The same.** |
 
-Each of the last two was run once. The last had 127 episodes: 195 kills, 193 pauses, 163 partitions, 39 wipes, 30 roll-backs, 61 misbehaving disks, 5 restored
+Each of the last three was run once. That of 26be957 had 127 episodes: 195 kills, 193 pauses, 163 partitions, 39 wipes, 30 roll-backs, 61 misbehaving disks, 5 restored
 registries and 5 revoked keys. Its nodes moved 613 MiB to reclaim space, repaired 115 objects, wrote back 5,450 values, resumed 3 streams and turned away 2,016 requests.
+
+The run of cd370a4 had 101 episodes and three drains. The audit does not race drains, so it shows only that the fix broke nothing else that it checks.
+The fix's change to a test of placement is as strict as before, by reading: every assertion remains, and the refusal is now demanded too. Also by reading,
+three things are left. Racing drains are checked again for nodes but not for room. A refused drain of several disks may leave some of them draining.
+And a log in which an earlier build recorded both drains can no longer be replayed.
 
 ### Findings
 
