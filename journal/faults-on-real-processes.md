@@ -50,5 +50,10 @@ The machine was shared, with a load average mostly between 100 and 300 on 32 cor
 second that it asks for. Three variations of 8 minutes each also passed: one with twice the live data, where puts were now and then
 refused for lack of room, and two with small objects and no pause between requests.
 
-**Not shown.** No hour has been run on code later than these commits. The soak has not been run on the `hdd` profile or with etcd as
-the registry. And 2.47 s is close to the limit of 3 s; we do not know how much of it was the busy machine.
+2.47 s is close to the limit of 3 s; we do not know how much of it was the busy machine.
+
+The hour was run again at `c51324c`, with most of the work on speed in, at a raised priority on a machine with a load of 30 to 160. Three nodes passed 507
+episodes and four passed 530, with no wrong answer. The longest silences were 0.89 and 1.02 s.
+
+**Not shown.** No hour has been run on later code, which has a few more fixes and changes to admission. With etcd and on the `hdd` profile the soak has run
+for only five and four minutes. One earlier run on etcd failed, with a silence of 3.03 s at a load of 134, while two other clusters on the machine stalled too.

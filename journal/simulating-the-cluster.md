@@ -97,6 +97,13 @@ One fresh seed, 210116971222343, never ended. The finale was asking a store abou
 patience was only checked between attempts. The campaign just hung, and we read the seed off the thread's stack. The search now runs in the
 node's own process, and a run that lasts a simulated hour is a violation.
 
+## Fresh seeds all day
+
+While the protocol and the store were changed for speed, fresh seeds ran on each new commit. They found a salvage that ignored a delete, a copy that waited
+two minutes for a lost read, a get that spun on a half-cached body, a rotten disk that was opened again for ever, two drains that together left too few nodes, and
+several gaps in the oracle. The last two bugs each showed about once in 200,000 runs. After the last fix, at cd370a4, 184,559 fresh seeds passed. That
+is too few to rule out another as rare, and a run of CI tries about as many.
+
 ## Seeds do not keep
 
 Of ten seeds that failed before one rebase, none failed after it, though the next hunt met the same failures on other seeds: any change to timing gives a seed another run. They
