@@ -81,7 +81,7 @@ impl Host {
         }
     }
 
-    /// Tries the changes out first, so that a command that is refused has done nothing.
+    /// Tries the changes out first, so that a refused command has done nothing unless it lost a race.
     async fn make_all(&self, map: &Map, changes: Vec<Change>) -> Result<(), OperationError> {
         let done = |verdict| if verdict == Err(Refusal::AlreadySo) { Ok(()) } else { verdict };
         let mut trial = map.successor();
