@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::store::{Store, build_cairn, halves_of_the_cores, pinned};
+use crate::store::{Store, build_cairn, cores, pinned};
 
 /// Each with its number of live objects.
 const WORKLOADS: [(&str, u32); 2] = [("thumbnails", 20_000), ("archive", 6_000)];
@@ -55,7 +55,8 @@ impl Compare {
         stores.extend(self.build.iter().map(|binary| build(binary.display().to_string(), binary)));
         stores.extend(self.stores.iter().map(|argument| Store::other(argument)));
         std::fs::create_dir_all(&self.dir)?;
-        let (dir, (server_cores, load_cores)) = (self.dir.canonicalize()?, halves_of_the_cores()?);
+        let (dir, server_cores, load_cores) =
+            (self.dir.canonicalize()?, cores(0..4)?, cores(4..8)?);
 
         // The stores take turns, so that a machine which drifts does so under all of them.
         let mut summaries = WORKLOADS.map(|_| vec![Vec::new(); stores.len()]);

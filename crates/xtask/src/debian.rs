@@ -24,6 +24,8 @@ const PACKAGES: &[Package] = &[
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },
 ];
 
+const FIO: Package = Package { name: "fio", probe: "fio --version" };
+
 impl Package {
     fn is_installed(&self) -> bool {
         succeeds("sh", &["-c", &format!("PATH='{}' {}", search_path(), self.probe)])
@@ -35,25 +37,35 @@ pub fn search_path() -> String {
     format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default())
 }
 
-/// Installs whichever of the packages are missing, through `sudo` unless we are root.
+/// Installs what the tests need.
 pub fn install() -> Result<()> {
+    provide(PACKAGES)
+}
+
+/// Installs what the benchmark measures the device with.
+pub fn install_fio() -> Result<()> {
+    provide(&[FIO])
+}
+
+/// Installs whichever of `packages` are missing, through `sudo` unless we are root.
+fn provide(packages: &[Package]) -> Result<()> {
     // Tests run side by side, and a second `apt-get` would fail.
     let _turn = take_turn("debian")?;
-    let missing = missing();
+    let missing = missing(packages);
     if missing.is_empty() {
         return Ok(());
     }
-    let advice = format!("the tests need {}; install them and try again", missing.join(", "));
+    let advice = format!("this needs {}; install them and try again", missing.join(", "));
     run(apt_get().arg("update")).context(advice.clone())?;
     run(apt_get().args(["install", "--yes", "--no-install-recommends"]).args(&missing))
         .context(advice)?;
-    let broken = self::missing();
+    let broken = self::missing(packages);
     ensure!(broken.is_empty(), "{} installed, but does not run; check PATH", broken.join(", "));
     Ok(())
 }
 
-fn missing() -> Vec<&'static str> {
-    PACKAGES.iter().filter(|package| !package.is_installed()).map(|package| package.name).collect()
+fn missing(packages: &[Package]) -> Vec<&'static str> {
+    packages.iter().filter(|package| !package.is_installed()).map(|package| package.name).collect()
 }
 
 fn apt_get() -> Command {

@@ -1,11 +1,12 @@
 //! Starting and stopping the stores that are measured.
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cairn_xtask::{cargo, repository, run};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -36,21 +37,15 @@ pub fn pinned(cores: &str, program: impl AsRef<std::ffi::OsStr>) -> Command {
     command
 }
 
-/// Two lists for `taskset`, of the cores that this process may use.
-pub fn halves_of_the_cores() -> Result<(String, String)> {
+/// A list for `taskset`: these eighths of the cores that this process may use, and at least one.
+pub fn cores(eighths: Range<usize>) -> Result<String> {
     let allowed = rustix::thread::sched_getaffinity(None)?;
     let cores: Vec<_> =
         (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-    ensure!(cores.len() >= 2, "servers and load need a core each");
-    let list = |cores: &[usize]| {
-        let ranges = cores.chunk_by(|a, b| a + 1 == *b);
-        ranges
-            .map(|range| format!("{}-{}", range[0], range[range.len() - 1]))
-            .collect::<Vec<_>>()
-            .join(",")
-    };
-    let (servers, load) = cores.split_at(cores.len() / 2);
-    Ok((list(servers), list(load)))
+    let [first, end] = [eighths.start, eighths.end].map(|eighth| eighth * cores.len() / 8);
+    let ranges = cores[first..end.max(first + 1)].chunk_by(|a, b| a + 1 == *b);
+    let ranges = ranges.map(|range| format!("{}-{}", range[0], range[range.len() - 1]));
+    Ok(ranges.collect::<Vec<_>>().join(","))
 }
 
 /// Builds Cairn for release, and says where the binary is.
@@ -91,20 +86,7 @@ impl Store {
             Self::Script(script) => {
                 run(pinned(cores, "sh").args(script_call(script, "up", folder)))?
             }
-            Self::Cairn { binary, options, .. } => {
-                let log = folder.with_extension("log");
-                let output = File::create(&log)?;
-                let mut dev = pinned(cores, binary);
-                dev.args(["dev", "--dir"]).arg(folder).args(options.split_whitespace());
-                let dev = dev.stdout(output.try_clone()?).stderr(output).spawn();
-                let dev = started.dev.insert(dev.context("cannot run taskset")?);
-                let deadline = Instant::now() + START_LIMIT;
-                while !started.cluster_file.exists() {
-                    let hopeful = dev.try_wait()?.is_none() && Instant::now() < deadline;
-                    ensure!(hopeful, "`cairn dev` did not come up; see {}", log.display());
-                    std::thread::sleep(Duration::from_millis(100));
-                }
-            }
+            Self::Cairn { .. } => started.start_dev("", cores)?,
         }
         Ok(started)
     }
@@ -115,13 +97,43 @@ fn script_call(script: &str, verb: &str, folder: &Path) -> [String; 3] {
 }
 
 impl Started {
-    fn stop(&mut self) -> Result<()> {
-        if let Some(dev) = &mut self.dev {
+    /// Stops Cairn, and starts it on the same data with `more_options`.
+    pub fn restart_dev(&mut self, more_options: &str, cores: &str) -> Result<()> {
+        self.stop_dev()?;
+        let _unless_it_is_gone = std::fs::remove_file(&self.cluster_file);
+        self.start_dev(more_options, cores)
+    }
+
+    fn start_dev(&mut self, more_options: &str, cores: &str) -> Result<()> {
+        let Store::Cairn { binary, options, .. } = &self.store else { bail!("this is not Cairn") };
+        let log = self.folder.with_extension("log");
+        let output = File::create(&log)?;
+        let mut dev = pinned(cores, binary);
+        dev.args(["dev", "--dir"]).arg(&self.folder);
+        dev.args(options.split_whitespace().chain(more_options.split_whitespace()));
+        let dev = dev.stdout(output.try_clone()?).stderr(output).spawn();
+        let dev = self.dev.insert(dev.context("cannot run taskset")?);
+        let deadline = Instant::now() + START_LIMIT;
+        while !self.cluster_file.exists() {
+            let hopeful = dev.try_wait()?.is_none() && Instant::now() < deadline;
+            ensure!(hopeful, "`cairn dev` did not come up; see {}", log.display());
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    }
+
+    fn stop_dev(&mut self) -> Result<()> {
+        if let Some(mut dev) = self.dev.take() {
             if dev.try_wait()?.is_none() {
-                kill_process(Pid::from_child(dev), Signal::TERM)?;
+                kill_process(Pid::from_child(&dev), Signal::TERM)?;
             }
             dev.wait()?;
         }
+        Ok(())
+    }
+
+    fn stop(&mut self) -> Result<()> {
+        self.stop_dev()?;
         if let Store::Script(script) = &self.store {
             run(Command::new("sh").args(script_call(script, "down", &self.folder)))?;
         }
@@ -129,7 +141,7 @@ impl Started {
             std::fs::remove_dir_all(&self.folder)?;
         }
         // The next store should not pay for this one's dirty pages.
-        run(&mut Command::new("sync"))
+        run(Command::new("sync").arg("--file-system").args(self.folder.parent()))
     }
 }
 

@@ -7,8 +7,8 @@ use anyhow::{Error, Result};
 use rustix::process::Signal;
 
 use super::Verdict;
-use super::report::Report;
 use super::rig::{Cluster, Load, Rig};
+use super::ssd::COPIES;
 
 /// Operations a second a disk.
 pub const PEAK: usize = 142;
@@ -16,7 +16,14 @@ const BEYOND_PEAK: usize = 200;
 const USUAL: usize = 70;
 
 const DISK_BYTES: usize = 4 << 30;
+const EXTENT_BYTES: usize = DISK_BYTES / 1024;
 const MEAN_OBJECT_BYTES: usize = 222_000;
+/// Of every 256 operations, 40 are puts.
+pub const PUT_BYTES_PER_OPERATION: f64 = MEAN_OBJECT_BYTES as f64 * 40.0 / 256.0;
+
+const HARD: &str = "--disk-profile hdd";
+/// Lets one load find what another has left.
+const AGED_OBJECTS: &str = "--seed 1";
 
 const CALM: Duration = Duration::from_secs(10);
 
@@ -31,8 +38,9 @@ pub fn beyond_peak(rig: &Rig) -> Result<Vec<Verdict>> {
 fn steady(rig: &Rig, per_disk: usize) -> Result<Vec<Verdict>> {
     let hall = Hall::start(rig, (3, 4), 10, "")?;
     let load = hall.offer(per_disk, 3, "--warmup 20s --duration 40s")?;
-    let report = hall.watch(load, 3, 4 * CALM)?;
-    Ok(vec![report.no_failures(), report.within_limits()])
+    let time = hall.watch(3, 4 * CALM)?;
+    let report = load.finish()?;
+    Ok(vec![report.no_failures(), report.within_limits(), time])
 }
 
 pub fn killed_node(rig: &Rig) -> Result<Vec<Verdict>> {
@@ -40,8 +48,9 @@ pub fn killed_node(rig: &Rig) -> Result<Vec<Verdict>> {
     let load = hall.offer(PEAK, 23, "--warmup 20s --duration 40s")?;
     sleep(CALM);
     hall.cluster.signal(23, Signal::KILL)?;
-    let report = hall.watch(load, 23, 3 * CALM)?;
-    Ok(vec![report.no_failures(), report.within_limits()])
+    let time = hall.watch(23, 3 * CALM)?;
+    let report = load.finish()?;
+    Ok(vec![report.no_failures(), report.within_limits(), time])
 }
 
 /// Clients work at half of peak while one disk in twelve is rebuilt on the others.
@@ -66,12 +75,42 @@ pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
     Ok(verdicts)
 }
 
-/// The warm-up writes each disk over nearly twice, so that its extents are as mixed as they get.
+/// The usual load until clients have written several times the room that is left, and a burst.
 pub fn full(rig: &Rig) -> Result<Vec<Verdict>> {
-    let hall = Hall::start(rig, (3, 4), 85, "")?;
-    let load = hall.offer(USUAL, 3, "--warmup 900s --duration 120s")?;
-    let report = hall.watch(load, 3, 12 * CALM)?;
-    Ok(vec![report.no_failures(), report.within_limits()])
+    const USUAL_SECONDS: usize = 240;
+    const BURST_SECONDS: usize = 60;
+    let (hall, age) = Hall::aged(rig, (3, 4), 85)?;
+    let disks = hall.nodes * hall.disks_per_node;
+    let (seconds, peak) = (USUAL_SECONDS + BURST_SECONDS, PEAK * disks);
+    let burst = format!("--burst {peak} --burst-duration {BURST_SECONDS}s");
+    let options = format!("{AGED_OBJECTS} --filled --warmup 60s --duration {seconds}s {burst}");
+    let load = hall.offer(USUAL, 3, &options)?;
+    let each_disk = |name| Ok::<_, Error>(sum(&hall.scrape(3)?, name, "") / disks as f64);
+    let free_mb = || Ok::<_, Error>(each_disk("disk_free_extents")? * EXTENT_BYTES as f64 / 1e6);
+
+    let at_first = free_mb()?;
+    let usual_time = hall.watch(3, Duration::from_secs(USUAL_SECONDS as u64))?;
+    let (before_burst, live_bytes) = (free_mb()?, each_disk("disk_live_bytes")?);
+    let burst_time = hall.watch(3, Duration::from_secs(BURST_SECONDS as u64))?;
+    let free = format!("{at_first:.0}, {before_burst:.0}, {:.0}", free_mb()?);
+    let report = load.finish()?;
+
+    let put_mb = COPIES * PUT_BYTES_PER_OPERATION * (USUAL * USUAL_SECONDS) as f64 / 1e6;
+    let reclaimed = 100.0 * (put_mb + before_burst - at_first) / put_mb;
+    Ok(vec![
+        age,
+        Verdict::figure(
+            "live bytes, % of a disk",
+            (100.0 * live_bytes / DISK_BYTES as f64).round(),
+        ),
+        Verdict::figure("free on a disk at first, before the burst and after, MB", free),
+        report.no_failures(),
+        report.within_limits_in(0..USUAL_SECONDS).of("at 70"),
+        Verdict::at_least("room reclaimed, % of what was put", reclaimed, 95.0).of("at 70"),
+        usual_time.of("at 70"),
+        report.within_limits_in(USUAL_SECONDS..seconds).of("in the burst"),
+        burst_time.of("in the burst"),
+    ])
 }
 
 /// A cluster of hard disks, and what it is to hold.
@@ -89,10 +128,34 @@ impl<'a> Hall<'a> {
         percent: usize,
         options: &str,
     ) -> Result<Self> {
+        Self::at_any_speed(rig, shape, percent, &format!("{HARD} {options}"))
+    }
+
+    /// Objects are replaced at random until extents are as mixed as they get. That would take hard
+    /// disks a quarter of an hour, so they get their timing only afterwards.
+    fn aged(rig: &'a Rig, shape: (usize, usize), percent: usize) -> Result<(Self, Verdict)> {
+        const SECONDS: f64 = 90.0;
+        let mut hall = Self::at_any_speed(rig, shape, percent, "")?;
+        let churn = hall.cluster.measure(&format!(
+            "--workload archive --objects {} {AGED_OBJECTS} --mix 0,0,1 --popularity uniform \
+             --warmup 0s --duration {SECONDS}s",
+            hall.objects
+        ))?;
+        hall.cluster.reopen(HARD)?;
+        let times = format!("{:.1}", churn.rate() * SECONDS / hall.objects as f64);
+        Ok((hall, Verdict::figure("times that an object was replaced beforehand", times)))
+    }
+
+    fn at_any_speed(
+        rig: &'a Rig,
+        shape: (usize, usize),
+        percent: usize,
+        options: &str,
+    ) -> Result<Self> {
         let (nodes, disks_per_node) = shape;
         let live_bytes = nodes * disks_per_node * DISK_BYTES / 100 * percent / 3;
         let cluster = rig.cluster(&format!(
-            "--disk-profile hdd --nodes {nodes} --disks {disks_per_node} --disk-size {DISK_BYTES} \
+            "--nodes {nodes} --disks {disks_per_node} --disk-size {DISK_BYTES} \
              --cache-size {} {options}",
             live_bytes / 50 / nodes
         ))?;
@@ -110,8 +173,8 @@ impl<'a> Hall<'a> {
         ))
     }
 
-    /// Says where the time of the first `nodes` goes for a `period`, and lets the load end.
-    fn watch(&self, load: Load, nodes: usize, period: Duration) -> Result<Report> {
+    /// Says where the time of the first `nodes` goes for a `period`.
+    fn watch(&self, nodes: usize, period: Duration) -> Result<Verdict> {
         let (before, began) = (self.scrape(nodes)?, Instant::now());
         sleep(period);
         let after = self.scrape(nodes)?;
@@ -119,16 +182,18 @@ impl<'a> Hall<'a> {
         let rate = |name, labels: String| {
             (sum(&after, name, &labels) - sum(&before, name, &labels)) / disk_seconds
         };
-        let report = load.finish()?;
-        for priority in ["foreground", "background"] {
-            let [seek, transfer, flush] = ["seek", "transfer", "flush"].map(|doing| {
+        let [clients, upkeep] = ["foreground", "background"].map(|priority| {
+            ["seek", "transfer", "flush"].map(|doing| {
                 1e3 * rate("disk_busy_seconds", format!(r#""{priority}",doing="{doing}""#))
-            });
-            eprintln!(
-                "{priority}, ms a second: {seek:.0} seeks, {transfer:.0} transfer, {flush:.0} flushes"
-            );
-        }
-        Ok(report)
+            })
+        });
+        let [seeks, transfer, flushes] = clients;
+        let upkeep: f64 = upkeep.iter().sum();
+        let idle = 1e3 - seeks - transfer - flushes - upkeep;
+        Ok(Verdict::figure(
+            "ms of a disk's second: seeks, transfer, flushes, reclamation and index, idle",
+            format!("{seeks:.0}, {transfer:.0}, {flushes:.0}, {upkeep:.0}, {idle:.0}"),
+        ))
     }
 
     fn scrape(&self, nodes: usize) -> Result<String> {

@@ -1,103 +1,139 @@
 //! `cargo xtask bench`: each target for speed as a scenario, with a verdict.
 
+mod fio;
 mod hard_disks;
+mod large_object;
 mod overload;
 mod report;
 mod rig;
 mod ssd;
 mod tails;
+mod verdict;
 
+use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
+use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
 
 use crate::store::build_cairn;
-use rig::Rig;
+use rig::{Lane, Rig};
+use verdict::Verdict;
 
-type Scenario = fn(&Rig) -> Result<Vec<Verdict>>;
+type Scenario = (&'static str, fn(&Rig) -> Result<Vec<Verdict>>);
 
-const SCENARIOS: &[(&str, Scenario)] = &[
+/// As long as all other scenarios on hard disks together, so it runs beside them.
+const AGED: &[Scenario] = &[("hdd-full", hard_disks::full)];
+
+const HARD_DISKS: &[Scenario] = &[
     ("hdd-peak", hard_disks::peak),
     ("hdd-beyond-peak", hard_disks::beyond_peak),
     ("hdd-killed-node", hard_disks::killed_node),
     ("hdd-rebuild", hard_disks::rebuild),
-    ("hdd-full", hard_disks::full),
+    ("killed-node-hdd", |rig| tails::on_hard_disks(rig, tails::killed_node)),
+    ("paused-node-hdd", |rig| tails::on_hard_disks(rig, tails::paused_node)),
+    ("slow-disk-hdd", |rig| tails::on_hard_disks(rig, tails::slow_disk)),
+    ("overload-hdd", overload::on_hard_disks),
+];
+
+/// These have the machine to themselves.
+const FLASH: &[Scenario] = &[
     ("thumbnails", ssd::thumbnails),
     ("archive", ssd::archive),
-    ("large-object", ssd::large_object),
+    ("large-object", large_object::run),
     ("idle", ssd::idle),
     ("killed-node", |rig| tails::on_flash(rig, tails::killed_node)),
     ("paused-node", |rig| tails::on_flash(rig, tails::paused_node)),
     ("slow-disk", |rig| tails::on_flash(rig, tails::slow_disk)),
-    ("killed-node-hdd", |rig| tails::on_hard_disks(rig, tails::killed_node)),
-    ("paused-node-hdd", |rig| tails::on_hard_disks(rig, tails::paused_node)),
-    ("slow-disk-hdd", |rig| tails::on_hard_disks(rig, tails::slow_disk)),
     ("rebuild", tails::rebuild),
     ("overload", overload::on_flash),
-    ("overload-hdd", overload::on_hard_disks),
     ("hot-key", overload::hot_key),
 ];
+
+fn names() -> impl Iterator<Item = &'static str> {
+    [AGED, HARD_DISKS, FLASH].into_iter().flatten().map(|(name, _)| *name)
+}
 
 #[derive(clap::Args)]
 pub struct Bench {
     /// The scenarios to run [default: all].
-    #[arg(value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|(name, _)| name)))]
+    #[arg(value_parser = PossibleValuesParser::new(names()))]
     scenarios: Vec<String>,
     /// Measure this build of Cairn, and do not make one.
     #[arg(long, value_name = "BINARY")]
     build: Option<PathBuf>,
-    /// Holds the disks while a scenario runs, and then each run's JSON report.
+    /// Another store to measure for the targets that are ratios, as `cargo xtask compare` takes it
+    /// [default: the figures in the README].
+    #[arg(long = "peer", value_name = "STORE")]
+    peers: Vec<String>,
+    /// Holds the disks while a scenario runs, and then `results.md` and each run's JSON report.
     #[arg(long, default_value = "target/bench")]
     dir: PathBuf,
-    /// The first of the three ports that the nodes use.
+    /// Holds the 48 GiB of `hdd-full`, which age fastest in memory.
+    #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
+    aged_dir: PathBuf,
+    /// The first of the six ports that the nodes use.
     #[arg(long, default_value = "9000")]
     port: u16,
 }
 
-/// One target, and what was measured of it.
-struct Verdict {
-    target: String,
-    measured: String,
-    met: bool,
-}
-
-impl Verdict {
-    fn at_least(what: &str, measured: f64, least: f64) -> Self {
-        let target = format!("{what}: at least {least:.0}");
-        let decimals = usize::from(least < 100.0);
-        Self { target, measured: format!("{measured:.decimals$}"), met: measured >= least }
-    }
-
-    fn at_most(what: &str, measured: f64, most: f64) -> Self {
-        let target = format!("{what}: at most {most:.0}");
-        Self { target, measured: format!("{measured:.0}"), met: measured <= most }
-    }
-}
-
 impl Bench {
     /// A missed target is a result. Only a run that broke, or a wrong answer, is an error.
-    pub fn run(&self) -> Result<()> {
-        let cairn = self.build.clone().map_or_else(build_cairn, Ok)?.canonicalize()?;
-        let wanted = |name| self.scenarios.is_empty() || self.scenarios.iter().any(|it| it == name);
-        let mut all_ran = true;
-        println!("| Scenario | Target | Measured | |\n|---|---|--:|---|");
-        for (name, scenario) in SCENARIOS.iter().filter(|(name, _)| wanted(*name)) {
-            eprintln!("\n== {name}");
-            match scenario(&Rig::new(&cairn, &self.dir.join(name), self.port)?) {
-                Ok(verdicts) => {
-                    for Verdict { target, measured, met } in verdicts {
-                        let verdict = if met { "met" } else { "**missed**" };
-                        println!("| {name} | {target} | {measured} | {verdict} |");
-                    }
-                }
-                Err(error) => {
-                    all_ran = false;
-                    println!("| {name} | | {error:#} | **broke** |");
-                }
-            }
-        }
-        ensure!(all_ran, "some scenarios broke; their logs are in {}", self.dir.display());
+    pub fn run(mut self) -> Result<()> {
+        let cairn = self.build.take().map_or_else(build_cairn, Ok)?.canonicalize()?;
+        std::fs::create_dir_all(&self.dir)?;
+        let results = File::create(self.dir.join("results.md"))?;
+        let sitting = Sitting { options: self, cairn, results };
+        sitting.publish("| Scenario | Target | Measured | |\n|---|---|--:|---|\n");
+        let mut broken = std::thread::scope(|scope| {
+            let aged = scope.spawn(|| sitting.run(AGED, Lane::Aside));
+            let mut broken = sitting.run(HARD_DISKS, Lane::Main);
+            broken.extend(aged.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            broken
+        });
+        broken.extend(sitting.run(FLASH, Lane::Alone));
+        let dir = sitting.options.dir.display();
+        ensure!(broken.is_empty(), "{} broke; the logs are in {dir}", broken.join(", "));
         Ok(())
+    }
+}
+
+/// One run of the command.
+struct Sitting {
+    options: Bench,
+    cairn: PathBuf,
+    results: File,
+}
+
+impl Sitting {
+    /// Runs those of `scenarios` that are wanted, one after another, and names those that broke.
+    fn run(&self, scenarios: &[Scenario], lane: Lane) -> Vec<&'static str> {
+        let wanted = &self.options.scenarios;
+        let is_wanted = |name| wanted.is_empty() || wanted.iter().any(|it| it == name);
+        let mut broken = Vec::new();
+        for &(name, scenario) in scenarios.iter().filter(|(name, _)| is_wanted(*name)) {
+            eprintln!("\n== {name}");
+            let began = Instant::now();
+            let outcome = std::panic::catch_unwind(|| scenario(&Rig::new(self, name, lane)?));
+            let mut rows = match outcome.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
+                Ok(verdicts) => verdicts.iter().map(|it| format!("| {name} | {it} |\n")).collect(),
+                Err(error) => {
+                    broken.push(name);
+                    format!("| {name} | | {error:#} | **broke** |\n")
+                }
+            };
+            rows += &format!("| {name} | took, s | {} | |\n", began.elapsed().as_secs());
+            self.publish(&rows);
+        }
+        broken
+    }
+
+    fn publish(&self, rows: &str) {
+        print!("{rows}");
+        if let Err(error) = (&self.results).write_all(rows.as_bytes()) {
+            eprintln!("these results are not saved: {error}");
+        }
     }
 }

@@ -12,13 +12,27 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+use super::Sitting;
+use super::fio::{self, Bandwidth};
 use super::report::Report;
-use crate::store::{Started, Store, halves_of_the_cores, pinned};
+use crate::store::{Started, Store, cores, pinned};
+
+/// Which part of the machine a scenario has.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    Alone,
+    /// All but what is [`Self::Aside`]. Hard disks need few cores to load them.
+    Main,
+    Aside,
+}
 
 /// The machine, as one scenario has it.
 pub struct Rig {
     cairn: PathBuf,
+    pub peers: Vec<Store>,
     dir: PathBuf,
+    /// Where a cluster keeps its disks.
+    data: PathBuf,
     port: u16,
     server_cores: String,
     load_cores: String,
@@ -42,24 +56,52 @@ pub struct Load {
 }
 
 impl Rig {
-    pub fn new(cairn: &Path, dir: &Path, port: u16) -> Result<Self> {
-        std::fs::create_dir_all(dir)?;
-        let (cairn, dir) = (cairn.into(), dir.canonicalize()?);
-        let (server_cores, load_cores) = halves_of_the_cores()?;
-        Ok(Self { cairn, dir, port, server_cores, load_cores, loads: Cell::new(0) })
+    pub(super) fn new(sitting: &Sitting, scenario: &str, lane: Lane) -> Result<Self> {
+        let options = &sitting.options;
+        let dir = std::path::absolute(options.dir.join(scenario))?;
+        std::fs::create_dir_all(&dir)?;
+        let (data, port, servers, load) = match lane {
+            Lane::Alone => (dir.join("data"), options.port, 0..4, 4..8),
+            Lane::Main => (dir.join("data"), options.port, 0..4, 4..5),
+            Lane::Aside => (options.aged_dir.join("cairn-aged"), options.port + 3, 5..7, 7..8),
+        };
+        Ok(Self {
+            cairn: sitting.cairn.clone(),
+            peers: options.peers.iter().map(|peer| Store::other(peer)).collect(),
+            dir,
+            data,
+            port,
+            server_cores: cores(servers)?,
+            load_cores: cores(load)?,
+            loads: Cell::new(0),
+        })
     }
 
     /// Runs `cairn dev` with `options` until the result is dropped.
     pub fn cluster(&self, options: &str) -> Result<Cluster<'_>> {
         let options = format!("--port {} {options}", self.port);
-        let store = Store::Cairn { name: "Cairn".into(), binary: self.cairn.clone(), options };
-        let started = store.start(&self.dir.join("data"), &self.server_cores)?;
+        self.start(&Store::Cairn { name: "Cairn".into(), binary: self.cairn.clone(), options })
+    }
+
+    /// Runs any store until the result is dropped.
+    pub fn start(&self, store: &Store) -> Result<Cluster<'_>> {
+        let started = store.start(&self.data, &self.server_cores)?;
         let manifest = serde_json::from_slice(&std::fs::read(&started.cluster_file)?)?;
         Ok(Cluster { rig: self, started, manifest })
+    }
+
+    /// What the device under the clusters can do just now.
+    pub fn device(&self) -> Result<Bandwidth> {
+        fio::measure(&self.dir)
     }
 }
 
 impl Cluster<'_> {
+    /// Stops every node, and starts them again with `options` added.
+    pub fn reopen(&mut self, options: &str) -> Result<()> {
+        self.started.restart_dev(options, &self.rig.server_cores)
+    }
+
     /// Runs `cairn bench` with `options` to its end.
     pub fn measure(&self, options: &str) -> Result<Report> {
         self.load(options)?.finish()

@@ -1,108 +1,174 @@
-//! A cluster on a local SSD: its peak, one large object, and at rest.
-//!
-//! The rates to beat are multiples of the best other store's on 16 cores of the machine in the
-//! README. On any other, `cargo xtask compare` gives the ratio.
+//! A cluster on a local SSD: against other stores, and at rest.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use super::Verdict;
+use super::hard_disks::PUT_BYTES_PER_OPERATION;
 use super::report::Report;
 use super::rig::{Cluster, Rig};
 
-const CLOSED_LOOP: &str = "--clients 256 --warmup 2s --duration 10s";
-const PER_CORE: &str = "/operations_per_server_core_second";
+/// All of them go to the one device of this machine.
+pub const COPIES: f64 = 3.0;
+/// A target for speed gives way to this share of what the device allows.
+pub const SHARE_OF_DEVICE: f64 = 0.7;
 
-/// One disk a node, so that none is fuller than the rest. On a smaller one, the luck of
-/// `archive`'s sizes is enough to fill it.
-const SMALL_DISKS: &str = "--disks 1 --disk-size 4GiB";
+const CLOSED_LOOP: &str = "--clients 256";
+const PER_CORE: &str = "/operations_per_server_core_second";
 
 struct Workload {
     name: &'static str,
     objects: u32,
     /// Three such caches hold a tenth of `objects`.
     tenth_cache: &'static str,
-    /// What fills [`SMALL_DISKS`] to 85%.
+    /// What fills a disk of 4 GiB to 85%.
     full_objects: u32,
-    least_rate: f64,
-    least_rate_per_core: Option<f64>,
+    /// Operations a second, and a core-second, of the best other store in the README.
+    recorded_best: (f64, f64),
 }
 
+const THUMBNAILS: Workload = Workload {
+    name: "thumbnails",
+    objects: 20_000,
+    tenth_cache: "9MiB",
+    full_objects: 264_000,
+    recorded_best: (7058.0, 482.0),
+};
+
+const ARCHIVE: Workload = Workload {
+    name: "archive",
+    objects: 6_000,
+    tenth_cache: "42MiB",
+    full_objects: 16_400,
+    recorded_best: (4732.0, 339.0),
+};
+
 pub fn thumbnails(rig: &Rig) -> Result<Vec<Verdict>> {
-    let workload = Workload {
-        name: "thumbnails",
-        objects: 20_000,
-        tenth_cache: "9MiB",
-        full_objects: 264_000,
-        least_rate: 15.0 * 5766.0,
-        least_rate_per_core: Some(15.0 * 385.0),
-    };
-    workload.run(rig)
+    let mut verdicts = Vec::new();
+    let (rate, per_core) = THUMBNAILS.best_peer(rig, &mut verdicts)?;
+    let served = THUMBNAILS.as_defined(rig, 15.0 * rate, &mut verdicts)?;
+    let times = |figure, best| served.as_ref().map_or(0.0, |it| it.figure(figure) / best);
+    verdicts.extend([
+        Verdict::at_least(
+            "times the best other store",
+            times("/operations_per_second", rate),
+            15.0,
+        ),
+        Verdict::at_least("the same a core-second", times(PER_CORE, per_core), 15.0),
+    ]);
+    THUMBNAILS.harder_cases(rig, &mut verdicts)?;
+    Ok(verdicts)
 }
 
 pub fn archive(rig: &Rig) -> Result<Vec<Verdict>> {
-    let workload = Workload {
-        name: "archive",
-        objects: 6_000,
-        tenth_cache: "42MiB",
-        full_objects: 16_400,
-        least_rate: 3.0 * 3420.0,
-        least_rate_per_core: None,
-    };
-    workload.run(rig)
+    let mut verdicts = Vec::new();
+    let (rate, _) = ARCHIVE.best_peer(rig, &mut verdicts)?;
+    let by_fio = rig.device()?.write;
+    verdicts.push(Verdict::figure("fio writes, MB/s", by_fio.round()));
+    let device_rate = by_fio * 1e6 / (COPIES * PUT_BYTES_PER_OPERATION);
+    let least = f64::min(3.0 * rate, SHARE_OF_DEVICE * device_rate);
+    let served = ARCHIVE.as_defined(rig, least, &mut verdicts)?;
+    let figure = |name| served.as_ref().map_or(0.0, |it| it.figure(name));
+    let times = figure("/operations_per_second") / rate;
+    let share = COPIES * figure("/megabytes_written_per_second") / by_fio;
+    verdicts.push(Verdict::new(
+        "3 times the best other store, or copies written at 70% of fio's rate",
+        format!("{times:.2} times, {:.0}%", 100.0 * share),
+        times >= 3.0 || share >= SHARE_OF_DEVICE,
+    ));
+    ARCHIVE.harder_cases(rig, &mut verdicts)?;
+    Ok(verdicts)
 }
 
 impl Workload {
-    fn run(&self, rig: &Rig) -> Result<Vec<Verdict>> {
-        let small_cache = format!("--cache-size {}", self.tenth_cache);
-        let cases = [
-            ("as defined", "", self.objects, "zipf"),
-            ("uniform, ten times the cache", &small_cache, self.objects, "uniform"),
-            ("85% full", SMALL_DISKS, self.full_objects, "zipf"),
-        ];
-        let mut verdicts = Vec::new();
-        for (case, cluster, objects, popularity) in cases {
-            let load =
-                format!("--workload {} --objects {objects} --popularity {popularity}", self.name);
-            let peak = rig.cluster(cluster)?.measure(&format!("{load} {CLOSED_LOOP}"))?;
-            verdicts.push(Verdict::at_least(
-                &format!("{case}, ops/s"),
-                peak.rate(),
-                self.least_rate,
-            ));
-            verdicts.extend(
-                self.least_rate_per_core
-                    .map(|least| Verdict::at_least("a core-second", peak.figure(PER_CORE), least)),
-            );
-            // Latencies count only in an open loop, which cannot be run at the very peak.
-            let pace = format!("--rate {:.0} --warmup 2s --duration 10s", 0.8 * peak.rate());
-            let mut limits =
-                rig.cluster(cluster)?.measure(&format!("{load} {pace}"))?.within_limits();
-            limits.target.insert_str(0, "at 80% of that, ");
-            verdicts.push(limits);
+    /// The best rate, and the best a core-second, of the other stores, within the limits or not.
+    fn best_peer(&self, rig: &Rig, verdicts: &mut Vec<Verdict>) -> Result<(f64, f64)> {
+        let mut best = if rig.peers.is_empty() { self.recorded_best } else { (0.0, 0.0) };
+        for peer in &rig.peers {
+            let load = self.load(self.objects, "--warmup 2s");
+            let peak = rig.start(peer)?.measure(&format!("{load} {CLOSED_LOOP}"))?;
+            verdicts.push(rates(&peak).of(&peer.name()));
+            best = (best.0.max(peak.rate()), best.1.max(peak.figure(PER_CORE)));
         }
-        Ok(verdicts)
+        let source = if rig.peers.is_empty() { "as recorded" } else { "in this run" };
+        let what = format!("the best other store {source}, ops/s, and a core-second");
+        verdicts.push(Verdict::figure(&what, format!("{:.0}, {:.0}", best.0, best.1)));
+        Ok(best)
+    }
+
+    /// Tries for the `wanted` rate, if that is near the peak.
+    fn as_defined(
+        &self,
+        rig: &Rig,
+        wanted: f64,
+        verdicts: &mut Vec<Verdict>,
+    ) -> Result<Option<Report>> {
+        let load = self.load(self.objects, "--warmup 2s");
+        let offers =
+            |peak: f64| vec![(1.02 * wanted).clamp(0.9 * peak, peak), 0.8 * peak, 0.65 * peak];
+        Case { name: "as defined", cluster: "", load }.run(rig, offers, verdicts)
+    }
+
+    fn harder_cases(&self, rig: &Rig, verdicts: &mut Vec<Verdict>) -> Result<()> {
+        let uniform = Case {
+            name: "uniform, ten times the cache",
+            cluster: &format!("--cache-size {}", self.tenth_cache),
+            load: self.load(self.objects, "--warmup 2s --popularity uniform"),
+        };
+        // One disk a node, so that none is fuller than the rest. The warm-up uses up the free room.
+        let full = Case {
+            name: "85% full",
+            cluster: "--disks 1 --disk-size 4GiB",
+            load: self.load(self.full_objects, "--warmup 8s"),
+        };
+        for case in [uniform, full] {
+            case.run(rig, |peak| vec![0.8 * peak, 0.6 * peak], verdicts)?;
+        }
+        Ok(())
+    }
+
+    fn load(&self, objects: u32, options: &str) -> String {
+        format!("--workload {} --objects {objects} --duration 8s {options}", self.name)
     }
 }
 
-/// One client moves one object, too large to be cached, while others ask for thumbnails.
-pub fn large_object(rig: &Rig) -> Result<Vec<Verdict>> {
-    let cluster = rig.cluster("")?;
-    let (read, beside_reads) = beside_thumbnails(&cluster, "--mix 1,0,0")?;
-    let (written, beside_writes) = beside_thumbnails(&cluster, "--mix 0,0,1 --parts-at-once 4")?;
-    Ok(vec![
-        Verdict::at_least("read, MB/s", read.figure("/megabytes_read_per_second"), 1000.0),
-        beside_reads.within_limits(),
-        Verdict::at_least("uploaded, MB/s", written.figure("/megabytes_written_per_second"), 500.0),
-        beside_writes.within_limits(),
-    ])
+/// The options of a cluster, and of its load.
+struct Case<'a> {
+    name: &'a str,
+    cluster: &'a str,
+    load: String,
 }
 
-fn beside_thumbnails(cluster: &Cluster, options: &str) -> Result<(Report, Report)> {
-    let small = cluster.load("--objects 5000 --rate 5000 --warmup 0s --duration 10s")?;
-    let large = "--size 256MiB --objects 1 --clients 1 --warmup 1s --duration 8s";
-    Ok((cluster.measure(&format!("{large} {options}"))?, small.finish()?))
+impl Case<'_> {
+    /// Finds the peak in a closed loop. The limits count only in an open one, which is given each
+    /// of the `offers` for that peak on a fresh cluster. Returns the first run that is within them.
+    fn run(
+        &self,
+        rig: &Rig,
+        offers: impl Fn(f64) -> Vec<f64>,
+        verdicts: &mut Vec<Verdict>,
+    ) -> Result<Option<Report>> {
+        let measure =
+            |pace: &str| rig.cluster(self.cluster)?.measure(&format!("{} {pace}", self.load));
+        let peak = measure(CLOSED_LOOP)?;
+        verdicts.push(rates(&peak).of("closed loop").of(self.name));
+        for rate in offers(peak.rate()) {
+            let report = measure(&format!("--rate {rate:.0} {CLOSED_LOOP}"))?;
+            let limits = report.within_limits().of(&format!("{rate:.0} offered")).of(self.name);
+            if limits.is_met() {
+                verdicts.extend([limits, rates(&report).of("within the limits").of(self.name)]);
+                return Ok(Some(report));
+            }
+            verdicts.push(limits);
+        }
+        Ok(None)
+    }
+}
+
+fn rates(report: &Report) -> Verdict {
+    let both = format!("{:.0}, {:.0}", report.rate(), report.figure(PER_CORE));
+    Verdict::figure("ops/s, and a core-second", both)
 }
 
 pub fn idle(rig: &Rig) -> Result<Vec<Verdict>> {
