@@ -53,6 +53,7 @@ enum Program {
 impl Cli {
     /// Does what the command line says.
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        system::allow_many_files();
         match self.program {
             Program::Dev(args) => dev::run(args)?,
             Program::Setup(args) => setup::run(args)?,

@@ -58,11 +58,11 @@ pub fn abort_on_panic() {
     }));
 }
 
-/// The usual soft limit of 1,024 is too low for a server.
+/// The usual soft limit of 1,024 is too low for a server, and for the load that measures one.
 pub fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
+        eprintln!("warning: cannot raise the limit on open files: {error}");
     }
 }
 

@@ -166,7 +166,6 @@ fn run(args: &BenchArgs) -> Result<Report> {
 }
 
 fn prepare(args: &BenchArgs) -> Result<Driver> {
-    allow_many_connections();
     let seed = args.seed.unwrap_or_else(rand::random);
     let setup = Arc::new(Setup {
         target: args.target.resolve()?,
@@ -189,14 +188,6 @@ fn prepare(args: &BenchArgs) -> Result<Driver> {
     });
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     Ok(Driver { run, seed, threads, clients: args.clients.get() })
-}
-
-/// The usual soft limit of 1,024 open files is too low for an open loop.
-fn allow_many_connections() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _else_connects_fail_and_say_why =
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// Waits until the warm-up is due, and returns the time to measure.

@@ -64,7 +64,6 @@ pub struct DevArgs {
 pub fn run(args: DevArgs) -> Result<()> {
     system::start_logging();
     system::abort_on_panic();
-    system::allow_many_files();
     let mut folder = DevFolder::open(&args)?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;

@@ -118,7 +118,6 @@ pub fn run(args: NodeArgs) -> Result<()> {
     let config = Config::load(&args.config)?;
     system::start_logging();
     system::abort_on_panic();
-    system::allow_many_files();
     let lock = FolderLock::take(&config.state_dir).context("`state_dir`")?;
     // Held to the very end of the process, so that whoever gets it next finds the disks free.
     std::mem::forget(lock);
