@@ -87,21 +87,22 @@ impl Driver {
         })
     }
 
-    /// Requests arrive at random, `rate` a second, whether or not the store keeps up.
+    /// Requests arrive at random, whether or not the store keeps up. `rate` says how many a second,
+    /// given the time that is left.
     pub fn open_loop(
         &self,
         window: Window,
-        rate: f64,
+        rate: impl Fn(Duration) -> u32 + Sync,
         connections: usize,
         patience: Duration,
     ) -> Result<()> {
         let nodes = self.run.setup.target.nodes.len();
-        let mean_gap_seconds = self.threads as f64 / rate;
         self.on_every_thread(2, Some(window), async |thread, worker| {
             let each = connections.div_ceil(self.threads * nodes);
             let pools: Vec<_> = (0..nodes).map(|node| Rc::new(Pool::new(node, each))).collect();
             let (mut alarm, mut intended) = (Alarm::new()?, Instant::now());
             for pool in pools.iter().cycle().skip(thread) {
+                let mean_gap_seconds = self.threads as f64 / f64::from(rate(window.end - intended));
                 let gap: f64 = worker.random.borrow_mut().sample(Exp1);
                 intended += Duration::from_secs_f64(gap * mean_gap_seconds);
                 if intended >= window.end {

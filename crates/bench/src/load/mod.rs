@@ -46,6 +46,12 @@ pub struct BenchArgs {
     /// Open loop: this many requests a second at random times, timed from when they were due
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// The open loop ends with a burst of this many requests a second
+    #[arg(long, value_name = "RATE", requires = "rate", value_parser = clap::value_parser!(u32).range(1..))]
+    burst: Option<u32>,
+    /// How much of --duration the burst takes
+    #[arg(long, default_value = "60s", requires = "burst", value_parser = humantime::parse_duration)]
+    burst_duration: Duration,
     /// The most connections that the open loop uses; further requests wait for one
     #[arg(long, default_value = "2048")]
     connections: NonZeroUsize,
@@ -133,7 +139,7 @@ fn run(args: &BenchArgs) -> Result<Report> {
         let loaded = match args.rate {
             Some(rate) => driver.open_loop(
                 window,
-                rate.into(),
+                |left| args.burst.filter(|_| left <= args.burst_duration).unwrap_or(rate),
                 args.connections.get(),
                 args.patience.unwrap_or(args.timeout),
             ),
@@ -151,7 +157,10 @@ fn run(args: &BenchArgs) -> Result<Report> {
     }
     run.recorder.as_ref().map(Recorder::flush).transpose()?;
     let setting = Setting {
-        workload: args.workload.describe(),
+        workload: match args.burst {
+            Some(burst) => format!("{}, ending in a burst of {burst}/s", args.workload.describe()),
+            None => args.workload.describe(),
+        },
         objects: args.workload.objects,
         pace: match args.rate {
             Some(rate) => Pace::OpenLoop { requests_per_second: rate.into() },

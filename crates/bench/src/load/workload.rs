@@ -36,6 +36,9 @@ pub struct Workload {
     /// How many parts of one upload are sent at a time, each on a connection of its own
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     parts_at_once: u8,
+    /// Send every object in one request, however large
+    #[arg(long, conflicts_with = "parts_at_once")]
+    whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -126,6 +129,9 @@ impl Workload {
         if self.parts_at_once > 1 {
             parts.push(format!("{} parts at once", self.parts_at_once));
         }
+        if self.whole {
+            parts.push("never in parts".into());
+        }
         parts.join(", ")
     }
 }
@@ -166,7 +172,7 @@ impl Sampler {
 
     /// How an object of this size is sent.
     pub fn upload_for(&self, size_bytes: u64) -> Upload {
-        if size_bytes < 2 * PART_BYTES {
+        if self.workload.whole || size_bytes < 2 * PART_BYTES {
             Upload::Whole
         } else {
             Upload::InParts { part_bytes: PART_BYTES, at_once: self.workload.parts_at_once.into() }

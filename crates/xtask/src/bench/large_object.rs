@@ -20,6 +20,7 @@ pub fn run(rig: &Rig) -> Result<Vec<Verdict>> {
         ("read", "--mix 1,0,0 --parts-at-once 4", "get", Some(least_read)),
         ("uploaded", "--filled --mix 0,0,1 --parts-at-once 4", "large_put", Some(least_upload)),
         ("uploaded a part at a time", "--filled --mix 0,0,1", "large_put", None),
+        ("put in one request", "--filled --mix 0,0,1 --whole", "large_put", None),
     ];
     for (way, options, timing, least) in ways {
         verdicts.extend(transfer(&cluster, options, timing, least)?.map(|it| it.of(way)));
