@@ -73,7 +73,7 @@ impl Client {
         let create = self.ask(async move |client, node| {
             let value = client.world.history.new_value(size_bytes);
             let create = node.create_upload(&client.world.bucket, &name, value.metadata());
-            let id = client.world.history.upload_step(&name, create).await?;
+            let id = client.world.history.create_upload(&name, create).await?;
             Ok(Upload { name, id, value, parts: Vec::new(), sent_bytes: 0 })
         });
         create.await
@@ -87,7 +87,7 @@ impl Client {
             let put = node.put_part(&client.world.bucket, &name, id, number, size_bytes).await?;
             let put = send_body(put, value.bytes(sent_bytes..sent_bytes + size_bytes)).await?;
             let commit = put.commit([number as u8; 16], Bytes::new());
-            client.world.history.upload_step(&name, commit).await
+            client.world.history.put_part((id, number), commit).await
         });
         upload.parts.push((number, put.await?.attributes.etag));
         upload.sent_bytes += size_bytes;

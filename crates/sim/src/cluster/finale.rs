@@ -6,7 +6,7 @@ use std::rc::Rc;
 use cairn_cluster::key::Parsed;
 use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
 use cairn_map::{Disk, DiskId, REPLICAS};
-use cairn_store::Key;
+use cairn_store::{Key, Page};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 
 use super::machinery::executor::{self, Scheduling};
@@ -126,27 +126,22 @@ impl World {
         .await
     }
 
-    /// Whether some upload has an entry that all three members have as damaged, and each such one may
-    /// be from a request that failed.
+    /// Whether there is damage, and all of it is to upload records and parts that were never
+    /// acknowledged and that no member can repair.
     fn has_lost_only_failed_uploads(&self) -> bool {
         let mut damaged = BTreeMap::<Key, usize>::new();
         for replica in self.machines().iter().flat_map(|machine| machine.replicas()) {
-            let page =
-                replica.store.scan(Key::new(), None, 4096).now_or_never().and_then(Result::ok);
-            for (key, stat) in page.into_iter().flat_map(|page| page.entries) {
-                *damaged.entry(key).or_default() +=
-                    usize::from(stat.object.is_some_and(|it| it.damaged));
+            let scan = replica.store.scan(Key::new(), None, 4096).now_or_never();
+            let Some(Ok(Page { entries, next: None })) = scan else { return false };
+            for (key, _) in entries.into_iter().filter(|(_, stat)| stat.is_damaged()) {
+                *damaged.entry(key).or_default() += 1;
             }
         }
-        let lost = damaged.iter().filter(|(_, count)| **count >= REPLICAS);
-        let mut uploads = lost
-            .filter_map(|(key, _)| Parsed::of(key))
-            .filter(|it| it.upload().is_some())
-            .peekable();
-        let excused = |it: Parsed| {
-            self.allowances.excuses_lost_upload(self, &String::from_utf8_lossy(it.name))
-        };
-        uploads.peek().is_some() && uploads.all(excused)
+        let excused = |entry| self.allowances.excuses_lost_upload(self, entry);
+        !damaged.is_empty()
+            && damaged
+                .iter()
+                .all(|(key, &count)| count >= REPLICAS && Parsed::of(key).is_some_and(excused))
     }
 
     /// Looks only at durable bytes, and behind the nodes' backs: a read would set off the repair

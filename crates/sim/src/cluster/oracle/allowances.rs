@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_bench::history::{Action, Operation, Outcome, ValueId};
+use cairn_cluster::key::Parsed;
 use cairn_map::{Change, Disk, DiskId, Loss, Map, NodeId, Presence};
 
 use crate::cluster::machinery::trace;
@@ -103,19 +104,25 @@ impl Allowances {
     /// Whether that can have become of `value`. If so, listings and the starts of gets may have shown
     /// it, though the value before it is what must still be had.
     pub fn excuse_loss_of(&self, world: &World, name: &str, value: ValueId) -> bool {
-        let Some(failed_at) = world.history.failed_unread_put(value) else { return false };
-        let unsynced_since = self.unsynced_maps.borrow().iter().any(|(map, until)| {
-            let partition = world.partition(map, name);
-            *until > failed_at && map.disks().any(|disk| disk.unsynced.contains(partition))
-        });
-        let excused = unsynced_since && !self.forgetful.borrow().is_empty();
+        let failed_at = world.history.failed_unread_put(value);
+        let excused = failed_at.is_some_and(|at| self.may_pass_for_lost(world, name, at));
         self.lost_puts.borrow_mut().extend(excused.then_some(value));
         excused
     }
 
-    /// The same may become of an upload record or a part of `name`. It stays until the upload expires.
-    pub fn excuses_lost_upload(&self, world: &World, name: &str) -> bool {
-        world.history.has_failed_upload_step(name) && !self.forgetful.borrow().is_empty()
+    /// The same may become of an upload record or a part. It stays until the upload expires.
+    pub fn excuses_lost_upload(&self, world: &World, entry: Parsed) -> bool {
+        let name = String::from_utf8_lossy(entry.name);
+        let failed_at = world.history.failed_upload_step(entry);
+        failed_at.is_some_and(|at| self.may_pass_for_lost(world, &name, at))
+    }
+
+    fn may_pass_for_lost(&self, world: &World, name: &str, failed_at: u64) -> bool {
+        let unsynced_since = self.unsynced_maps.borrow().iter().any(|(map, until)| {
+            let partition = world.partition(map, name);
+            *until > failed_at && map.disks().any(|disk| disk.unsynced.contains(partition))
+        });
+        unsynced_since && !self.forgetful.borrow().is_empty()
     }
 
     fn note_destruction(&self, world: &World) {

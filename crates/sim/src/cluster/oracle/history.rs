@@ -4,7 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_bench::history::{self, Action, Operation, Outcome, ValueId};
-use cairn_cluster::ObjectInfo;
+use cairn_cluster::key::{Kind, Parsed};
+use cairn_cluster::{ObjectInfo, UploadId};
 use cairn_map::NodeId;
 
 use super::Allowances;
@@ -19,8 +20,11 @@ pub struct History {
     keys: RefCell<BTreeMap<String, u64>>,
     operations: RefCell<Vec<Operation>>,
     read_whole: RefCell<BTreeSet<ValueId>>,
-    /// For each name, how many upload records and parts were written and not acknowledged.
-    unacknowledged_steps: RefCell<BTreeMap<String, usize>>,
+    created_uploads: RefCell<BTreeSet<UploadId>>,
+    /// The name and the start of each write of an upload record that is not acknowledged.
+    failed_creations: RefCell<BTreeSet<(String, u64)>>,
+    /// The start of each write of a part that is not acknowledged.
+    failed_parts: RefCell<BTreeMap<(UploadId, u16), u64>>,
     values: Cell<u64>,
     /// In microseconds, but never the same twice, as the checker takes equal times to overlap.
     last_time: Cell<u64>,
@@ -92,21 +96,44 @@ impl History {
         start.filter(|_| !self.read_whole.borrow().contains(&value))
     }
 
-    /// Runs the write of an upload record or a part of `name`.
-    pub async fn upload_step<T, E>(
+    /// Runs the write of an upload record of `name`.
+    pub async fn create_upload<E>(
         &self,
         name: &str,
+        write: impl Future<Output = Result<UploadId, E>>,
+    ) -> Result<UploadId, E> {
+        let attempt = (name.to_owned(), self.tick());
+        self.failed_creations.borrow_mut().insert(attempt.clone());
+        let id = write.await?;
+        self.failed_creations.borrow_mut().remove(&attempt);
+        self.created_uploads.borrow_mut().insert(id);
+        Ok(id)
+    }
+
+    /// Runs the one write of a part.
+    pub async fn put_part<T, E>(
+        &self,
+        part: (UploadId, u16),
         write: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        *self.unacknowledged_steps.borrow_mut().entry(name.into()).or_default() += 1;
+        self.failed_parts.borrow_mut().insert(part, self.tick());
         let written = write.await?;
-        *self.unacknowledged_steps.borrow_mut().entry(name.into()).or_default() -= 1;
+        self.failed_parts.borrow_mut().remove(&part);
         Ok(written)
     }
 
-    /// Whether any such write was never acknowledged.
-    pub fn has_failed_upload_step(&self, name: &str) -> bool {
-        self.unacknowledged_steps.borrow().get(name).is_some_and(|&count| count > 0)
+    /// When the write of this upload record or part began, if it was never acknowledged. A client
+    /// is not told the id of a record that fails, so that is the first to fail under its name.
+    pub fn failed_upload_step(&self, entry: Parsed) -> Option<u64> {
+        let id = entry.upload()?;
+        match (entry.kind, entry.part_number()) {
+            (Kind::Part, Some(number)) => self.failed_parts.borrow().get(&(id, number)).copied(),
+            (Kind::Upload, _) if !self.created_uploads.borrow().contains(&id) => {
+                let failed = self.failed_creations.borrow();
+                failed.iter().find(|(name, _)| name.as_bytes() == entry.name).map(|it| it.1)
+            }
+            _ => None,
+        }
     }
 
     /// A get has returned every byte of `value`.
