@@ -38,9 +38,23 @@ the usual one.
 | Bytes of deltas | 3,209,000 | 528,000 |
 | Processor time of the whole simulation | 366 s | 115 s |
 
-The waiting works only in part, because a round that misses a late peer is still recorded at length. We first demanded less than a byte a seat after a crash of all, on a seed that happened to
-give it. **That is not met.** With 30 simulated nodes and 6,144 seats, 96 seeds gave from 834 to 83,440 bytes, and 28 met it. Without the waiting they gave from 22,844 to 88,782. The old code took 66,518
-on the one seed that was run. The test now bounds the mean and the best. A short form for a round that lacks a peer is the next step.
+We demanded less than a byte a seat after a crash of all, on a seed that happened to give it. When other changes moved the timing, 96 seeds of 30 nodes and
+6,144 seats gave from 834 to 83,440 bytes, and only 28 met it. For a while the test bounded the mean at nine bytes a seat instead. That was the wrong response, and it hid a bug.
+
+Our guess at the cause was that a round which misses a late peer is still recorded at length, so we first built a second short form, which names the peers that were
+away. It helped little: 27 of 48 seeds still failed, the worst at 46,552 bytes. The trace of that seed showed why peers were late at all. The old controller's lease outlives the crash, so
+the nodes that start first hand their openings to a node that is still down. They waited up to ten seconds for it, with all their other changes queued behind. Ten disks opened that
+late, were given up meanwhile, and were rebuilt. A behind record, which puts wait for, would have stood in the same queue.
+
+A controller is now waited for between 20 and 100 of the periods in which it gathers changes, and at least 50 ms. At 1,000 nodes that is 2 to 10 s, which has not been run on machines. After
+that the node tries the registry itself, where it used to fail the change.
+
+| Bytes of deltas, 96 seeds, limit 6,144 | Nodes start 2 ms apart | 40 ms apart |
+|---|--:|--:|
+| The shorter wait alone | 818 to 1,233 | 22,784 to 31,096 |
+| With the second short form too | 818 to 867 | 2,641 to 3,789 |
+
+So the wait was the cause, and the short form earns its place when nodes come back slowly, as machines do. The test has its first limit again, on every seed and at both paces.
 
 ## 3. Handshakes
 

@@ -1,5 +1,7 @@
 //! Everything that can happen to the map, and why it may be refused.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +46,7 @@ pub enum Change {
     /// Records what a round proved. Partitions that have since been overtaken are passed over.
     FinishRound { disk: DiskId, opened_at: Epoch, stamp: u64, synced: Vec<Synced> },
     /// The same in a few bytes, for a round with both peers in every partition in which the disk
-    /// had a seat at `began`, but for those in `except`. See [`Map::record_round`].
+    /// wanted one at `began`, but for those in `except`. See [`Map::record_round`].
     ///
     /// [`Map::record_round`]: crate::Map::record_round
     FinishRoundOfAll {
@@ -100,6 +102,18 @@ pub enum Change {
     Grant { id: String, grant: Grant },
     /// Revokes an access key.
     RemoveAccessKey { id: String },
+
+    // A variant's place is its number in the registry's log, so new ones go last.
+    /// Like [`FinishRoundOfAll`](Self::FinishRoundOfAll), but the peers in `away` took no part.
+    /// Where that leaves one peer, the disk has merged with it.
+    FinishRoundWithout {
+        disk: DiskId,
+        opened_at: Epoch,
+        stamp: u64,
+        began: Epoch,
+        except: PartitionSet,
+        away: BTreeSet<DiskId>,
+    },
 }
 
 impl Change {
@@ -134,6 +148,7 @@ impl Change {
                 | Self::BeginRound { .. }
                 | Self::FinishRound { .. }
                 | Self::FinishRoundOfAll { .. }
+                | Self::FinishRoundWithout { .. }
                 | Self::Forgot { .. }
                 | Self::Seal { .. }
         )

@@ -3,6 +3,8 @@
 //! A round belongs to one disk, which copies from its peers whatever is newer. What that is worth
 //! depends on who the peers were.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -79,7 +81,7 @@ impl Map {
     /// The changes that record what `disk` proved in a round that began in this map.
     ///
     /// Every node is sent every change. Naming each partition of each disk after a crash of a
-    /// thousand nodes would have the registry send 19 GB, so the usual outcome has a short form.
+    /// thousand nodes would have the registry send 19 GB, so the usual outcomes have short forms.
     pub fn record_round(
         &self,
         disk: &Disk,
@@ -87,17 +89,27 @@ impl Map {
         stamp: u64,
         mut synced: Vec<Synced>,
     ) -> Vec<Change> {
-        let seated = |id| self.placed(id).seat_of(disk.id).is_some();
-        let is_usual = |it: &Synced| it.grade == Grade::Synced && seated(it.partition);
-        let usual: PartitionSet =
-            synced.iter().filter(|it| is_usual(it)).map(|it| it.partition).collect();
-        let except: PartitionSet =
-            disk.partitions.iter().filter(|&id| seated(id) && !usual.contains(id)).collect();
-        let (disk, began, mut changes) = (disk.id, self.epoch, Vec::new());
-        // An exception takes a quarter of the bytes that a partition's own record does.
-        if except.len() < 4 * usual.len() {
-            synced.retain(|it| !is_usual(it));
-            changes.push(Change::FinishRoundOfAll { disk, opened_at, stamp, began, except });
+        let (began, none) = (self.epoch, PartitionSet::default());
+        let sources: BTreeSet<_> = synced.iter().flat_map(|it| &it.sources).copied().collect();
+        let wanted = self.synced_in_all(disk, began, &none, &BTreeSet::new());
+        let peers = wanted.into_iter().flat_map(|it| it.sources);
+        let away: BTreeSet<_> = peers.filter(|peer| !sources.contains(peer)).collect();
+
+        let proved: BTreeMap<_, _> = synced.iter().map(|it| (it.partition, it)).collect();
+        let (mut usual, mut except) = (none.clone(), none.clone());
+        for claim in self.synced_in_all(disk, began, &none, &away) {
+            let is_true = proved.get(&claim.partition) == Some(&&claim);
+            if is_true { &mut usual } else { &mut except }.insert(claim.partition);
+        }
+        let (disk, mut changes) = (disk.id, Vec::new());
+        // A number takes a quarter of the bytes that a partition's own record does.
+        if away.len() + except.len() < 4 * usual.len() {
+            synced.retain(|it| !usual.contains(it.partition));
+            changes.push(if away.is_empty() {
+                Change::FinishRoundOfAll { disk, opened_at, stamp, began, except }
+            } else {
+                Change::FinishRoundWithout { disk, opened_at, stamp, began, except, away }
+            });
         }
         if !synced.is_empty() {
             changes.push(Change::FinishRound { disk, opened_at, stamp, synced });
@@ -105,22 +117,30 @@ impl Map {
         changes
     }
 
-    /// What a [`Change::FinishRoundOfAll`] stands for. A partition whose seats have changed since
-    /// `began` may not have been part of that round, and is passed over as it always is.
+    /// What a short record stands for. It may name more than the round did, but nothing comes of
+    /// that: a partition whose seats have changed since `began` is passed over, and no round
+    /// clears a mark or settles a seal that is later than itself.
     pub(crate) fn synced_in_all(
         &self,
         disk: &Disk,
         began: Epoch,
         except: &PartitionSet,
+        away: &BTreeSet<DiskId>,
     ) -> Vec<Synced> {
         let synced = |(id, partition): (PartitionId, Partition)| {
-            // A record that comes twice is then refused, and no other node need go through it.
-            let is_news = !disk.is_unmarked(id) || partition.awaits_settling(disk.id);
-            partition.seat_of(disk.id).filter(|_| is_news && !except.contains(id))?;
-            let sources = partition.seats.into_iter().filter(|&seat| seat != disk.id).collect();
+            partition.seat_of(disk.id).filter(|_| !except.contains(id))?;
+            let took_part = |seat: &DiskId| *seat != disk.id && !away.contains(seat);
+            let sources: SmallVec<_> = partition.seats.into_iter().filter(took_part).collect();
+            // Only what is news: a record that comes twice is then refused, and no other node need
+            // go through it.
+            let grade = match sources.len() {
+                2 if !disk.is_unmarked(id) || partition.awaits_settling(disk.id) => Grade::Synced,
+                1 if disk.voteless.contains(id) => Grade::Merged,
+                _ => return None,
+            };
             // Sealing fences, so only without a later fence is the seal known to be the round's.
             let seal = if partition.fenced_at <= began { partition.seal } else { Epoch(0) };
-            Some(Synced { partition: id, began, sources, grade: Grade::Synced, seal })
+            Some(Synced { partition: id, began, sources, grade, seal })
         };
         self.partitions_of(disk).filter_map(synced).collect()
     }

@@ -20,10 +20,10 @@ fn placed() -> Map {
     map
 }
 
-/// What a round of `disk` that begins now proves, if `away` takes no part.
-fn proofs(map: &Map, disk: DiskId, away: DiskId) -> Vec<Synced> {
+/// What a round of `disk` that begins now proves, if the disks numbered in `away` take no part.
+fn proofs(map: &Map, disk: DiskId, away: &[u32]) -> Vec<Synced> {
     let proof = |(id, partition): (PartitionId, Partition)| {
-        let present = partition.seats.into_iter().filter(|&it| it != disk && it != away);
+        let present = partition.seats.into_iter().filter(|&it| it != disk && !away.contains(&it.0));
         let sources: Vec<_> = present.collect();
         let (grade, began) = (map.grade(id, disk, &sources)?, map.epoch());
         Some(Synced { partition: id, began, sources: sources.into(), grade, seal: partition.seal })
@@ -43,7 +43,12 @@ fn happen(map: &mut Map, (kind, disk, partition): (u8, u32, u32)) {
         4..7 => Change::StartMove { partition, from: seat(usize::from(kind - 4)), to: disk },
         7 if partition.0 < 4 => Change::LoseDisk { disk, loss: Loss::Blank },
         7 if partition.0 == 4 => Change::Split { count: PARTITIONS },
-        _ => Change::FinishRound { disk, opened_at, stamp, synced: proofs(map, disk, DiskId(0)) },
+        _ => Change::FinishRound {
+            disk,
+            opened_at,
+            stamp,
+            synced: proofs(map, disk, &[partition.0]),
+        },
     };
     map.apply(&[change]).ok();
 }
@@ -58,13 +63,15 @@ proptest! {
     #[test]
     fn whatever_happens_during_the_round(
         before in events(),
-        away in 2..=2 * DISKS,
+        away in proptest::collection::vec(2..=DISKS, 0..3),
+        left_out in proptest::collection::vec(0..PARTITIONS, 0..8),
         during in events(),
     ) {
         let mut map = placed();
         happen(&mut map, (0, OWNER.0, 0));
         before.into_iter().for_each(|event| happen(&mut map, event));
-        let (synced, began) = (proofs(&map, OWNER, DiskId(away)), map.clone());
+        let (mut synced, began) = (proofs(&map, OWNER, &away), map.clone());
+        synced.retain(|it| !left_out.contains(&it.partition.0));
         let (opened_at, stamp) = (began.seated(OWNER).opened_at, 1);
         during.into_iter().for_each(|event| happen(&mut map, event));
 

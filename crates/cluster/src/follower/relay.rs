@@ -20,13 +20,16 @@ use crate::message::{Call, Reply, Request, Response, Wire};
 const CROWDED_AFTER_LOSSES: u32 = 2;
 /// The crowd is taken to be there for so long after the last sign of it.
 const CROWD_LASTS: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(10);
 /// Relayed changes are gathered for this long for each node, which holds the registry to 10,000
 /// messages a second in telling the nodes of them.
 const GATHER_PER_NODE: Duration = Duration::from_micros(100);
 /// The log is busy for so many such periods after each delta, which is a sign of a crowd too.
 const BUSY_PERIODS: u32 = 3;
-/// While it is, a controller that fails to relay is given so many periods. It is most likely just
+/// A controller is waited for as long as it has already been failing, within these bounds. All of a
+/// node's changes queue behind the call, so one that is dead must not be waited for long.
+const PATIENCE_PERIODS: [u32; 2] = [20, 100];
+const LEAST_PATIENCE: Duration = Duration::from_millis(50);
+/// While the log is busy, a controller that fails to relay is given so many periods. It is most likely just
 /// slow, and would lose every race itself if a thousand nodes went back to appending.
 const FORBEARANCE_PERIODS: u32 = 1000;
 
@@ -76,20 +79,20 @@ impl Follower {
     }
 
     /// Has the controller propose `changes`, which were decided on `map` at `head`. `None` if this
-    /// node had better append them itself.
+    /// node had better append them itself, though the controller may yet do so too.
     pub(super) async fn relay(
         &self,
         (head, map): (Position, &Map),
         changes: impl Iterator<Item = &Change> + Clone,
     ) -> Option<Result<Verdicts, Error>> {
         let runtime = &self.env.runtime;
-        let (from, controller) = {
+        let ((from, controller), failing_for) = {
             let (now, relay) = (runtime.now(), self.relay.lock());
             let is_awaited = changes.clone().any(|it| matches!(it, Change::MarkBehind { .. }));
             let forbearance = self.period() * if is_awaited { 0 } else { FORBEARANCE_PERIODS };
             let is_trusted = relay.failing_since.is_none_or(|since| now < since + forbearance);
             let crowded = now < relay.crowded_until || (now < relay.busy_until && is_trusted);
-            relay.ends.filter(|_| crowded)?
+            (relay.ends.filter(|_| crowded)?, now - relay.failing_since.unwrap_or(now))
         };
         // Puts wait for a behind record, and must not wait on the very node that is missing.
         let is_its_own = |disk| map.disk(disk).is_some_and(|disk| disk.node == controller);
@@ -104,13 +107,15 @@ impl Follower {
         tracing::debug!(path = "proposal-relayed");
         let request = Request::Propose(head, changes.cloned().collect());
         let (lane, frame) = (request.lane(), Call { from, request }.encode());
-        let answer = runtime.within(PATIENCE, self.env.transport.call(controller, lane, frame));
+        let [least, most] = PATIENCE_PERIODS.map(|periods| self.period() * periods);
+        let patience = failing_for.clamp(least, most).max(LEAST_PATIENCE);
+        let answer = runtime.within(patience, self.env.transport.call(controller, lane, frame));
         let answer = answer.await.and_then(Result::ok).and_then(Response::decode);
         let Some(Ok(Reply::Verdicts(judged_by, verdicts))) = answer else {
             let mut relay = self.relay.lock();
             relay.crowded_until = Instant::default();
             relay.failing_since.get_or_insert(runtime.now());
-            return Some(Err(Error::Unavailable("the controller did not relay a change".into())));
+            return None;
         };
         {
             let mut relay = self.relay.lock();

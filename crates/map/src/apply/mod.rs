@@ -62,7 +62,11 @@ impl Map {
                 self.finish_round(disk, opened_at, stamp, synced)
             }
             Change::FinishRoundOfAll { disk, opened_at, stamp, began, ref except } => {
-                let synced = self.synced_in_all(self.live_disk(disk)?, began, except);
+                let synced = self.synced_in_all(self.live_disk(disk)?, began, except, &[].into());
+                self.finish_round(disk, opened_at, stamp, &synced)
+            }
+            Change::FinishRoundWithout { disk, opened_at, stamp, began, ref except, ref away } => {
+                let synced = self.synced_in_all(self.live_disk(disk)?, began, except, away);
                 self.finish_round(disk, opened_at, stamp, &synced)
             }
             Change::Forgot { disk, opened_at, stamp, began, ref partitions } => {

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_cluster::{Host, ListQuery};
 use cairn_map::{Change, Map};
@@ -100,39 +101,38 @@ fn recovering_from_a_crash_of_each_node_takes_the_registry_less_than_a_byte_for_
     passed.expect("no promise is broken");
 }
 
-/// A round that misses a peer which opens late is recorded at length, which happens on about
-/// three seeds in four. If rounds did not wait it would happen on all.
 #[test]
-fn after_a_crash_of_all_rounds_that_wait_for_their_peers_are_recorded_briefly() {
-    const SEATS: &str = "seats";
-    const BRIEF: &str = "recoveries of less than a byte for each seat";
-    const BYTES: &str = "bytes of deltas since the crash";
+fn recovering_from_a_crash_of_all_takes_the_registry_less_than_a_byte_for_each_seat() {
+    recover_from_a_crash_of_all(ms(2), 48);
+}
+
+#[test]
+fn that_holds_too_if_nodes_start_so_slowly_that_rounds_begin_without_them() {
+    recover_from_a_crash_of_all(ms(40), 8);
+}
+
+fn recover_from_a_crash_of_all(between_starts: Duration, seeds: u64) {
     let layout = || {
         let mut layout = Layout { drives: 2, ..layout() };
         layout.upkeep.partitions_per_disk = 100;
         layout
     };
-    let scene = async |world: Rc<World>| {
+    let scene = async move |world: Rc<World>| {
         let before = trace::counted(DELTA_BYTES);
         world.machines().iter().for_each(|machine| machine.crash(Crash::Power));
         for machine in world.machines() {
             machine.start();
-            sleep(ms(2)).await;
+            sleep(between_starts).await;
         }
         world.until_whole().await?;
         let bytes = trace::counted(DELTA_BYTES) - before;
         let seats = 3 * u64::from(world.map().partition_count());
-        trace::add(BYTES, bytes);
-        trace::add(SEATS, seats);
-        trace::add(BRIEF, u64::from(bytes < seats));
+        assert!(bytes < seats, "{bytes} bytes for {seats} seats");
         Ok(())
     };
-    let summary = campaign(48).run(|run| script(run, layout, scene).map(|it| it.counters));
-    let counters = summary.expect_no_violation();
-    let (bytes, seats) = (counters.get(BYTES), counters.get(SEATS));
-    assert!(counters.get(BRIEF) > 0);
-    // Recording every round at length takes eleven.
-    assert!(bytes < 9 * seats, "{bytes} bytes for {seats} seats");
+    campaign(seeds)
+        .run(|run| script(run, layout, scene).map(|it| it.counters))
+        .expect_no_violation();
 }
 
 #[test]
