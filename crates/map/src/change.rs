@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::placement::Shortfall;
 use crate::{
     AccessKey, BucketAccess, BucketId, DiskId, Epoch, Grant, Loss, NodeId, PartitionId,
     PartitionSet, Presence, REPLICAS, Synced,
@@ -185,4 +186,6 @@ pub enum Refusal {
     BadSeats(PartitionId),
     #[error("the number of partitions must be a power of two, up to 2^24")]
     BadPartitionCount,
+    #[error(transparent)]
+    Shortfall(#[from] Shortfall),
 }

@@ -370,11 +370,7 @@ fn a_removal_that_leaves_too_little_room_or_too_few_nodes_is_refused() {
 
     cluster.drain(&[DiskId(3)]);
     assert_eq!(check(&cluster, 0), Err(Shortfall::TooFewNodes { nodes: 2 }));
-    // As when it was checked before the other drain was made.
-    let drain = Change::SetDraining { disk: DiskId(2), draining: true };
-    assert_eq!(cluster.map.clone().apply(&[drain]), Err(cairn_map::Refusal::Overtaken));
-    let loss = Change::LoseDisk { disk: DiskId(2), loss: cairn_map::Loss::Declared };
-    assert_eq!(cluster.map.apply(&[loss]), Ok(()));
+    cluster.drain(&[DiskId(2)]);
     assert_eq!(placement::first(&cluster.map, 1), Err(Shortfall::TooFewNodes { nodes: 2 }));
 }
 

@@ -31,9 +31,35 @@ pub enum ProposeError {
 /// For each change, whether it was made.
 pub(crate) type Verdicts = Vec<Result<(), Refusal>>;
 
+/// What must be true of the very map to which some changes are made.
+type Condition = Box<dyn Fn(&Map) -> Result<(), Refusal> + Send + Sync>;
+
 struct Proposal {
     changes: Vec<Change>,
+    /// If there is one, the changes stand or fall together.
+    condition: Option<Condition>,
     answer: oneshot::Sender<Result<Verdicts, Error>>,
+}
+
+impl Proposal {
+    fn amend(&self, next: &mut Map) -> Verdicts {
+        let amend = |map: &mut Map| self.changes.iter().map(|it| map.amend(it)).collect();
+        let Some(condition) = &self.condition else { return amend(next) };
+        let mut trial = next.clone();
+        let verdicts: Verdicts = amend(&mut trial);
+        if let Err(refusal) = condition(next).and_then(|()| all_are_so(&verdicts)) {
+            return vec![Err(refusal); verdicts.len()];
+        }
+        *next = trial;
+        verdicts
+    }
+}
+
+fn all_are_so(verdicts: &Verdicts) -> Result<(), Refusal> {
+    verdicts
+        .iter()
+        .filter(|&verdict| *verdict != Err(Refusal::AlreadySo))
+        .try_for_each(Clone::clone)
 }
 
 #[derive(Default)]
@@ -51,11 +77,29 @@ impl Follower {
 
     /// Makes those of `changes` that apply, in order and in one epoch, and says which they were.
     pub async fn propose_each(&self, changes: Vec<Change>) -> Result<Verdicts, Error> {
+        self.enqueue(changes, None).await
+    }
+
+    /// Makes all of `changes` that are not already so, to a map that meets `condition`; or none.
+    pub async fn propose_together(
+        &self,
+        changes: Vec<Change>,
+        condition: impl Fn(&Map) -> Result<(), Refusal> + Send + Sync + 'static,
+    ) -> Result<Result<(), Refusal>, Error> {
+        debug_assert!(!changes.iter().any(Change::keeps), "a condition cannot be relayed");
+        Ok(all_are_so(&self.enqueue(changes, Some(Box::new(condition))).await?))
+    }
+
+    async fn enqueue(
+        &self,
+        changes: Vec<Change>,
+        condition: Option<Condition>,
+    ) -> Result<Verdicts, Error> {
         if changes.is_empty() {
             return Ok(Vec::new());
         }
         let (answer, answered) = oneshot::channel();
-        self.proposals.waiting.lock().push(Proposal { changes, answer });
+        self.proposals.waiting.lock().push(Proposal { changes, condition, answer });
         self.proposals.arrived.notify_one();
         answered.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
     }
@@ -66,7 +110,7 @@ impl Follower {
             let mut batch = Vec::new();
             let outcome = self.append(&mut batch).await;
             let mut verdicts = outcome.map(Vec::into_iter);
-            for Proposal { changes, answer } in batch {
+            for Proposal { changes, answer, .. } in batch {
                 let own = verdicts.as_mut().map(|all| all.take(changes.len()).collect());
                 answer.send(own.map_err(|error| error.clone())).ok();
             }
@@ -83,7 +127,7 @@ impl Follower {
             let (head, map) = self.head();
             let changes = || batch.iter().flat_map(|proposal| &proposal.changes);
             let mut next = map.successor();
-            let verdicts: Verdicts = changes().map(|change| next.amend(change)).collect();
+            let verdicts: Verdicts = batch.iter().flat_map(|it| it.amend(&mut next)).collect();
             let made = changes().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
             let made: Vec<Change> = made.map(|(change, _)| change.clone()).collect();
 

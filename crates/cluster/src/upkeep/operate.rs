@@ -41,12 +41,9 @@ pub enum Operation {
 /// Why a command was not carried out.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum OperationError {
-    /// It does not apply.
+    /// It does not apply, and no part of it was done.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// It would leave too little room, or too few nodes.
-    #[error("{0}")]
-    Shortfall(String),
     /// It may have been carried out.
     #[error(transparent)]
     Registry(#[from] registry::Error),
@@ -66,27 +63,26 @@ impl Host {
             Operation::Scrub => self.scrub_everywhere().await,
             operation => {
                 let map = self.follower().refresh().await?;
-                if let Operation::Drain(disks) = &operation {
-                    let reports = self.reports().await?;
-                    let stored_bytes = stored_bytes(&map, reports.iter().map(|(_, report)| report));
-                    placement::check_removal(&map, disks, stored_bytes)
-                        .map_err(|shortfall| OperationError::Shortfall(shortfall.to_string()))?;
-                }
-                self.make_all(&map, changes_for(&operation, &map)).await?;
+                let drain = match &operation {
+                    Operation::Drain(disks) => {
+                        let reports = self.reports().await?;
+                        Some((disks.clone(), stored_bytes(&map, reports.iter().map(|it| &it.1))))
+                    }
+                    _ => None,
+                };
+                // Judged by the map that it lands on, which has any drain that was quicker.
+                let leaves_room = move |map: &Map| match &drain {
+                    Some((disks, bytes)) => Ok(placement::check_removal(map, disks, *bytes)?),
+                    None => Ok(()),
+                };
+                let changes = changes_for(&operation, &map);
+                self.follower().propose_together(changes, leaves_room).await??;
                 if let Operation::ForgetNode(node) = operation {
                     self.node.env.registry.report(node, None).await?;
                 }
                 Ok(())
             }
         }
-    }
-
-    /// Tries the changes out first, so that a refused command has done nothing unless it lost a race.
-    async fn make_all(&self, map: &Map, changes: Vec<Change>) -> Result<(), OperationError> {
-        let done = |verdict| if verdict == Err(Refusal::AlreadySo) { Ok(()) } else { verdict };
-        let mut trial = map.successor();
-        changes.iter().try_for_each(|change| done(trial.amend(change)))?;
-        Ok(self.follower().propose_each(changes).await?.into_iter().try_for_each(done)?)
     }
 
     async fn scrub_everywhere(&self) -> Result<(), OperationError> {

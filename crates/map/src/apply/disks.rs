@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Applied, require};
-use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Presence, REPLICAS, Refusal, Say};
+use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Presence, Refusal, Say};
 
 impl Map {
     pub(super) fn put_node(&mut self, name: &str, zone: &str, address: &str) -> Applied {
@@ -55,10 +55,6 @@ impl Map {
 
     pub(super) fn set_draining(&mut self, id: DiskId, draining: bool) -> Applied {
         require(self.live_disk(id)?.draining != draining, Refusal::AlreadySo)?;
-        // Each of two drains that were asked for at once was checked without the other.
-        let stays = |disk: &Disk| disk.id != id && !disk.draining && !disk.is_lost();
-        let staying = self.nodes().filter(|node| self.disks_of(node.id).any(stays)).count();
-        require(!draining || staying >= REPLICAS, Refusal::Overtaken)?;
         self.disk_mut(id).draining = draining;
         Ok(())
     }

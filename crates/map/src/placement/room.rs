@@ -1,5 +1,7 @@
 //! How much a cluster can hold, and whether it can spare some disks.
 
+use serde::{Deserialize, Serialize};
+
 use super::fleet::Fleet;
 use crate::{DiskId, Map, REPLICAS};
 
@@ -10,7 +12,7 @@ const PLANNED_FILL_PERCENT: u64 = 90;
 pub(super) const REBUILD_FILL_PERCENT: u64 = 95;
 
 /// What a cluster lacks.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's message documents it")]
 pub enum Shortfall {
     #[error("three copies need three nodes, and only {nodes} would have a disk; add a node first")]

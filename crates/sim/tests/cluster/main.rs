@@ -1,6 +1,7 @@
 //! The cluster under simulation: staged situations, and seeds.
 
 mod availability;
+mod commands;
 mod counterexamples;
 mod growth;
 mod healing;

@@ -1,0 +1,59 @@
+//! Operators whose commands race.
+
+use std::rc::Rc;
+
+use cairn_cluster::Operation;
+use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Layout, Workload, World, script};
+use futures::future::join_all;
+
+use crate::stage::{Played, campaign};
+
+/// The cluster can spare either of two nodes, but not both.
+fn one_of_two_drains_is_refused(nodes: u32, fill_percent: u64, reason: &'static str) {
+    let layout = move || {
+        let mut layout = Layout { drives: 2, ..Layout::plain(nodes) };
+        layout.upkeep.partitions_per_disk = 8;
+        layout
+    };
+    let scene = async move |world: Rc<World>| {
+        fill(&world, fill_percent).await;
+        let disks_of = |node| world.map().disks_of(node).map(|disk| disk.id).collect();
+        let rivals = [NodeId(1), NodeId(2)];
+        let drains = rivals.map(|node| world.operate(node, Operation::Drain(disks_of(node))));
+        let outcomes = join_all(drains).await;
+
+        let refusals: Vec<_> = outcomes.iter().filter_map(|it| it.as_ref().err()).collect();
+        assert!(matches!(refusals[..], [why] if why.contains(reason)), "{outcomes:?}");
+        for (node, outcome) in rivals.into_iter().zip(outcomes) {
+            assert!(world.map().disks_of(node).all(|disk| disk.draining == outcome.is_ok()));
+        }
+        Played::Ok(())
+    };
+    campaign(4).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+}
+
+async fn fill(world: &Rc<World>, percent: u64) {
+    for key in 0.. {
+        let replicas = world.machines().into_iter().flat_map(|machine| machine.replicas());
+        let (used, capacity) = replicas
+            .map(|replica| replica.store.stats())
+            .fold((0, 0), |sum, it| (sum.0 + it.used_bytes, sum.1 + it.capacity_bytes));
+        if used * 100 >= capacity * percent {
+            break;
+        }
+        world.client(NodeId(3)).put(&Workload::name(key), 3000).await.expect("there is room");
+    }
+    sleep(world.layout.upkeep.report_every * 3).await;
+}
+
+#[test]
+fn of_two_drains_that_would_leave_too_few_nodes_one_is_refused_whole() {
+    one_of_two_drains_is_refused(4, 0, "three copies need three nodes");
+}
+
+#[test]
+fn of_two_drains_that_would_leave_too_little_room_one_is_refused_whole() {
+    one_of_two_drains_is_refused(5, 60, "would have room for");
+}
