@@ -58,7 +58,7 @@ draw their damage from fixed seeds in the test suite.
 
 **The front door.** What boto3 sends for each operation is damaged, mostly before it is signed, and sent to a real node. In 300,000 requests, of which 23% still
 succeeded, there was no panic, no hang and no 500. No node grew by more than 43 MiB, with the 4,000 buckets that each run of 100,000 leaves behind. That
-was before tags, CORS and forms were added; those have had only the suite's 8,000 requests a run.
+was before tags, CORS and forms were added. With them, 100,000 more requests gave the same, and 40 MiB of growth.
 
 **The node protocol.** The simulator damages 1 to 30% of the messages between nodes during its usual load and faults, under an allocator that is capped at 2 GiB. Just
 under half of the damaged messages still decode. The framing below them has property tests of its own. I expected nothing, as only a holder of the cluster's secret can send such a
