@@ -33,9 +33,9 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Stores an object at every rank.
-    pub fn fill(&self, progress: &ProgressBar) -> Result<()> {
-        let next = AtomicUsize::new(0);
+    /// Stores an object at every rank from `first` on.
+    pub fn fill(&self, first: usize, progress: &ProgressBar) -> Result<()> {
+        let next = AtomicUsize::new(first);
         self.on_every_client(0, None, async |worker, client| {
             let population = &worker.run.population;
             loop {

@@ -73,9 +73,9 @@ pub struct BenchArgs {
     /// Leave the objects in the bucket
     #[arg(long)]
     keep: bool,
-    /// Do not fill: a run with the same --seed and --objects left them, and deleted none
-    #[arg(long, requires = "seed", conflicts_with = "history")]
-    filled: bool,
+    /// Do not put the objects, or the first N: a run with the same --seed left them, and deleted none
+    #[arg(long, value_name = "N", requires = "seed", conflicts_with = "history")]
+    filled: Option<Option<u64>>,
     /// The number of disks in the store, if no cluster.json says so
     #[arg(long)]
     disks: Option<NonZeroUsize>,
@@ -129,8 +129,10 @@ fn run(args: &BenchArgs) -> Result<Report> {
     ensure!(args.duration.as_secs() > 0, "--duration must be at least 1s");
     let driver = prepare(args)?;
     let run = &driver.run;
-    if !args.filled {
-        driver.fill(&progress_bar("filling", args.workload.objects))?;
+    let objects = args.workload.objects;
+    let filled = args.filled.map_or(0, |first| first.unwrap_or(objects));
+    if filled < objects {
+        driver.fill(filled as usize, &progress_bar("filling", objects - filled))?;
     }
 
     let window = schedule(args)?;
