@@ -173,6 +173,11 @@ impl Geometry {
         (2 * self.chunk_footprint()).max(2 * MIB).min(self.extent_bytes / 2)
     }
 
+    /// An extent of the log that was given fewer bytes of chunks than this is mostly padding.
+    pub(crate) fn padded_below_bytes(&self) -> u64 {
+        u64::from(self.extent_bytes / 4)
+    }
+
     /// What reclamation can be sure to pack into an extent. Emptying one that holds less gains room.
     pub(crate) fn packed_bytes(&self) -> u32 {
         let padded_writes = self.extent_bytes * 4 / 3 / self.sweep_bytes() + 2;

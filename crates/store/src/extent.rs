@@ -64,6 +64,8 @@ pub struct Extent {
     pub pins: u32,
     /// The checkpoint that takes it out of what recovery replays.
     pub replayed_until: Dependency,
+    /// All that has been live in it. Not known of an extent from before this opening.
+    given_bytes: Option<u64>,
 }
 
 impl Extent {
@@ -87,6 +89,8 @@ pub struct Extents {
     /// All that has ever been released, so that it can be told whether anything has changed.
     pub released_bytes: u64,
     pub resetting: u32,
+    /// Sealed extents that never held much, as their batches were mostly padding and records.
+    pub padded: BTreeSet<ExtentId>,
 }
 
 impl Extents {
@@ -107,6 +111,7 @@ impl Extents {
             held_bytes: 0,
             released_bytes: 0,
             resetting: 0,
+            padded: BTreeSet::new(),
         }
     }
 
@@ -123,6 +128,7 @@ impl Extents {
         let id = *self.free.first()?;
         self.clock += u64::from(role == Role::Log);
         self.claim(id, role);
+        self.get_mut(id).given_bytes = Some(0);
         Some(id)
     }
 
@@ -140,8 +146,18 @@ impl Extents {
         self.suspects.push(id);
     }
 
+    /// Notes a sealed extent of the log as padded, if it was given less than `least_bytes`.
+    pub fn weigh(&mut self, id: ExtentId, least_bytes: u64) {
+        let Extent { given_bytes, held_bytes, .. } = self[id];
+        if given_bytes.is_some_and(|bytes| bytes + held_bytes < least_bytes) {
+            self.padded.insert(id);
+        }
+    }
+
     pub fn add_live(&mut self, id: ExtentId, bytes: u64) {
-        self.get_mut(id).usage.live_bytes += bytes;
+        let extent = self.get_mut(id);
+        extent.given_bytes = extent.given_bytes.map(|given| given + bytes);
+        extent.usage.live_bytes += bytes;
         self.live_bytes += bytes;
     }
 
@@ -191,6 +207,7 @@ impl Extents {
     pub fn begin_reset(&mut self, id: ExtentId) {
         self.get_mut(id).role = Role::Resetting;
         self.resetting += 1;
+        self.padded.remove(&id);
     }
 
     pub fn end_reset(&mut self, id: ExtentId) {

@@ -69,7 +69,7 @@ pub async fn recover(probe: &mut Probe<'_>) -> Result<Recovered, OpenError> {
     let mut reader =
         IndexReader { probe, geometry, budget_bytes: geometry.disk_bytes, worn: false };
     let mut manifest = reader.manifest(&root.manifest).await?;
-    let runs = reader.runs(&manifest.runs).await?;
+    let mut runs = reader.runs(&manifest.runs).await?;
     let index_worn = reader.worn;
 
     let Replayed { batches, filled, end } = if manifest.closed {
@@ -102,6 +102,9 @@ pub async fn recover(probe: &mut Probe<'_>) -> Result<Recovered, OpenError> {
             replayed.push(extent);
         }
     }
+
+    // The disk does not say how old a run is, so each may point anywhere.
+    runs.iter_mut().for_each(|run| run.cut_at = extents.clock);
 
     let last_piece = root.manifest.last().ok_or(OpenError::Damaged("root"))?;
     Ok(Recovered {
@@ -244,7 +247,7 @@ impl IndexReader<'_, '_> {
     async fn runs(&mut self, directories: &[Vec<Mirrored>]) -> Result<Vec<Run>, OpenError> {
         let mut runs = Vec::new();
         for (id, directory) in (0..).map(RunId).zip(directories) {
-            let mut run = Run::new(id);
+            let mut run = Run::new(id, 0);
             for piece in directory {
                 let bytes = self.read(piece, "index").await?;
                 run.load_piece(*piece, &bytes, &self.geometry)

@@ -1,5 +1,6 @@
 //! What reclamation chooses to do, and what that costs.
 
+use cairn_sim::store::Crash;
 use cairn_store::*;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -98,4 +99,28 @@ fn slack_is_built_up_only_while_nothing_is_put_and_is_a_third_of_what_could_be_f
         disk.tick();
         assert_eq!(disk.store.stats().moved_bytes, idle.moved_bytes);
     }
+}
+
+#[test]
+fn the_padding_of_tiny_objects_is_squeezed_out_long_before_the_disk_is_short_of_room() {
+    const KEYS: u64 = 30_000;
+    let geometry = Geometry {
+        disk_bytes: 64 << 20,
+        extent_bytes: 256 << 10,
+        sector_bytes: 4096,
+        block_bytes: 4096,
+    };
+    let mut disk = Fixture::with(geometry, Config::default(), 0);
+    let mut least_free = u32::MAX;
+    for n in 0..KEYS {
+        assert_eq!(disk.put(n * 7_919 % KEYS, 1, &body(n, 64)), Ok(Written::Applied));
+        least_free = least_free.min(disk.store.stats().free_extents);
+        if n == KEYS / 2 {
+            disk.restart(Crash::Power).unwrap();
+        }
+    }
+    disk.settle();
+    assert!(least_free > geometry.extents() / 2, "only {least_free} extents were free");
+    disk.audit();
+    (0..KEYS).for_each(|n| assert_eq!(disk.get(n * 7_919 % KEYS), Ok(Some(body(n, 64)))));
 }

@@ -27,6 +27,8 @@ pub struct LeafSummary {
 
 pub struct Run {
     pub id: RunId,
+    /// No entry in it was written later than this, by the extents' clock.
+    pub cut_at: u64,
     pub leaves: Vec<LeafSummary>,
     /// Over the leaves' last keys, once the run is complete.
     guide: Guide,
@@ -40,9 +42,9 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(id: RunId) -> Self {
+    pub fn new(id: RunId, cut_at: u64) -> Self {
         let (leaves, guide, directory, extents) = Default::default();
-        Self { id, leaves, guide, directory, bytes: 0, memory_bytes: 0, extents }
+        Self { id, cut_at, leaves, guide, directory, bytes: 0, memory_bytes: 0, extents }
     }
 
     /// Adds a piece of the directory that was read from disk, if it makes sense.
@@ -120,10 +122,10 @@ pub struct RunBuilder {
 }
 
 impl RunBuilder {
-    pub fn new(id: RunId, leaf_bytes: u32) -> Self {
+    pub fn new(run: Run, leaf_bytes: u32) -> Self {
         let (leaf, keys, cut, piece) = Default::default();
         let leaf_bytes = leaf_bytes as usize;
-        Self { run: Run::new(id), leaf_bytes, leaf, keys, cut, piece, finished: false }
+        Self { run, leaf_bytes, leaf, keys, cut, piece, finished: false }
     }
 
     pub fn push(&mut self, key: &[u8], value: &[u8]) {

@@ -17,6 +17,8 @@ pub enum Layers<'a> {
     All,
     /// The memtables, and as many of the newest runs as make up so many bytes at most.
     Newest(u64),
+    /// Those that may point into an extent which was taken into use at this reading of the clock.
+    Since(u64),
     Frozen,
     Runs(&'a [Arc<Run>]),
 }
@@ -80,6 +82,10 @@ impl Index {
                     bytes <= most_bytes
                 };
                 let runs = self.runs.iter().take_while(fits).count();
+                ([Some(&self.memtable), self.frozen.as_ref()], &self.runs[..runs])
+            }
+            Layers::Since(born) => {
+                let runs = self.runs.iter().take_while(|run| run.cut_at >= born).count();
                 ([Some(&self.memtable), self.frozen.as_ref()], &self.runs[..runs])
             }
             Layers::Frozen => ([self.frozen.as_ref(), None], &[][..]),

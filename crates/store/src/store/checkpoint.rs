@@ -14,7 +14,7 @@ use super::operation::Reply;
 use super::walks::Job;
 use super::{Outcome, Output, Phase, Store};
 use crate::extent::{ExtentId, Role};
-use crate::index::{Mirrored, RunBuilder};
+use crate::index::{Mirrored, Run, RunBuilder};
 use crate::root::{self, Manifest, Root};
 use crate::scheduler::Dependency;
 use crate::{Edge, Error, Label, Opened, codec};
@@ -130,6 +130,7 @@ impl Store {
         let rooted = self.medium.scheduler.promise();
         for extent in filled {
             self.medium.extents.seal(extent, rooted);
+            self.medium.extents.weigh(extent, self.medium.geometry.padded_below_bytes());
         }
         let manifest = Manifest {
             openings: self.checkpoints.openings,
@@ -141,10 +142,11 @@ impl Store {
             runs: Vec::new(),
         };
         self.index.frozen = Some(std::mem::take(&mut self.index.memtable));
+        let run = Run::new(self.index.next_run_id(), self.medium.extents.clock);
         self.checkpoints.running = Some(Checkpoint {
             manifest,
             logged: self.log.dependency(),
-            builder: RunBuilder::new(self.index.next_run_id(), self.config.leaf_bytes),
+            builder: RunBuilder::new(run, self.config.leaf_bytes),
             rooted,
             root_written: false,
             replies: self.checkpoints.next.take().unwrap_or_default(),

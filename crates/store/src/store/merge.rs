@@ -133,10 +133,12 @@ impl Store {
         {
             return;
         }
+        let inputs = inputs.to_vec();
+        let run = Run::new(self.index.next_run_id(), inputs[0].cut_at);
         let merge = Merge {
-            inputs: inputs.to_vec(),
+            inputs,
             is_bottom,
-            builder: RunBuilder::new(self.index.next_run_id(), self.config.leaf_bytes),
+            builder: RunBuilder::new(run, self.config.leaf_bytes),
             own_stream: (bytes > half_bytes(&self.medium.geometry).into())
                 .then(IndexStream::default),
             free_at_start: free,

@@ -19,6 +19,7 @@ use crate::chunk::Chunk;
 use crate::entry::Entry;
 use crate::extent::{Extent, ExtentId, Place, Role};
 use crate::log::Record;
+use crate::medium::Medium;
 use crate::scheduler::Dependency;
 use crate::{Edge, Event, Key, Policy};
 
@@ -27,6 +28,10 @@ const MOVES_IN_FLIGHT: usize = 8;
 /// A hard disk at its peak has little time to reclaim, so it keeps room for a minute or so of that
 /// even while it is busy. More would cost: what is free is not spread over the extents as garbage.
 const BURST_BYTES: u64 = 1 << 30;
+/// Tiny objects leave the log mostly padding. It is squeezed out once there is this much, or an
+/// eighth of the disk, while their entries are still in the newest runs. Left until the room was
+/// needed, each hundred thousand of them would cost a pass over the whole index.
+const PADDING_BYTES: u64 = 256 << 20;
 
 /// Chunks that were copied together, and whose owners do not know yet.
 struct Move {
@@ -62,10 +67,13 @@ pub struct Reclaim {
     idle: bool,
     /// One extent is to be reclaimed, needed or not.
     forced: bool,
+    /// The survey is of padded extents, which are all worth emptying.
+    squeezing: bool,
     /// It may use the room that is kept for a merge, until clients can write again.
     pub borrows: bool,
-    /// Nothing was worth reclaiming, after this many checkpoints and released bytes.
-    barren_at: Option<(u64, u64)>,
+    /// Nothing was worth reclaiming, after this many checkpoints and released bytes, and whether
+    /// only padded extents were looked at.
+    barren_at: Option<(u64, u64, bool)>,
     /// Extents that the disk counts as live although nothing points into them. No sweep can help.
     miscounted: BTreeSet<ExtentId>,
 }
@@ -174,6 +182,19 @@ impl Store {
     }
 
     fn wants_victim(&self) -> bool {
+        let Reclaim { squeezing, victims_left, .. } = self.reclaim;
+        self.wants_room() || (squeezing && victims_left > 0) || self.has_much_padding()
+    }
+
+    fn has_much_padding(&self) -> bool {
+        let Medium { extents, geometry, .. } = &self.medium;
+        let padded_bytes = extents.padded.len() as u64 * u64::from(geometry.extent_bytes);
+        let enough_bytes = PADDING_BYTES.min(geometry.disk_bytes / 8);
+        // Moves take room in the log and the index first, so a disk with little reclaims by need.
+        padded_bytes >= enough_bytes && extents.free_count() >= self.low_water() * 5 / 4 + 8
+    }
+
+    fn wants_room(&self) -> bool {
         let (extents, geometry) = (&self.medium.extents, &self.medium.geometry);
         let extent_bytes = u64::from(geometry.extent_bytes);
         let needed = (self.used_bytes() / extent_bytes).min(geometry.extents().into()) as u32;
@@ -195,10 +216,18 @@ impl Store {
     }
 
     fn survey_victims(&mut self) -> bool {
-        let state = (self.stats.checkpoints, self.medium.extents.released_bytes);
-        let barren = self.reclaim.barren_at == Some(state);
-        let victims =
-            if barren { Vec::new() } else { self.rank(self.medium.extents.iter().map(|e| e.0)) };
+        let (extents, squeezing) = (&self.medium.extents, !self.wants_room());
+        let state = (self.stats.checkpoints, extents.released_bytes, squeezing);
+        let victims = if self.reclaim.barren_at == Some(state) {
+            Vec::new()
+        } else if !squeezing {
+            self.rank(extents.iter().map(|e| e.0))
+        } else if self.has_much_padding() {
+            self.rank(extents.padded.iter().copied())
+        } else {
+            Vec::new()
+        };
+        self.reclaim.squeezing = squeezing && !victims.is_empty();
         if victims.is_empty() {
             self.reclaim.sweeper = Sweeper::default();
             (self.reclaim.barren_at, self.reclaim.forced) = (Some(state), false);
@@ -206,7 +235,8 @@ impl Store {
         }
         self.begin_survey(Purpose::Reclaim, victims);
         // By the time the better half is done, others may have overtaken the rest.
-        self.reclaim.victims_left = self.reclaim.sweeper.unswept.len().div_ceil(2);
+        let surveyed = self.reclaim.sweeper.unswept.len();
+        self.reclaim.victims_left = if squeezing { surveyed } else { surveyed.div_ceil(2) };
         true
     }
 

@@ -99,10 +99,11 @@ impl Store {
         let count = fitting.count().clamp(1, most);
         extents.truncate(count);
 
+        let born = extents.iter().map(|&extent| table[extent].usage.born).min().unwrap_or(0);
         let survey = Some(Survey::of(extents.iter().copied()));
         *self.sweeper(purpose) =
             Sweeper { survey, surveying: true, unswept: extents, ..Sweeper::default() };
-        self.walks.start(Job::Survey(purpose));
+        self.walks.start(Job::Survey(purpose, born));
         self.stats.surveys += 1;
     }
 

@@ -26,7 +26,8 @@ pub enum Job {
     Observe(Box<dyn Observer>, Reply<()>),
     /// Recounts everything, likewise.
     Audit(Audit),
-    Survey(Purpose),
+    /// Of extents that were taken into use no earlier than this, by their clock.
+    Survey(Purpose, u64),
     Checkpoint,
     /// Feeds the merge that has this walk's id.
     Merge,
@@ -172,12 +173,12 @@ impl Store {
             Job::Audit(audit) => slice(Layers::All, &mut |key, value| {
                 audit.count(key, None, Entry::decode(value).as_ref(), geometry);
             }),
-            Job::Survey(purpose) => {
+            Job::Survey(purpose, born) => {
                 let sweeper = match purpose {
                     Purpose::Reclaim => &mut self.reclaim.sweeper,
                     Purpose::Scrub => &mut self.scrub.sweeper,
                 };
-                slice(Layers::All, &mut |key, value| {
+                slice(Layers::Since(*born), &mut |key, value| {
                     sweeper.note(key, Entry::decode(value).as_ref())
                 })
             }
@@ -205,7 +206,7 @@ impl Store {
                 self.answer(reply, Ok(()), Dependency::NONE);
             }
             Job::Audit(audit) => self.end_audit(audit),
-            Job::Survey(purpose) => self.sweeper(purpose).end_survey(),
+            Job::Survey(purpose, _) => self.sweeper(purpose).end_survey(),
             Job::Checkpoint => self.checkpoints.builder().finish(),
             Job::Merge => self.merges.get(id).builder.finish(),
         }
