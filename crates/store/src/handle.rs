@@ -133,10 +133,11 @@ impl Handle {
         self.request(|store| store.scan(start, end, limit))
     }
 
-    /// The same, but it may leave out any key that was not among the last written. It looks at no
-    /// more than one `share`th of the index on disk, and at what is not there yet.
-    pub fn scan_newest(&self, share: u64, start: Key, limit: usize) -> Pending<Page> {
-        self.request(|store| store.scan_newest(share, start, limit))
+    /// The same to the end of the index, for work that no client waits for. With `newest` it may
+    /// leave out any key that was not among the last written: it looks only at what is not on disk
+    /// yet, and at the newest runs, up to about so many entries.
+    pub fn browse(&self, newest: Option<u64>, start: Key, limit: usize) -> Pending<Page> {
+        self.request(|store| store.browse(newest, start, limit))
     }
 
     /// Writes an object that is small enough to be in memory.

@@ -7,7 +7,7 @@ use cairn_map::{DiskId, Epoch, Landmark, NodeId, PartitionId};
 use cairn_store::{Key, Stat};
 use serde::{Deserialize, Serialize};
 
-use super::sync::{Digest, Slices};
+use super::sync::{Digest, Listing, Root, Selection, Stretch};
 use super::{Host, NodeReport, OperationError};
 use crate::message::{Refusal, Reply, Request};
 
@@ -20,23 +20,11 @@ pub(crate) enum Question {
     Probe,
     /// Vow to keep to this map, finish what was accepted before, and say where the disk differs
     /// from these digests of whole partitions. Gives [`Answer::Differing`].
-    Compare {
-        disk: DiskId,
-        under: Landmark,
-        partition_count: u32,
-        roots: Vec<(PartitionId, Digest)>,
-    },
-    /// The entries in these slices that were written lately. Gives [`Answer::Entries`].
-    ListRecent { disk: DiskId, partition_count: u32, slices: Vec<(PartitionId, Slices)> },
-    /// The entries in these slices, from a key on: all of them, or those in the newest `share`th of
-    /// the index. Gives [`Answer::Entries`].
-    List {
-        disk: DiskId,
-        partition_count: u32,
-        slices: Vec<(PartitionId, Slices)>,
-        share: Option<u64>,
-        from: Key,
-    },
+    Compare { disk: DiskId, under: Landmark, partition_count: u32, roots: Vec<Root> },
+    /// The next entries of a listing that lie in these slices. Gives [`Answer::Entries`].
+    List { disk: DiskId, partition_count: u32, slices: Selection, listing: Listing },
+    /// What the disk has under each of these keys. Gives [`Answer::Stats`].
+    LookUp { disk: DiskId, keys: Vec<Key> },
     /// Gives [`Answer::Report`].
     Report,
     /// Scrub every disk now. Gives [`Answer::Done`].
@@ -53,8 +41,8 @@ pub(crate) enum Answer {
     Serving(Vec<DiskId>),
     /// The digest of each slice, for the partitions that differ.
     Differing(Vec<(PartitionId, Vec<Digest>)>),
-    /// In key order; and where to go on from, if short of the end.
-    Entries(Vec<(Key, Stat)>, Option<Key>),
+    Entries(Stretch),
+    Stats(Vec<Option<Stat>>),
     Report(NodeReport),
     /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.
     Standing {
@@ -72,7 +60,7 @@ impl Question {
             // In a large cluster two disks share a partition or two. To compare those on the
             // connection that the probe made saves a second one to nearly every node.
             Self::Compare { roots, .. } => roots.len() > FEW_ROOTS,
-            _ => matches!(self, Self::ListRecent { .. } | Self::List { .. }),
+            _ => matches!(self, Self::List { .. } | Self::LookUp { .. }),
         }
     }
 }
@@ -86,14 +74,12 @@ impl Host {
                 self.node.vow(under).await?;
                 self.compare(&*serving(disk)?, partition_count, roots).await.map(Answer::Differing)
             }
-            Question::ListRecent { disk, partition_count, slices } => {
-                let entries = self.list_recent(&*serving(disk)?, partition_count, slices).await?;
-                Ok(Answer::Entries(entries, None))
+            Question::List { disk, partition_count, slices, listing } => {
+                let disk = serving(disk)?;
+                self.list(&disk, partition_count, &slices, listing).await.map(Answer::Entries)
             }
-            Question::List { disk, partition_count, slices, share, from } => {
-                let (entries, next) =
-                    self.list(&*serving(disk)?, partition_count, slices, share, from).await?;
-                Ok(Answer::Entries(entries, next))
+            Question::LookUp { disk, keys } => {
+                self.look_up(&*serving(disk)?, keys).await.map(Answer::Stats)
             }
             Question::Report => Ok(Answer::Report(self.report())),
             Question::Scrub => {

@@ -36,8 +36,8 @@ pub struct Upkeep {
     pub scrub_every: Duration,
     /// How fast a disk is scrubbed.
     pub scrub_bytes_per_second: u64,
-    /// A round lists the newest part of a source's index first, if that has so many entries.
-    pub short_pass_entries: u64,
+    /// How many of a disk's last writes a round lists at first. It goes further back if it must.
+    pub first_listing_writes: u64,
     /// How many deltas the registry gathers between snapshots; more if the map is large.
     pub compact_every: u64,
 }
@@ -57,7 +57,7 @@ impl Default for Upkeep {
             seal_every: Duration::from_secs(600),
             scrub_every: Duration::from_secs(7 * 24 * 3600),
             scrub_bytes_per_second: 8 << 20,
-            short_pass_entries: 32 * 1024,
+            first_listing_writes: 4096,
             compact_every: 512,
         }
     }

@@ -90,7 +90,7 @@ impl Layout {
                 peer_timeout: ms(500),
                 seal_every: ms(2000),
                 scrub_every: NEVER,
-                short_pass_entries: 2,
+                first_listing_writes: 2,
                 compact_every: 20,
                 ..Upkeep::default()
             },

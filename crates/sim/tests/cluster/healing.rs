@@ -4,8 +4,8 @@ use cairn_cluster::Operation;
 use cairn_disk::Faults;
 use cairn_map::registry::State;
 use cairn_map::{DiskId, Presence};
+use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{REGISTRY, trace};
 use cairn_sim::cluster::{Crash, Layout, ms, script, until};
 use cairn_sim::{Campaign, Violation};
 
@@ -13,53 +13,6 @@ use crate::stage::{A, B, C, D, KEY, PARTITION, Played, READER, Stage, WRITER, ho
 
 fn disk_ids(stage: &Stage) -> [DiskId; 3] {
     [A, B, C].map(|node| stage.disk(node).id)
-}
-
-/// C misses five writes, and must copy just those without a pass over a whole index.
-async fn catch_up_after(stage: &Stage, meanwhile: impl AsyncFnOnce()) -> Played {
-    let put = async |number: u32| {
-        let put = stage.client(WRITER).put(&format!("key{number}"), 100).await;
-        put.map(drop).map_err(|error| Violation(error.to_string()))
-    };
-    for number in 0..60 {
-        put(number).await?;
-    }
-    stage.let_reports_pass().await;
-    stage.machine(C).crash(Crash::Power);
-    for node in [A, B] {
-        let replica = stage.machine(node).replicas().remove(0);
-        stage.machine(node).perform(move |_| replica.store.checkpoint()).await;
-    }
-    for number in 58..63 {
-        put(number).await?;
-    }
-    meanwhile().await;
-    let before = ["index-pass", "round-copy"].map(trace::counted);
-    stage.machine(C).start();
-    stage.until_whole().await?;
-    assert_eq!(["index-pass", "round-copy"].map(trace::counted), [before[0], before[1] + 5]);
-    Ok(())
-}
-
-#[test]
-fn catching_up_copies_what_was_missed_and_needs_no_pass_over_an_index() {
-    let counters = holds(async |stage| catch_up_after(&stage, async || ()).await);
-    assert_eq!(counters.get("short-index-pass"), 0);
-}
-
-#[test]
-fn catching_up_from_sources_that_have_restarted_lists_only_the_newest_part_of_their_indexes() {
-    let counters = holds(async |stage| {
-        let restart = async || {
-            for node in [A, B] {
-                stage.machine(node).stop().await;
-                stage.machine(node).start();
-                until("it is open", || !stage.machine(node).replicas().is_empty()).await.unwrap();
-            }
-        };
-        catch_up_after(&stage, restart).await
-    });
-    assert!(counters.get("short-index-pass") > 0);
 }
 
 #[test]

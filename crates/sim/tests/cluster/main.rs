@@ -1,6 +1,7 @@
 //! The cluster under simulation: staged situations, and seeds.
 
 mod availability;
+mod catching_up;
 mod commands;
 mod counterexamples;
 mod growth;

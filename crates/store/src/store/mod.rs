@@ -36,7 +36,7 @@ pub use self::holds::HoldId;
 use self::holds::Holds;
 use self::merge::Merges;
 pub use self::operation::{Answer, Outcome};
-use self::operation::{Operation, Queues};
+use self::operation::{Kind, Operation, Queues};
 use self::read::ObjectRead;
 use self::reclaim::Reclaim;
 use self::replaced::Replacements;
@@ -283,6 +283,7 @@ impl Store {
 
     fn load_leaves(&mut self, load: Load, loader: Loader) {
         let priority = match loader {
+            Loader::Operation(Operation { kind: Kind::Browse, .. }) => Priority::Background,
             Loader::Operation(_) => Priority::Foreground,
             Loader::Walk(_) => self.housekeeping_priority(),
         };

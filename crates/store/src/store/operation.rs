@@ -62,6 +62,8 @@ impl From<Error> for Halt {
 #[derive(Clone, Copy)]
 pub enum Kind {
     Read,
+    /// A read that no client waits for.
+    Browse,
     /// A flush waits for it.
     Write,
     /// A write that ends this upload, one way or the other.
@@ -75,7 +77,7 @@ type Step = dyn FnMut(&mut Store, Result<&Pocket, Error>) -> Result<(), Halt> + 
 pub struct Operation {
     step: Box<Step>,
     pub pocket: Pocket,
-    kind: Kind,
+    pub kind: Kind,
     ticket: u64,
 }
 
@@ -108,13 +110,14 @@ impl Store {
         attempt: impl FnMut(&mut Self, &Pocket) -> Attempt<T> + Send + 'static,
     ) -> Outcome<T> {
         let refusal = self.refusal();
-        let still_reads = matches!((kind, self.phase), (Kind::Read, Phase::Crippled));
+        let still_reads =
+            matches!((kind, self.phase), (Kind::Read | Kind::Browse, Phase::Crippled));
         if let Some(error) = refusal.filter(|_| !still_reads) {
             self.finish(kind, None);
             return Outcome::Now(Err(error));
         }
         let outcome = self.start(kind, attempt);
-        if !matches!((kind, &outcome), (Kind::Read, Outcome::Now(_))) {
+        if !matches!((kind, &outcome), (Kind::Read | Kind::Browse, Outcome::Now(_))) {
             self.advance();
         }
         outcome
@@ -157,7 +160,7 @@ impl Store {
         });
         let ticket = self.queues.next_ticket;
         self.queues.next_ticket += 1;
-        if !matches!(kind, Kind::Read) {
+        if !matches!(kind, Kind::Read | Kind::Browse) {
             self.queues.unaccepted.insert(ticket);
         }
         self.park(Operation { step, pocket: Pocket::default(), kind, ticket }, halt);

@@ -10,7 +10,7 @@ use super::operation::{Halt, Kind, Reply};
 use super::space::Need;
 use super::{HoldId, Outcome, Output, Phase, Reading, Store};
 use crate::chunk::{Chunk, Sectors, Slot};
-use crate::entry::Entry;
+use crate::entry::{Entry, Tally};
 use crate::index::{Found, Layers, Stop};
 use crate::probe::ATTEMPTS;
 use crate::scheduler::Dependency;
@@ -82,22 +82,26 @@ impl Store {
     }
 
     pub fn scan(&mut self, start: Key, end: Option<Key>, limit: usize) -> Outcome<Page> {
-        self.scan_layers(Layers::All, start, end, limit)
+        self.scan_layers(Kind::Read, Layers::All, start, end, limit)
     }
 
-    pub fn scan_newest(&mut self, share: u64, start: Key, limit: usize) -> Outcome<Page> {
-        let bytes = self.index.runs.iter().map(|run| run.bytes).sum::<u64>() / share.max(1);
-        self.scan_layers(Layers::Newest(bytes), start, None, limit)
+    pub fn browse(&mut self, newest: Option<u64>, start: Key, limit: usize) -> Outcome<Page> {
+        let Tally { entries, bytes } = self.index.tally;
+        let entry_bytes = bytes / entries.max(1);
+        let layers =
+            newest.map_or(Layers::All, |it| Layers::Newest(it.saturating_mul(entry_bytes)));
+        self.scan_layers(Kind::Browse, layers, start, None, limit)
     }
 
     fn scan_layers(
         &mut self,
+        kind: Kind,
         layers: Layers<'static>,
         start: Key,
         end: Option<Key>,
         limit: usize,
     ) -> Outcome<Page> {
-        self.request(Kind::Read, move |store, pocket| {
+        self.request(kind, move |store, pocket| {
             let (mut entries, mut from) = (Vec::new(), start.to_vec());
             let (mut visited, mut newest, mut past_end) = (0, Dependency::NONE, false);
             let stop = store.index.walk(layers, &mut from, pocket, |key, value, dependency| {

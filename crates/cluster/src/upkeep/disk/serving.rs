@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc};
 use super::admit::Admitted;
 use super::stamp::Stamp;
 use crate::budget::Budget;
-use crate::upkeep::sync::{Digests, Lane};
+use crate::upkeep::sync::{Digests, Lane, Leisure};
 use crate::upkeep::{DiskReport, Host};
 use crate::{Node, Replica};
 
@@ -20,6 +20,7 @@ pub(in crate::upkeep) struct ServingDisk {
     pub replica: Arc<Replica>,
     pub opened_at: Epoch,
     pub digests: Digests,
+    pub leisure: Leisure,
     pub scrub_now: Notify,
     /// For each lane of rounds, whether its last one ran out of room.
     pub lacks_room: Mutex<[bool; 2]>,
@@ -84,6 +85,7 @@ impl Host {
             replica: self.node.attach(id, store.clone()),
             opened_at,
             digests: Digests::default(),
+            leisure: Leisure::default(),
             scrub_now: Notify::new(),
             lacks_room: Mutex::default(),
             arriving: Budget::new(u64::MAX),

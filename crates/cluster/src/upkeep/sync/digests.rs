@@ -2,18 +2,22 @@
 //!
 //! Each partition is cut into slices by a hash of the key, and a slice's digest is the sum of a
 //! hash of each key and version in it. Two disks need to list only the slices that differ.
+//!
+//! Tombstones below a partition's floor are left out, as each disk drops them in its own time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cairn_map::{Epoch, Map, PartitionId, Partitioner};
 use cairn_store::{Error, Handle, Key, Observer, Stat};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::recent::Recent;
 use crate::key::Parsed;
+use crate::replica::counts;
 
 /// 2 KiB for each partition. A missed write costs the listing of a 256th of its partition.
 const SLICES: usize = 256;
@@ -21,6 +25,37 @@ const SLICES: usize = 256;
 /// Equal digests mean equal keys and versions.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Digest(u64);
+
+impl Digest {
+    pub(super) fn sum(slices: &[Self]) -> Self {
+        Self(slices.iter().fold(0, |sum, digest| sum.wrapping_add(digest.0)))
+    }
+
+    fn add(&mut self, other: Self) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+
+    fn negated(self) -> Self {
+        Self(self.0.wrapping_neg())
+    }
+
+    fn of(key_hash: u64, stat: &Stat) -> Self {
+        let version = stat.version;
+        let fields = [version.epoch, version.counter, version.writer, version.step.into()];
+        Self(xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), key_hash))
+    }
+}
+
+/// The digest of a whole partition, without its tombstones below `floor`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Root {
+    pub partition: PartitionId,
+    pub floor: Epoch,
+    pub digest: Digest,
+}
+
+/// Some slices of each of some partitions.
+pub(crate) type Selection = Vec<(PartitionId, Slices)>;
 
 /// Some of a partition's slices.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +89,55 @@ fn slice_of(key_hash: u64) -> usize {
     key_hash as usize % SLICES
 }
 
+/// By how much a disk's digests exceed a peer's, through keys in which the disk is ahead.
+///
+/// If the two agree once this is taken off, then each of the peer's entries is either the disk's
+/// too, or one that the disk was seen to have outdone. That holds whenever each key was looked at:
+/// one that has changed since can only keep them from agreeing.
+#[derive(Default)]
+pub(super) struct Surplus {
+    partitions: FxHashMap<PartitionId, Box<[Digest; SLICES]>>,
+    /// The hashes of the keys, as a listing may name one twice.
+    noted: FxHashSet<u64>,
+}
+
+impl Surplus {
+    pub fn is_empty(&self) -> bool {
+        self.noted.is_empty()
+    }
+
+    /// Counts `key`, if `ours` is the newer.
+    pub fn note(
+        &mut self,
+        partition: PartitionId,
+        floor: Epoch,
+        key: &[u8],
+        ours: &Stat,
+        theirs: Option<&Stat>,
+    ) {
+        let key_hash = xxh3_64(key);
+        if theirs.is_some_and(|theirs| theirs.version >= ours.version)
+            || !self.noted.insert(key_hash)
+        {
+            return;
+        }
+        let [ours, theirs] = [Some(ours), theirs].map(|stat| {
+            let stat = stat.filter(|stat| counts(stat, floor));
+            stat.map(|stat| Digest::of(key_hash, stat)).unwrap_or_default()
+        });
+        let slices =
+            self.partitions.entry(partition).or_insert_with(|| Box::new([Digest(0); SLICES]));
+        slices[slice_of(key_hash)].add(ours);
+        slices[slice_of(key_hash)].add(theirs.negated());
+    }
+
+    pub fn taken_from(&self, partition: PartitionId, mut slices: Vec<Digest>) -> Vec<Digest> {
+        let surplus = self.partitions.get(&partition).into_iter().flat_map(|it| it.iter());
+        slices.iter_mut().zip(surplus).for_each(|(digest, more)| digest.add(more.negated()));
+        slices
+    }
+}
+
 /// A disk's digests, worked out when they are first wanted and again after each split.
 #[derive(Default)]
 pub(in crate::upkeep) struct Digests(tokio::sync::Mutex<Option<Arc<Table>>>);
@@ -68,6 +152,7 @@ pub(super) struct Table {
 #[derive(Default)]
 struct Tally {
     partitions: FxHashMap<PartitionId, Box<Summary>>,
+    entries: u64,
     /// Whether the store has shown all that it held before, so that what comes now is news.
     walked: bool,
     /// Objects that were damaged before this opening. The store reports only what it finds anew.
@@ -76,9 +161,41 @@ struct Tally {
 }
 
 struct Summary {
-    slices: [Digest; SLICES],
+    objects: [Digest; SLICES],
+    /// By epoch and slice: their digest, and how many they are.
+    tombstones: BTreeMap<(Epoch, usize), (Digest, i64)>,
     entries: u64,
-    tombstones: u64,
+}
+
+impl Summary {
+    fn empty() -> Box<Self> {
+        Box::new(Self { objects: [Digest(0); SLICES], tombstones: BTreeMap::new(), entries: 0 })
+    }
+
+    fn slices(&self, floor: Epoch) -> Vec<Digest> {
+        let mut slices = self.objects.to_vec();
+        for (&(_, slice), &(digest, _)) in self.tombstones.range((floor, 0)..) {
+            slices[slice].add(digest);
+        }
+        slices
+    }
+
+    /// Counts an entry that has `come`, or gone.
+    fn count(&mut self, key_hash: u64, stat: &Stat, come: bool) {
+        let digest = Digest::of(key_hash, stat);
+        let (digest, step) = if come { (digest, 1) } else { (digest.negated(), -1) };
+        self.entries = self.entries.wrapping_add_signed(step);
+        if stat.object.is_some() {
+            return self.objects[slice_of(key_hash)].add(digest);
+        }
+        let place = (Epoch(stat.version.epoch), slice_of(key_hash));
+        let (sum, count) = self.tombstones.entry(place).or_default();
+        sum.add(digest);
+        *count += step;
+        if *count == 0 {
+            self.tombstones.remove(&place);
+        }
+    }
 }
 
 impl Digests {
@@ -126,24 +243,20 @@ impl Table {
         self.partitioner.partition_of(parsed.bucket, parsed.group())
     }
 
-    pub fn slices(&self, partition: PartitionId) -> Vec<Digest> {
+    /// Without the tombstones below `floor`.
+    pub fn slices(&self, partition: PartitionId, floor: Epoch) -> Vec<Digest> {
         let partitions = &self.tally.lock().partitions;
-        partitions.get(&partition).map_or([Digest(0); SLICES], |summary| summary.slices).to_vec()
+        partitions.get(&partition).map_or_else(|| vec![Digest(0); SLICES], |it| it.slices(floor))
     }
 
-    pub fn root(&self, partition: PartitionId) -> Digest {
-        let partitions = &self.tally.lock().partitions;
-        let slices = partitions.get(&partition).into_iter().flat_map(|summary| &summary.slices);
-        Digest(slices.fold(0, |sum, digest| sum.wrapping_add(digest.0)))
-    }
-
-    pub fn recent(&self) -> Recent {
-        self.tally.lock().recent.clone()
+    /// Writes wait while `look` runs.
+    pub fn recent<T>(&self, look: impl FnOnce(&Recent) -> T) -> T {
+        look(&self.tally.lock().recent)
     }
 
     /// A test for whether a key lies in one of `slices`.
-    pub fn filter(&self, slices: Vec<(PartitionId, Slices)>) -> impl Fn(&[u8]) -> bool {
-        let slices: FxHashMap<_, _> = slices.into_iter().collect();
+    pub fn filter(&self, slices: &Selection) -> impl Fn(&[u8]) -> bool {
+        let slices: FxHashMap<_, _> = slices.iter().copied().collect();
         move |key| {
             let slices = self.partition_of(key).and_then(|partition| slices.get(&partition));
             slices.is_some_and(|slices| slices.cover(key))
@@ -154,8 +267,12 @@ impl Table {
         self.tally.lock().partitions.get(&partition).map_or(0, |summary| summary.entries)
     }
 
+    pub fn all_entries(&self) -> u64 {
+        self.tally.lock().entries
+    }
+
     pub fn has_tombstones(&self, partition: PartitionId) -> bool {
-        self.tally.lock().partitions.get(&partition).is_some_and(|summary| summary.tombstones > 0)
+        self.tally.lock().partitions.get(&partition).is_some_and(|it| !it.tombstones.is_empty())
     }
 }
 
@@ -165,34 +282,69 @@ impl Observer for Watcher {
     fn changed(&mut self, key: &[u8], old: Option<&Stat>, new: Option<&Stat>) {
         let Some(partition) = self.0.partition_of(key) else { return };
         let key_hash = xxh3_64(key);
-        let Tally { partitions, walked, damaged, recent } = &mut *self.0.tally.lock();
+        let Tally { partitions, entries, walked, damaged, recent } = &mut *self.0.tally.lock();
         match new {
-            Some(_) if *walked => recent.note(key),
+            Some(_) if *walked => recent.note(key, *entries),
             Some(new) if new.is_damaged() => damaged.push(Key::copy_from_slice(key)),
             _ => {}
         }
-        let summary = partitions.entry(partition).or_insert_with(|| {
-            Box::new(Summary { slices: [Digest(0); SLICES], entries: 0, tombstones: 0 })
-        });
-        let digest = &mut summary.slices[slice_of(key_hash)].0;
-        if let Some(new) = new {
-            *digest = digest.wrapping_add(entry_hash(key_hash, new));
-            summary.entries += 1;
-            summary.tombstones += u64::from(new.object.is_none());
-        }
-        if let Some(old) = old {
-            *digest = digest.wrapping_sub(entry_hash(key_hash, old));
-            summary.entries -= 1;
-            summary.tombstones -= u64::from(old.object.is_none());
-        }
+        let summary = partitions.entry(partition).or_insert_with(Summary::empty);
+        new.inspect(|new| summary.count(key_hash, new, true));
+        old.inspect(|old| summary.count(key_hash, old, false));
+        *entries = *entries + u64::from(new.is_some()) - u64::from(old.is_some());
         if summary.entries == 0 {
             partitions.remove(&partition);
         }
     }
 }
 
-fn entry_hash(key_hash: u64, stat: &Stat) -> u64 {
-    let version = stat.version;
-    let fields = [version.epoch, version.counter, version.writer, version.step.into()];
-    xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), key_hash)
+#[cfg(test)]
+mod tests {
+    use cairn_store::{Attributes, ObjectStat, Version};
+
+    use super::*;
+
+    const FLOOR: Epoch = Epoch(2);
+
+    /// All that one key can be, oldest first: absent, and then an object or a tombstone of each
+    /// epoch from below the floor to above it.
+    fn states() -> Vec<Option<Stat>> {
+        let attributes = Attributes::default();
+        let object = ObjectStat { size_bytes: 1, attributes, damaged: false, position: 0 };
+        let stat = |nth: u64| Stat {
+            version: Version { epoch: 1 + nth / 2, counter: nth, ..Version::default() },
+            object: nth.is_multiple_of(2).then_some(object),
+        };
+        std::iter::once(None).chain((0..6).map(|nth| Some(stat(nth)))).collect()
+    }
+
+    /// Of a disk that has been through every state, and ended in `stat`.
+    fn slices(stat: Option<Stat>) -> Vec<Digest> {
+        let (mut summary, key_hash) = (Summary::empty(), xxh3_64(b"key"));
+        for come in [true, false] {
+            states().iter().flatten().for_each(|stat| summary.count(key_hash, stat, come));
+        }
+        stat.inspect(|stat| summary.count(key_hash, stat, true));
+        summary.slices(FLOOR)
+    }
+
+    #[test]
+    fn only_a_tombstone_below_the_floor_looks_like_absence() {
+        let like_absence = states().into_iter().map(|stat| slices(stat) == slices(None));
+        assert!(like_absence.eq([true, false, true, false, false, false, false]));
+    }
+
+    #[test]
+    fn a_surplus_explains_where_a_disk_is_ahead_and_never_where_it_is_behind() {
+        for (our_nth, ours) in states().into_iter().enumerate().skip(1) {
+            for (their_nth, theirs) in states().into_iter().enumerate() {
+                let (mut surplus, id) = (Surplus::default(), PartitionId(0));
+                for _listed_twice in 0..2 {
+                    surplus.note(id, FLOOR, b"key", &ours.unwrap(), theirs.as_ref());
+                }
+                let agree = surplus.taken_from(id, slices(ours)) == slices(theirs);
+                assert_eq!(agree, our_nth >= their_nth, "{ours:?} against {theirs:?}");
+            }
+        }
+    }
 }

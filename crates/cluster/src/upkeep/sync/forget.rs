@@ -7,7 +7,7 @@ use cairn_map::{Change, Epoch, Map, PartitionId};
 use cairn_store::{Key, Stat};
 use futures::future::try_join_all;
 
-use super::source::{PAGE_ENTRIES, yield_now};
+use super::listing::PAGE_ENTRIES;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -51,7 +51,8 @@ impl Host {
                 self.node.secure(map.shape()).await.ok()?;
             }
             self.node.archive_through(map.epoch()).await.ok()?;
-            let page = disk.replica.store.scan(start, None, PAGE_ENTRIES).await.ok()?;
+            let page = async { disk.replica.store.browse(None, start, PAGE_ENTRIES).await };
+            let page = self.at_leisure(disk, page).await.ok()?;
             // An earlier word that they were forgotten may have reached the map only now, and the
             // disk have joined again. Whatever it took in since shows under a map that says so.
             let latest = self.node.map();
@@ -71,7 +72,6 @@ impl Host {
             };
             try_join_all(page.entries.into_iter().filter(needless).map(forget)).await.ok()?;
             from = page.next;
-            yield_now().await;
         }
 
         if !entry.leftover.is_empty() {

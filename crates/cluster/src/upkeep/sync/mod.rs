@@ -5,7 +5,7 @@
 //!
 //! 1. [`round`] reads from the map what is wanting, and from the peers who is there.
 //! 2. [`source`]: each peer reaches that map's epoch and finishes what it had accepted.
-//! 3. [`pull`] compares [`digests`], and copies whatever is newer.
+//! 3. [`search`] compares [`digests`] and finds whatever is newer, and [`pull`] copies it.
 //! 4. [`round`] flushes, and tells the map, which decides what that was worth.
 //!
 //! Nothing of a round's progress is stored. One that is cut short starts again, and the digests
@@ -13,13 +13,17 @@
 
 mod digests;
 mod forget;
+mod listing;
 mod pull;
 mod recent;
 mod round;
 mod seal;
+mod search;
 mod source;
 mod strays;
 
 pub(super) use digests::Digests;
-pub(crate) use digests::{Digest, Slices};
+pub(crate) use digests::{Digest, Root, Selection};
+pub(super) use listing::Leisure;
+pub(crate) use listing::{Listing, Stretch};
 pub(super) use round::Lane;

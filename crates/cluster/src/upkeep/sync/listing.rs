@@ -1,0 +1,164 @@
+//! Listing what a disk holds in some slices, a stretch at a time, and without its clients noticing.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cairn_store::{Key, Stat};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::digests::{Selection, Table};
+use crate::Instant;
+use crate::message::Refusal;
+use crate::upkeep::Host;
+use crate::upkeep::disk::ServingDisk;
+
+/// How many entries the store is asked for at a time. It is locked meanwhile.
+pub(super) const PAGE_ENTRIES: usize = 512;
+/// A stretch is no more pages than this, nor more than about so many bytes of keys.
+const STRETCH_PAGES: usize = 1024;
+const STRETCH_KEY_BYTES: usize = 256 * 1024;
+
+/// All of a disk's pages together take no more than one part in so many of the time, or its
+/// clients would queue for the store however many processors were idle.
+const TIME_SHARE: u32 = 2;
+/// A page that takes longer was waiting for the disk, which costs nobody anything.
+const LONGEST_PAGE: Duration = Duration::from_millis(2);
+/// A shorter rest is carried over to the next page, rather than cost a timer.
+const SHORTEST_REST: Duration = Duration::from_millis(4);
+
+/// What is left of a listing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Listing {
+    /// The keys of about so many of the last writes.
+    Latest(u64),
+    /// Those of these writes; and then the `Newest` of so many, if the disk remembers too few.
+    Remembered(Range<u64>, Option<u64>),
+    /// The newest runs of the index, with about so many entries at most, from a key on.
+    Newest(u64, Key),
+    /// The whole index, from a key on. Only this leaves nothing out.
+    All(Key),
+}
+
+/// Some entries, and the rest of their listing.
+pub(crate) type Stretch = (Vec<(Key, Stat)>, Option<Listing>);
+
+/// Until when the time that a disk allows for pages is spent.
+#[derive(Default)]
+pub(in crate::upkeep) struct Leisure(Mutex<Instant>);
+
+impl Host {
+    /// The next stretch of `listing`, which serves all the partitions in `slices` at once.
+    pub(in crate::upkeep) async fn list(
+        &self,
+        disk: &ServingDisk,
+        partition_count: u32,
+        slices: &Selection,
+        listing: Listing,
+    ) -> Result<Stretch, Refusal> {
+        let table = self.table_of(disk, partition_count).await?;
+        let wanted = table.filter(slices);
+        let (mut entries, mut key_bytes, mut next) = (Vec::new(), 0, Some(listing));
+        let end = self.node.now() + self.upkeep.peer_timeout;
+        for _ in 0..STRETCH_PAGES {
+            let Some(listing) = next else { break };
+            let page;
+            (page, next) = self.at_leisure(disk, page_of(disk, &table, &wanted, listing)).await?;
+            key_bytes += page.iter().map(|(key, _)| key.len()).sum::<usize>();
+            entries.extend(page);
+            if key_bytes >= STRETCH_KEY_BYTES || self.node.now() >= end {
+                break;
+            }
+        }
+        Ok((entries, next))
+    }
+
+    /// What the disk has under each of a page of `keys`.
+    pub(in crate::upkeep) async fn look_up(
+        &self,
+        disk: &ServingDisk,
+        keys: Vec<Key>,
+    ) -> Result<Vec<Option<Stat>>, Refusal> {
+        self.at_leisure(disk, stats_of(disk, &keys)).await
+    }
+
+    /// Does one page's worth of work on the disk's index, and then rests in proportion.
+    pub(super) async fn at_leisure<T>(
+        &self,
+        disk: &ServingDisk,
+        page: impl Future<Output = T>,
+    ) -> T {
+        let began = self.node.now();
+        let outcome = page.await;
+        let now = self.node.now();
+        let rest = {
+            let mut spent_until = disk.leisure.0.lock();
+            *spent_until = began.max(*spent_until) + (now - began).min(LONGEST_PAGE) * TIME_SHARE;
+            *spent_until - now
+        };
+        if rest >= SHORTEST_REST {
+            self.sleep(rest).await;
+        } else {
+            yield_now().await;
+        }
+        outcome
+    }
+}
+
+async fn page_of(
+    disk: &ServingDisk,
+    table: &Table,
+    wanted: &impl Fn(&[u8]) -> bool,
+    listing: Listing,
+) -> Result<Stretch, Refusal> {
+    let (newest, from) = match listing {
+        Listing::Latest(count) => {
+            let numbers = table.recent(|recent| recent.last(count));
+            let too_few = numbers.end - numbers.start < count;
+            return Ok((Vec::new(), Some(Listing::Remembered(numbers, too_few.then_some(count)))));
+        }
+        Listing::Remembered(numbers, then) if numbers.is_empty() => {
+            return Ok((Vec::new(), then.map(|count| Listing::Newest(count, Key::new()))));
+        }
+        Listing::Remembered(mut numbers, then) => {
+            let page = table.recent(|recent| recent.page_of(numbers.start));
+            let keys = page.take(&mut numbers, wanted);
+            let stats = stats_of(disk, &keys).await?;
+            let entries = keys.into_iter().zip(stats).filter_map(|(key, stat)| Some((key, stat?)));
+            return Ok((entries.collect(), Some(Listing::Remembered(numbers, then))));
+        }
+        Listing::Newest(count, from) => (Some(count), from),
+        Listing::All(from) => (None, from),
+    };
+    let path = if newest.is_some() { "short-index-pass" } else { "index-pass" };
+    tracing::trace!(path, "listing {} from {from:?}", disk.id());
+    let mut page = disk.replica.store.browse(newest, from, PAGE_ENTRIES).await?;
+    page.entries.retain(|(key, _)| wanted(key));
+    let rest = |from| match newest {
+        Some(count) => Listing::Newest(count, from),
+        None => Listing::All(from),
+    };
+    Ok((page.entries, page.next.map(rest)))
+}
+
+async fn stats_of(disk: &ServingDisk, keys: &[Key]) -> Result<Vec<Option<Stat>>, Refusal> {
+    let mut stats = Vec::with_capacity(keys.len());
+    for key in keys {
+        tracing::trace!(path = "round-lookup");
+        stats.push(disk.replica.store.stat(key.clone()).await?);
+    }
+    Ok(stats)
+}
+
+/// Lets other tasks run. A page of an index that is all in memory never has to wait.
+async fn yield_now() {
+    let mut yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut yielded, true) {
+            return std::task::Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        std::task::Poll::Pending
+    })
+    .await;
+}

@@ -1,0 +1,198 @@
+//! Finding what one peer has that is newer, at a cost that follows the difference between the two.
+//!
+//! Whatever either disk has and the other lacks was written lately. So both list their latest
+//! writes, four times as many each time, until the digests agree. What the peer has more is copied.
+//! What this disk has more is its [`Surplus`], which it leaves out of the comparison. Only if that
+//! is not enough is the peer's whole index listed.
+
+use std::collections::BTreeMap;
+
+use cairn_map::{Epoch, PartitionId};
+use cairn_store::{Key, Stat};
+use parking_lot::Mutex;
+
+use super::digests::{Digest, Root, Selection, Slices, Surplus};
+use super::listing::{Listing, PAGE_ENTRIES};
+use super::pull::{Pull, Shortfalls};
+use crate::upkeep::{Answer, Question};
+
+/// Writes in flight make digests differ for a moment. A slice that agrees once is done.
+const COMPARISONS: usize = 4;
+/// Each listing goes so many times further back than the one before, and none further than one
+/// part in so many of the index.
+const GROWTH: u64 = 4;
+/// A listing of which one entry in so many was lacking has hardly reached the start of an absence.
+const DENSE: usize = 8;
+/// So many keys are gathered, and then read in the order in which they lie on the source.
+const SORTED_KEYS: usize = 64 * 1024;
+
+/// What a listing has turned up.
+#[derive(Default)]
+struct Haul {
+    listed: usize,
+    lacking: usize,
+    /// Those of the lacking that have not been copied yet.
+    newer: Vec<(Key, Stat)>,
+    shortfalls: Mutex<Shortfalls>,
+}
+
+impl Pull<'_> {
+    /// `None` if the source could not be compared.
+    pub async fn run(&self, partitions: &[PartitionId]) -> Option<Shortfalls> {
+        let mut left = partitions.iter().map(|&id| (id, Slices::ALL)).collect();
+        self.narrow(&mut left, &Surplus::default(), COMPARISONS).await?;
+
+        let first_depth = self.host.upkeep.first_listing_writes.max(1);
+        let (mut depth, mut at_first) = (first_depth, count(&left));
+        while self.may_list(&left, depth) {
+            self.take_latest(&mut left, depth).await?;
+            depth *= GROWTH;
+            // What is left then has probably been missed meanwhile, or was in flight.
+            if count(&left) <= at_first / 2 {
+                (depth, at_first) = (first_depth, count(&left));
+            }
+        }
+        self.take_all(left).await
+    }
+
+    /// Whether the last `depth` writes are worth a try. What is being rebuilt is mostly old.
+    fn may_list(&self, left: &Selection, depth: u64) -> bool {
+        let (me, mut ids) = (self.disk.id(), left.iter().map(|&(id, _)| id));
+        if depth <= self.host.upkeep.first_listing_writes {
+            return ids.any(|id| self.table.entries(id) > 0);
+        }
+        let is_member = |id| {
+            let partition = self.map.partition(id);
+            partition.is_some_and(|it| it.seat_of(me).is_some_and(|seat| !it.newcomers[seat]))
+        };
+        depth <= self.table.all_entries() / GROWTH && ids.any(is_member)
+    }
+
+    /// Deals with the last `depth` writes of both disks.
+    async fn take_latest(&self, left: &mut Selection, depth: u64) -> Option<()> {
+        let (mut haul, mut next) = (Haul::default(), Some(Listing::Latest(depth)));
+        // A copy that fails here leaves its slice different, and is tried again.
+        while let Some(listing) = next {
+            next = self.take_stretch(left, listing, &mut haul).await?;
+        }
+        self.narrow(left, &Surplus::default(), COMPARISONS).await?;
+        let dense = haul.lacking >= PAGE_ENTRIES && haul.lacking * DENSE > haul.listed;
+        if !left.is_empty() && !dense {
+            let surplus = self.surplus(left, depth).await?;
+            if !surplus.is_empty() {
+                self.narrow(left, &surplus, COMPARISONS).await?;
+            }
+        }
+        Some(())
+    }
+
+    /// One pass over the source's index, which ends early if the digests come to agree.
+    async fn take_all(&self, mut left: Selection) -> Option<Shortfalls> {
+        let (mut haul, mut next) = (Haul::default(), Some(Listing::All(Key::new())));
+        while let Some(listing) = next.filter(|_| !left.is_empty()) {
+            let lacking = haul.lacking;
+            next = self.take_stretch(&left, listing, &mut haul).await?;
+            if next.is_some() && haul.lacking == lacking {
+                self.copy_all(std::mem::take(&mut haul.newer), &haul.shortfalls).await;
+                self.narrow(&mut left, &Surplus::default(), 1).await?;
+            }
+        }
+        Some(haul.shortfalls.into_inner())
+    }
+
+    /// Adds the next stretch of the source's `listing` to `haul`, and gives the rest of it. By the
+    /// end all that is lacking has been copied.
+    async fn take_stretch(
+        &self,
+        slices: &Selection,
+        listing: Listing,
+        haul: &mut Haul,
+    ) -> Option<Option<Listing>> {
+        let (disk, partition_count, slices) = (self.source, self.table.count(), slices.clone());
+        let list = Question::List { disk, partition_count, slices, listing };
+        let Answer::Entries((entries, next)) = self.ask(list).await? else { return None };
+        haul.listed += entries.len();
+        for page in entries.chunks(PAGE_ENTRIES) {
+            let sift = async {
+                for (key, theirs) in page {
+                    tracing::trace!(path = "round-lookup");
+                    if self.lacks(key, theirs).await? {
+                        haul.lacking += 1;
+                        haul.newer.push((key.clone(), *theirs));
+                    }
+                }
+                Some(())
+            };
+            self.host.at_leisure(self.disk, sift).await?;
+        }
+        if next.is_none() || haul.newer.len() >= SORTED_KEYS {
+            self.copy_all(std::mem::take(&mut haul.newer), &haul.shortfalls).await;
+        }
+        Some(next)
+    }
+
+    /// Where this disk's last `depth` writes have put it ahead of the source.
+    async fn surplus(&self, slices: &Selection, depth: u64) -> Option<Surplus> {
+        let (mut surplus, mut next) = (Surplus::default(), Some(Listing::Latest(depth)));
+        while let Some(listing) = next {
+            let entries;
+            (entries, next) =
+                self.host.list(self.disk, self.table.count(), slices, listing).await.ok()?;
+            for page in entries.chunks(PAGE_ENTRIES) {
+                let keys = page.iter().map(|(key, _)| key.clone()).collect();
+                let look_up = Question::LookUp { disk: self.source, keys };
+                let Answer::Stats(stats) = self.ask(look_up).await? else { return None };
+                for ((key, ours), theirs) in page.iter().zip(stats) {
+                    let partition = self.table.partition_of(key)?;
+                    surplus.note(partition, self.floor(partition), key, ours, theirs.as_ref());
+                }
+            }
+        }
+        Some(surplus)
+    }
+
+    /// Drops those of the slices `left` whose digests agree with the source's, with or without
+    /// `surplus`, at any of so many `tries`.
+    async fn narrow(&self, left: &mut Selection, surplus: &Surplus, tries: usize) -> Option<()> {
+        let ours = |id| self.table.slices(id, self.floor(id));
+        let root = |&(partition, _): &(PartitionId, Slices)| Root {
+            partition,
+            floor: self.floor(partition),
+            digest: Digest::sum(&ours(partition)),
+        };
+        for _ in 0..tries {
+            if left.is_empty() {
+                break;
+            }
+            let compare = Question::Compare {
+                disk: self.source,
+                under: self.map.landmark(self.map.epoch()),
+                partition_count: self.table.count(),
+                roots: left.iter().map(root).collect(),
+            };
+            let Answer::Differing(differing) = self.ask(compare).await? else { return None };
+            let differing: BTreeMap<_, _> = differing.into_iter().collect();
+            left.retain_mut(|(id, slices)| {
+                differing.get(id).is_some_and(|theirs| {
+                    let ours = ours(*id);
+                    slices.narrow(&ours, theirs);
+                    slices.narrow(&surplus.taken_from(*id, ours), theirs);
+                    !slices.is_empty()
+                })
+            });
+        }
+        Some(())
+    }
+
+    fn floor(&self, id: PartitionId) -> Epoch {
+        self.map.partition(id).map(|partition| partition.floor).unwrap_or_default()
+    }
+
+    async fn ask(&self, question: Question) -> Option<Answer> {
+        self.host.ask(self.map.seated(self.source).node, question).await
+    }
+}
+
+fn count(selection: &Selection) -> usize {
+    selection.iter().map(|(_, slices)| slices.count()).sum()
+}

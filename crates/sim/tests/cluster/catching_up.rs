@@ -1,0 +1,121 @@
+//! A round's work follows what the two disks differ by, and not what they hold.
+
+use std::ops::Range;
+
+use cairn_map::NodeId;
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::{Crash, until};
+
+use crate::stage::{A, B, C, PARTITION, Played, Stage, WRITER, holds};
+
+const HELD: u32 = 600;
+/// A listing may go four times too far back, after shorter ones, and each of its keys is looked up
+/// on both sides. That is done with each of two sources, and in both directions.
+const LOOKUPS_PER_DIFFERENCE: u64 = 48;
+
+async fn put(stage: &Stage, numbers: Range<u32>) -> Played {
+    for number in numbers {
+        let put = stage.client(WRITER).put(&format!("key{number}"), 20).await;
+        put.map_err(|error| Violation(error.to_string()))?;
+    }
+    Ok(())
+}
+
+/// Gives every disk the same keys, all in one run.
+async fn fill(stage: &Stage) -> Played {
+    put(stage, 0..HELD).await?;
+    stage.until_whole().await?;
+    for node in [A, B, C] {
+        let store = stage.machine(node).replicas().remove(0).store.clone();
+        let checkpoint = async || {
+            let store = store.clone();
+            stage.machine(node).perform(move |_| store.checkpoint()).await
+        };
+        checkpoint().await;
+        store.compact();
+        until("it is one run", || store.stats().index_runs == 1).await?;
+        checkpoint().await;
+    }
+    stage.let_reports_pass().await;
+    Ok(())
+}
+
+/// Overwrites and new keys that `node` does not hear of.
+async fn put_without(stage: &Stage, node: NodeId, count: u32) -> Played {
+    let _cut = stage.cut(WRITER, [node]);
+    put(stage, HELD - count / 2..HELD - count / 2 + count).await
+}
+
+/// Has C open and become synced. Gives how many pages of whole passes and of short ones that took,
+/// and how many copies and lookups.
+async fn sync_c(stage: &Stage) -> Result<[u64; 4], Violation> {
+    let count =
+        || ["index-pass", "short-index-pass", "round-copy", "round-lookup"].map(trace::counted);
+    let (before, opened_at) = (count(), stage.disk(C).opened_at);
+    stage.machine(C).start();
+    let synced = || stage.disk(C).opened_at > opened_at && stage.disk(C).is_unmarked(PARTITION);
+    until("it is synced", synced).await?;
+    Ok(std::array::from_fn(|nth| count()[nth] - before[nth]))
+}
+
+#[test]
+fn a_disk_that_was_away_copies_what_it_missed_and_looks_at_little_else() {
+    for missed in [5, 30] {
+        holds(async move |stage| {
+            fill(&stage).await?;
+            stage.machine(C).crash(Crash::Power);
+            put_without(&stage, C, missed).await?;
+            let [pages, _, copies, lookups] = sync_c(&stage).await?;
+            assert_eq!([pages, copies], [0, missed.into()]);
+            assert!(lookups <= LOOKUPS_PER_DIFFERENCE * u64::from(missed), "{lookups} lookups");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn sources_that_have_restarted_since_list_only_the_newest_part_of_their_indexes() {
+    holds(async |stage| {
+        fill(&stage).await?;
+        stage.machine(C).crash(Crash::Power);
+        put_without(&stage, C, 5).await?;
+        for node in [A, B] {
+            stage.machine(node).stop().await;
+            stage.machine(node).start();
+            until("it is open", || !stage.machine(node).replicas().is_empty()).await?;
+        }
+        let [pages, short_pages, copies, lookups] = sync_c(&stage).await?;
+        assert_eq!([pages, copies], [0, 5]);
+        assert!(short_pages > 0 && lookups <= LOOKUPS_PER_DIFFERENCE * 5, "{lookups} lookups");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_source_that_lacks_writes_costs_no_pass_over_its_index() {
+    holds(async |stage| {
+        fill(&stage).await?;
+        let _stays_behind = stage.hold_rounds(B);
+        put_without(&stage, B, 5).await?;
+        stage.let_reports_pass().await;
+        stage.machine(C).crash(Crash::Power);
+        let [pages, _, copies, lookups] = sync_c(&stage).await?;
+        assert!(stage.disk(B).behind.contains(PARTITION));
+        assert_eq!([pages, copies], [0, 0]);
+        assert!(lookups <= LOOKUPS_PER_DIFFERENCE * 5, "{lookups} lookups");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_that_missed_more_than_it_holds_gets_it_all_from_a_whole_pass() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        stage.machine(C).crash(Crash::Power);
+        put(&stage, 0..60).await?;
+        let [pages, _, copies, _] = sync_c(&stage).await?;
+        assert!(pages > 0 && copies == 60, "{pages} pages, {copies} copies");
+        Ok(())
+    });
+}
