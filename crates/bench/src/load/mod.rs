@@ -75,7 +75,7 @@ pub struct BenchArgs {
     keep: bool,
     /// Do not put the objects, or the first N: a run with the same --seed left them, and deleted none
     #[arg(long, value_name = "N", requires = "seed", conflicts_with = "history")]
-    filled: Option<Option<u64>>,
+    filled: Option<Option<u32>>,
     /// The number of disks in the store, if no cluster.json says so
     #[arg(long)]
     disks: Option<NonZeroUsize>,
@@ -130,7 +130,7 @@ fn run(args: &BenchArgs) -> Result<Report> {
     let driver = prepare(args)?;
     let run = &driver.run;
     let objects = args.workload.objects;
-    let filled = args.filled.map_or(0, |first| first.unwrap_or(objects));
+    let filled = args.filled.map_or(0, |first| first.map_or(objects, u64::from));
     if filled < objects {
         driver.fill(filled as usize, &progress_bar("filling", objects - filled))?;
     }
