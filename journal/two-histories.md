@@ -55,3 +55,19 @@ in that case only, until the disk returns or an operator declares it lost.
 The independent check brought a revoked key back. The command had answered as soon as the registry had the change, the nodes were killed
 before their copies of the map had caught up, and the rebuilt registry lacked it. A vow says that something was missed, but not what. Changes
 to keys, rights and buckets are now answered only once they are ratified and the answering node has saved them.
+
+## Nodes that join
+
+The simulator used a node's id as its address, and so never restored the registry once a node had been added. It now routes each call by the
+address in the caller's own map, as the real transport does. Four of the first 763 forked runs then failed to heal.
+
+**One id for two nodes.** A node joined and got id 5, the registry went back, and another joined and got id 5 too. After the rebuild the loser followed
+the winner's map under the winner's id. In the traces it added disks in the other's name, which then never served. By reading the code, it could also have reported the
+other's healthy disk as blank. Ids drawn at random would avoid the clash, but they would lengthen every message, and a node that the rebuilt map simply lacks would
+still be useless. So a node now refuses a rebuilt map that does not know it by its id, and ends its process. It cannot hold data, as no disk of its was ratified.
+
+**A node that is still joining cannot answer**, so the rebuild waits for it until the operator names it. That is as documented, and the simulated operator now does so. The
+names used to be turned into ids by the node that was asked, and read by the node with the best map, where they could mean somebody else. They now travel as names.
+
+**Nobody remembers the newcomer.** This one came from reading, and no seed showed it. The rebuild asks the nodes in the map at hand. A vow is only a position, so after a power cut every
+old node's saved map could lack a new node that already held data. A node that vows for a ratification now first saves its map, if that has a node which the saved one lacks.

@@ -31,7 +31,7 @@ pub use api::*;
 pub use config::Config;
 pub use coordinator::{Body, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
-pub use follower::ProposeError;
+pub use follower::{Estranged, ProposeError};
 pub use message::Call;
 pub use node::Node;
 pub use replica::Replica;

@@ -6,10 +6,10 @@
 //! is destroyed on the map's word, and before a disk takes keys of a partition that is new to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use cairn_map::registry::Snapshot;
-use cairn_map::{Epoch, Landmark};
+use cairn_map::{Epoch, Landmark, Map};
 use tokio::sync::Mutex;
 
 use crate::message::Refusal;
@@ -21,16 +21,19 @@ pub(crate) struct Memory {
     vowed: AtomicU64,
     /// What the archived map has as ratified.
     secured: AtomicU64,
+    /// The last node to have joined in the archived map.
+    newest_node: AtomicU32,
     vowing: Mutex<()>,
     /// The epoch of the archived map. Held while it is saved.
     archived: Mutex<Epoch>,
 }
 
 impl Memory {
-    /// Over an archive that holds a vow of `vowed`, and a map that has `secured` as ratified.
-    pub fn new(archive: Arc<dyn Archive>, vowed: Epoch, secured: Epoch) -> Self {
+    /// Over an archive that holds a vow of `vowed`, and `map`.
+    pub fn new(archive: Arc<dyn Archive>, vowed: Epoch, map: &Map) -> Self {
+        let (secured, newest_node) = (map.ratified().0.into(), newest_node(map).into());
         let (vowing, archived) = Default::default();
-        Self { archive, vowed: vowed.0.into(), secured: secured.0.into(), vowing, archived }
+        Self { archive, vowed: vowed.0.into(), secured, newest_node, vowing, archived }
     }
 
     pub fn vowed(&self) -> Epoch {
@@ -58,6 +61,18 @@ impl Node {
         Ok(())
     }
 
+    /// A vow that counts toward ratifying `shape`.
+    ///
+    /// A registry is rebuilt from the best map of the nodes that somebody remembers. So most nodes
+    /// must remember a new one before its disks hold anything, as its map may be the only good one.
+    pub(crate) async fn endorse(self: &Arc<Self>, shape: Landmark) -> Result<(), Refusal> {
+        self.vow(shape).await?;
+        if self.memory.newest_node.load(SeqCst) < newest_node(&self.peek_map()) {
+            self.archive_through(shape.epoch).await.map_err(unsaved)?;
+        }
+        Ok(())
+    }
+
     /// Done when the archived map is of `epoch` or later.
     pub(crate) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
         let mut archived = self.memory.archived.lock().await;
@@ -66,6 +81,7 @@ impl Node {
             self.memory.archive.save(Snapshot { position, map: map.encode() }).await?;
             *archived = position.epoch;
             self.memory.secured.store(map.ratified().0, SeqCst);
+            self.memory.newest_node.store(newest_node(&map), SeqCst);
         }
         Ok(())
     }
@@ -83,6 +99,10 @@ impl Node {
         // The registry may have been rebuilt meanwhile, from a history that lacks them.
         (self.peek_map().landmark(epoch) == landmark).then_some(()).ok_or(Refusal::Unreachable)
     }
+}
+
+fn newest_node(map: &Map) -> u32 {
+    map.node_ids().last().map_or(0, |id| id.0)
 }
 
 fn unsaved(error: String) -> Refusal {

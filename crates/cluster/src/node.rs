@@ -204,7 +204,7 @@ impl Node {
                 let gathered = Box::pin(self.follower.gather(head, changes));
                 gathered.await.map_err(|_| Refusal::Unreachable)
             }
-            Request::Vow(landmark) => Box::pin(self.vow(landmark)).await.map(|()| Reply::Done),
+            Request::Vow(landmark) => Box::pin(self.endorse(landmark)).await.map(|()| Reply::Done),
             Request::Upkeep(question) => {
                 let host = self.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
                 Box::pin(host.answer(*question)).await.map(|answer| Reply::Upkeep(answer.into()))

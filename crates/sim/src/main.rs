@@ -13,6 +13,7 @@ const SIMULATIONS: &[(&str, Simulation)] = &[
     ("store", cairn_sim::store::simulate),
     ("cluster", cairn_sim::cluster::simulate),
     ("forks", cairn_sim::cluster::simulate_fork),
+    ("swarm", cairn_sim::cluster::simulate_swarm),
     ("large", cairn_sim::cluster::simulate_large),
 ];
 

@@ -62,14 +62,12 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             "Accepted what survived.".into()
         }
         Command::RebuildRegistry { without } => {
-            let without: Vec<_> =
-                without.iter().map(|name| Ok(node(&map, name)?.id)).collect::<Result<_>>()?;
             host.operate(Operation::RebuildRegistry { without: without.clone() }).await?;
             // Until their disks are given up, nobody in their partitions gets a vote back.
             if !without.is_empty() {
                 let map = host.node().refresh().await?;
-                let dead =
-                    map.disks().filter(|disk| without.contains(&disk.node) && !disk.is_lost());
+                let nodes = without.iter().filter_map(|name| map.node_named(name));
+                let dead = nodes.flat_map(|node| map.disks_of(node.id)).filter(|it| !it.is_lost());
                 host.operate(Operation::GiveUp(dead.map(|disk| disk.id).collect())).await?;
             }
             "Rebuilt the registry. Every disk is now synced with its peers again.".into()

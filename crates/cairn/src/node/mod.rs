@@ -203,7 +203,10 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         daemon.stopping.store(true, Relaxed);
     });
     let socket = s3_port.listen().with_context(refused("s3", listen.s3))?;
-    s3.serve(Listener { socket, tls }, stop).await;
+    tokio::select! {
+        () = s3.serve(Listener { socket, tls }, stop) => {}
+        estranged = host.estrangement() => return Err(estranged.into()),
+    }
     tokio::time::timeout(STOP_PATIENCE, host.stop())
         .await
         .context("not every disk closed; they will be synced with their peers at the next start")?;

@@ -1,6 +1,7 @@
 //! This node's copy of the map: following the registry, and proposing changes to it.
 
 mod divergence;
+mod identity;
 mod propose;
 mod relay;
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use cairn_map::registry::{Entry, Error, Position, Snapshot, Tail};
-use cairn_map::{Change, Epoch, Map, Undecodable};
+use cairn_map::{Change, Epoch, Map, NodeId, Undecodable};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -19,6 +20,7 @@ use self::divergence::descends;
 use crate::Env;
 use crate::backoff::Backoff;
 
+pub use identity::Estranged;
 pub use propose::ProposeError;
 pub(crate) use propose::Verdicts;
 
@@ -51,6 +53,9 @@ struct Log {
     refused: Option<Position>,
     /// Each with the position that it was appended to.
     recent: VecDeque<(Position, Entry)>,
+    /// This node's id, once it has one.
+    own_id: Option<NodeId>,
+    is_estranged: bool,
 }
 
 impl Follower {
@@ -65,7 +70,14 @@ impl Follower {
         Ok(Arc::new(Self {
             env,
             current: ArcSwap::from_pointee(map),
-            log: Mutex::new(Log { head, vow, refused: None, recent: VecDeque::new() }),
+            log: Mutex::new(Log {
+                head,
+                vow,
+                refused: None,
+                recent: VecDeque::new(),
+                own_id: None,
+                is_estranged: false,
+            }),
             advanced: Notify::new(),
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
@@ -180,6 +192,11 @@ impl Follower {
         }
         if !log.vow.into_iter().chain([log.head]).all(|earlier| descends(&map, head, earlier)) {
             return false;
+        }
+        if head.lineage != log.head.lineage && !self.is_known_to(&log, &map) {
+            log.is_estranged = true;
+            self.advanced.notify_waiters();
+            return true;
         }
         if jump.is_some() {
             log.recent.clear();

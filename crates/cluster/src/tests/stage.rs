@@ -60,7 +60,7 @@ impl Stage {
         for id in 1..=disk_count + 1 {
             let follower = Follower::new(env.clone(), &snapshot, None).unwrap();
             tokio::spawn(follower.clone().run());
-            let memory = Memory::new(Arc::new(Oblivion), map.epoch(), map.ratified());
+            let memory = Memory::new(Arc::new(Oblivion), map.epoch(), &map);
             nodes.push(Node::new(env.clone(), config.clone(), NodeId(id), follower, memory));
         }
         *world.nodes.lock() = nodes.iter().map(Arc::downgrade).collect();

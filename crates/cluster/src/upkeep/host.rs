@@ -17,7 +17,7 @@ use super::disk::{Bay, ServingDisk};
 use super::latch::Latch;
 use super::reach::Reach;
 use super::{Archive, DiskReport, DiskSpec, FlushCounts, Upkeep};
-use crate::follower::{Follower, ProposeError};
+use crate::follower::{Estranged, Follower, ProposeError};
 use crate::memory::Memory;
 use crate::{Config, Env, Node};
 
@@ -101,14 +101,13 @@ impl Host {
         };
         let vow = archive.load_vow().await;
         let follower = Follower::new(env.clone(), &snapshot, vow)?;
-        let secured = follower.map().ratified();
-        let memory = Memory::new(archive, vow.map_or(Epoch(0), |vow| vow.epoch), secured);
+        let memory = Memory::new(archive, vow.map_or(Epoch(0), |vow| vow.epoch), &follower.map());
         env.runtime.spawn(Box::pin(follower.clone().run()));
 
         let enrolment = Change::PutNode { name: name.clone(), zone, address };
         let id = persist(&env, &upkeep, || async {
             let enrolled = follower.propose(enrolment.clone()).await;
-            let known = follower.map().node_named(&name).map(|node| node.id);
+            let known = follower.assume(&name);
             known.ok_or_else(|| enrolled.err().unwrap_or(Refusal::Overtaken.into()))
         });
         let host = Arc::new(Self {
@@ -147,6 +146,11 @@ impl Host {
     /// What is wrong with the registry, as seen from here.
     pub fn registry_problem(&self) -> Option<registry::Error> {
         self.follower().problem()
+    }
+
+    /// Done if this process must end, so that the node can start again.
+    pub async fn estrangement(&self) -> Estranged {
+        self.follower().estrangement().await
     }
 
     /// Closes the disks and tells the map, so that they come back with their votes.

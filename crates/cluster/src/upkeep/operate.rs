@@ -33,8 +33,8 @@ pub enum Operation {
     /// Founds the registry anew from the nodes' maps, after it lost its data or was restored from
     /// a backup. Every node must answer, but for those named.
     RebuildRegistry {
-        /// Nodes that are gone for good.
-        without: Vec<NodeId>,
+        /// Nodes that are gone for good. An id might mean another node in another's map.
+        without: Vec<String>,
     },
 }
 

@@ -32,7 +32,7 @@ pub(crate) enum Question {
     /// How good this node's map is for rebuilding the registry from. Gives [`Answer::Standing`].
     Standing,
     /// Rebuild the registry from this node's map. Gives [`Answer::Refounded`].
-    Refound { without: Vec<NodeId> },
+    Refound { without: Vec<String> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

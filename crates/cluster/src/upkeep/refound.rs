@@ -20,7 +20,7 @@ impl Host {
     /// Has the registry rebuilt by the node with the best map.
     pub(super) async fn rebuild_registry(
         &self,
-        without: Vec<NodeId>,
+        without: Vec<String>,
     ) -> Result<(), OperationError> {
         let best = self.best_map(&without).await?;
         let limit = self.upkeep.work_timeout() * 3;
@@ -31,7 +31,7 @@ impl Host {
     }
 
     /// Replaces what the registry holds by this node's map.
-    pub(super) async fn refound(&self, without: &[NodeId]) -> Result<(), OperationError> {
+    pub(super) async fn refound(&self, without: &[String]) -> Result<(), OperationError> {
         loop {
             match self.try_refound(without).await {
                 // Each node moves the head once, by disowning it, and being asked may prompt that.
@@ -41,7 +41,7 @@ impl Host {
         }
     }
 
-    async fn try_refound(&self, without: &[NodeId]) -> Result<(), OperationError> {
+    async fn try_refound(&self, without: &[String]) -> Result<(), OperationError> {
         let (env, registry) = (&self.node.env, &self.node.env.registry);
         // Read first: if somebody else rebuilds it meanwhile, the swap fails.
         let replacing = match registry.read(None).await {
@@ -63,9 +63,9 @@ impl Host {
 
     /// The node whose map is ratified furthest, and then the newest. If there are two histories,
     /// nobody has acted on a change of shape that this one lacks.
-    async fn best_map(&self, without: &[NodeId]) -> Result<NodeId, OperationError> {
-        let nodes = self.node.map().node_ids().collect::<Vec<_>>();
-        let asked = nodes.into_iter().filter(|node| !without.contains(node));
+    async fn best_map(&self, without: &[String]) -> Result<NodeId, OperationError> {
+        let map = self.node.map();
+        let asked = map.nodes().filter(|node| !without.contains(&node.name)).map(|node| node.id);
         let standings = join_all(asked.map(|node| async move {
             match self.ask(node, Question::Standing).await {
                 Some(Answer::Standing { level, ratified, epoch }) => {

@@ -4,22 +4,23 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
 use cairn_map::registry::{Position, Snapshot};
-use cairn_map::{DiskId, Epoch, NodeId};
+use cairn_map::{Disk, DiskId, Epoch, Map, NodeId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::layout::ms;
 use super::machinery::executor::{self, Process};
-use super::machinery::{Drive, Network, SimRegistry, SimRuntime, dice, trace};
+use super::machinery::{Drive, Network, SimRegistry, SimRuntime, address_of, dice, trace};
 use super::{Allowances, Layout};
 use crate::Counters;
 
-/// A machine keeps its node's id for the whole run.
+/// Where one node runs, or may.
 pub struct Machine {
-    /// Its node's id, which is also its address.
+    /// Its address, and as a rule its node's id. See [`id_in`](Self::id_in).
     pub id: NodeId,
     layout: Layout,
     network: Network,
@@ -63,8 +64,21 @@ impl Machine {
 
     /// The name, zone and address that node `id` gives.
     pub(super) fn identity(id: NodeId, layout: &Layout) -> [String; 3] {
-        let name = format!("n{}", id.0);
-        [name.clone(), format!("zone{}", id.0 % layout.zones), name]
+        [Self::name(id), format!("zone{}", id.0 % layout.zones), Self::name(id)]
+    }
+
+    pub(super) fn name(id: NodeId) -> String {
+        format!("n{}", id.0)
+    }
+
+    /// What `map` calls its node, if it has joined.
+    pub fn id_in(&self, map: &Map) -> Option<NodeId> {
+        [self.id].into_iter().chain(map.node_ids()).find(|&id| address_of(map, id) == Some(self.id))
+    }
+
+    /// The disk that `map` has in `slot`, unless it is lost.
+    pub fn disk_in<'a>(&self, map: &'a Map, slot: usize) -> Option<&'a Disk> {
+        map.disk_at(self.id_in(map)?, &Self::path(slot))
     }
 
     /// In order of slot.
@@ -97,6 +111,12 @@ impl Machine {
         self.archive.map.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
     }
 
+    /// Whether the map that it has saved has its node.
+    pub fn has_joined(&self) -> bool {
+        let map = self.archive.map.lock().as_ref().and_then(|it| Map::decode(&it.map).ok());
+        map.is_some_and(|map| self.id_in(&map).is_some())
+    }
+
     /// The flush count that it has saved or noted for `disk`.
     pub fn archived_flush_count(&self, disk: DiskId) -> Option<u64> {
         self.archive.counts().into_iter().filter(|it| it.0 == disk).map(|it| it.1).max()
@@ -105,6 +125,11 @@ impl Machine {
     /// The same, of those that a power cut leaves.
     pub fn saved_flush_count(&self, disk: DiskId) -> Option<u64> {
         self.archive.flush_counts.lock().iter().find(|it| it.0 == disk).map(|it| it.1)
+    }
+
+    /// Makes each save in its node's folder take up to `longest`, or the usual time.
+    pub fn slow_folder(&self, longest: Option<Duration>) {
+        *self.archive.longest_save.lock() = longest;
     }
 
     /// The disks that its node serves.
@@ -149,7 +174,7 @@ impl Machine {
     }
 
     /// Starts its node, unless it has one.
-    pub fn start(&self) {
+    pub fn start(self: &Rc<Self>) {
         if self.life().is_some() {
             return;
         }
@@ -168,16 +193,28 @@ impl Machine {
         let setup = Setup { name, zone, address, disks, upkeep, archive };
         let started = life.host.clone();
         self.life.replace(Some(life));
+        let machine = self.clone();
         process.spawn(async move {
             match Host::start(env, config, setup).await {
                 Ok(host) => {
-                    assert_eq!(host.node().id(), id, "the map gave the node another id");
                     network.listen(id, process, host.node().clone());
-                    *started.lock() = Some(host);
+                    *started.lock() = Some(host.clone());
+                    let estranged = host.estrangement().await;
+                    tracing::info!(path = "estranged", "{estranged}");
+                    executor::spawn(machine.relaunch(process));
                 }
                 Err(error) => executor::fail(format!("{id} does not start: {error}")),
             }
         });
+    }
+
+    /// What an init system does when `process` ends with an error.
+    async fn relaunch(self: Rc<Self>, process: Process) {
+        executor::sleep(dice::up_to(ms(1000))).await;
+        if process.is_alive() {
+            self.end(Crash::Process);
+            self.start();
+        }
     }
 
     /// Ends its node at once. The power can fail with no node running, too.
@@ -231,9 +268,14 @@ struct SimArchive {
     flush_counts: Mutex<FlushCounts>,
     /// Lost with the power.
     flush_notes: Mutex<BTreeMap<DiskId, u64>>,
+    longest_save: Mutex<Option<Duration>>,
 }
 
 impl SimArchive {
+    fn take_time(&self) -> executor::Sleep {
+        executor::sleep(dice::up_to(self.longest_save.lock().unwrap_or(ms(20))))
+    }
+
     fn counts(&self) -> FlushCounts {
         self.flush_counts.lock().iter().copied().chain(self.flush_notes.lock().clone()).collect()
     }
@@ -246,7 +288,7 @@ impl Archive for SimArchive {
 
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
-            executor::sleep(dice::up_to(ms(20))).await;
+            self.take_time().await;
             *self.map.lock() = Some(snapshot);
             Ok(())
         })
@@ -258,7 +300,7 @@ impl Archive for SimArchive {
 
     fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async move {
-            executor::sleep(dice::up_to(ms(20))).await;
+            self.take_time().await;
             *self.vow.lock() = Some(vow);
             Ok(())
         })
@@ -274,7 +316,7 @@ impl Archive for SimArchive {
 
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
-            executor::sleep(dice::up_to(ms(20))).await;
+            self.take_time().await;
             *self.flush_counts.lock() = counts;
             Ok(())
         })

@@ -49,29 +49,35 @@ pub fn simulate(run: Run) -> Result<Counters, Violation> {
 /// The same, but with a rule of the protocol left out if one is given.
 pub fn simulate_without(omit: Option<Rule>, run: Run) -> Result<Passed, Violation> {
     let duration = || dice::one_of([ms(3000), ms(8000), ms(15_000)]);
-    weather(omit, run, async move |world| Storm::rage(world, duration()).await)
+    weather(omit, run, Workload::draw, async move |world| Storm::rage(world, duration()).await)
 }
 
 /// One seed of `cairn-sim forks`, in which a restored registry is always kept from some nodes.
 pub fn simulate_fork(run: Run) -> Result<Counters, Violation> {
-    weather(None, run, Storm::rage_across_a_fork).map(|passed| passed.counters)
+    weather(None, run, Workload::draw, Storm::rage_across_a_fork).map(|passed| passed.counters)
+}
+
+/// One seed of `cairn-sim swarm`, in which a few kinds of fault are aimed at busy clients.
+pub fn simulate_swarm(run: Run) -> Result<Counters, Violation> {
+    weather(None, run, Workload::draw_busy, Storm::swarm).map(|passed| passed.counters)
 }
 
 fn weather(
     omit: Option<Rule>,
     run: Run,
+    workload: fn() -> Workload,
     storm: impl AsyncFnOnce(Rc<World>) + 'static,
 ) -> Result<Passed, Violation> {
     script(
         run,
         move || Layout { omit, from_birth: dice::chance(0.1), ..Layout::draw() },
-        async |world| {
+        async move |world| {
             let raging = Cell::new(true);
             let storm = async {
                 storm(world.clone()).await;
                 raging.set(false);
             };
-            let workload = Workload::draw();
+            let workload = workload();
             join(storm, workload.run(&world, || raging.get())).await;
             Ok(())
         },

@@ -38,10 +38,11 @@ pub(super) async fn rebuild_registry(world: &World) {
     if !registry.has_amnesia() {
         return;
     }
-    // A node that never got a map cannot start. If none did, there is no cluster yet.
-    let unborn = world.machines().into_iter().filter(|machine| machine.archived() == Epoch(0));
-    let without: Vec<_> = unborn.map(|machine| machine.id).collect();
-    if without.len() == world.machines().len() {
+    // A node that has yet to join cannot start. If none ever got a map, there is no cluster yet.
+    let machines = world.machines();
+    let unborn = machines.iter().filter(|it| it.host().is_none() && !it.has_joined());
+    let without = unborn.map(|machine| Machine::name(machine.id)).collect();
+    if machines.iter().all(|machine| machine.archived() == Epoch(0)) {
         registry.execute(world.founding.clone()).ok();
         return;
     }
@@ -53,7 +54,7 @@ pub(super) async fn rebuild_registry(world: &World) {
     }
 }
 
-fn replace_unreadable_drives(world: &World, machine: &Machine) {
+fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
     for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
         if state.to_string().contains("is unreadable); replace it") {
             tracing::info!(path = "an operator had to replace a drive");

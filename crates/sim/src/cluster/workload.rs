@@ -51,6 +51,11 @@ impl Workload {
         }
     }
 
+    /// The same, from clients that hardly pause.
+    pub fn draw_busy() -> Self {
+        Self { think_time: dice::one_of([ms(50), ms(200), ms(600)]), ..Self::draw() }
+    }
+
     /// The name of one of its keys. They lie in two folders.
     pub fn name(key: usize) -> String {
         format!("{}/{key}", ["cats", "dogs"][key % 2])

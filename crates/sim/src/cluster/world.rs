@@ -12,7 +12,7 @@ use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Map, NodeId, PartitionI
 use cairn_store::Key;
 
 use super::layout::ms;
-use super::machinery::{Drive, Network, REGISTRY, SimRegistry, dice, executor};
+use super::machinery::{Drive, Network, REGISTRY, SimRegistry, address_of, dice, executor};
 use super::oracle::{self, Allowances, Autopsy, History};
 use super::{Crash, Layout, Machine};
 use crate::Violation;
@@ -97,9 +97,17 @@ impl World {
         self.machines.borrow().clone()
     }
 
-    /// The machine of one node.
+    /// The machine at one address.
     pub fn machine(&self, id: NodeId) -> Rc<Machine> {
         self.machines.borrow()[id.0 as usize - 1].clone()
+    }
+
+    /// The machine that has `disk`, which is of some history of the map.
+    pub fn machine_of(&self, disk: &Disk) -> Rc<Machine> {
+        let has_it = |map: &&Arc<Map>| map.disk(disk.id).is_some_and(|it| it.node == disk.node);
+        let histories = self.registry.histories();
+        let map = histories.iter().find(has_it).unwrap_or(&histories[0]);
+        self.machine(address_of(map, disk.node).expect("no node is forgotten"))
     }
 
     /// Any machine, running or not.
@@ -128,12 +136,12 @@ impl World {
 
     /// The drive that `disk` was last seen on.
     pub fn drive(&self, disk: &Disk) -> Drive {
-        self.machine(disk.node).drives()[Machine::slot(&disk.path)].clone()
+        self.machine_of(disk).drives()[Machine::slot(&disk.path)].clone()
     }
 
     /// `disk`, if its node serves it.
     pub fn replica(&self, disk: &Disk) -> Option<Arc<Replica>> {
-        self.machine(disk.node).host()?.node().replica(disk.id)
+        self.machine_of(disk).host()?.node().replica(disk.id)
     }
 
     /// What the stores call the object `name`.
@@ -197,7 +205,7 @@ impl World {
             machine.crash(Crash::Power);
         }
         let kept = Autopsy::of(image.clone(), self.layout.geometry).map(|it| it.opened.flush_count);
-        let disk = map.disk_at(node, &Machine::path(slot));
+        let disk = machine.disk_in(&map, slot);
         let archived = disk.and_then(|disk| machine.archived_flush_count(disk.id));
         tracing::info!(?kept, ?archived, "drive {slot} of n{} goes back", node.0);
         self.allowances.note_harm(self, node, slot);

@@ -54,6 +54,46 @@ fn a_move_that_is_finished_in_one_history_and_abandoned_in_another_makes_no_two_
 }
 
 #[test]
+fn most_nodes_remember_a_newcomer_before_its_disk_is_formatted() {
+    holds(async |stage| {
+        let before = stage.map().epoch();
+        stage.add_newcomer().await?;
+        let machines = stage.machines();
+        let remembering = machines.iter().filter(|machine| machine.archived() > before);
+        assert!(remembering.count() > machines.len() / 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn of_two_nodes_that_got_one_id_in_two_histories_one_joins_anew() {
+    let counters = holds(async |stage| {
+        stage.let_reports_pass().await;
+        let backup = stage.registry.backup();
+        let deaf = stage.cut(REGISTRY, [A, B, C, WRITER, READER]);
+        let join = async || {
+            let machine = stage.add_machine(1);
+            let apart = stage.cut(machine.id, [A, B, C, WRITER, READER]);
+            machine.start();
+            until("it has joined", || machine.host().is_some()).await.map(|()| apart)
+        };
+        let first = (join().await?, stage.isolate(D));
+        stage.registry.restore(backup);
+        let second = join().await?;
+        let ids = stage.machines().into_iter().filter_map(|it| Some(it.host()?.node().id()));
+        assert_eq!(ids.filter(|&id| id == D).count(), 2);
+
+        drop((first, second, deaf));
+        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        let serving = || stage.machines().iter().flat_map(|it| it.replicas()).count();
+        until("both serve a disk of their own", || serving() == 5).await?;
+        assert!(stage.map().disks().all(|disk| !disk.is_lost()));
+        Ok(())
+    });
+    assert!(counters.get("estranged") > 0);
+}
+
+#[test]
 fn storms_across_a_fork_break_no_promise() {
     let counters = campaign(60).run(simulate_fork).expect_no_violation();
     for path in ["a restored registry was written to", "other-history-refused"] {

@@ -11,6 +11,6 @@ mod runtime;
 pub mod trace;
 
 pub use drive::{Drive, Timing};
-pub use network::{Hold, Message, Network, REGISTRY, Weather};
+pub use network::{Hold, Message, Network, REGISTRY, Weather, address_of};
 pub use registry::{DELTA_BYTES, SimRegistry};
 pub use runtime::SimRuntime;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::{Call, Frame, Lane, Node, Transport, Unreachable};
-use cairn_map::NodeId;
+use cairn_map::{Map, NodeId};
 use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
@@ -17,6 +17,12 @@ use super::{dice, trace};
 
 /// The registry's address. Nodes are counted from one.
 pub const REGISTRY: NodeId = NodeId(0);
+
+/// The address that `map` has for node `id`. The two are the same number, unless the registry has
+/// forgotten some node's joining.
+pub fn address_of(map: &Map, id: NodeId) -> Option<NodeId> {
+    map.node(id)?.address.strip_prefix('n')?.parse().ok().map(NodeId)
+}
 
 /// The longest that a caller takes to notice that its call is lost, if it ever does.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -127,7 +133,12 @@ impl Network {
         }
     }
 
-    /// Has `node` serve the calls to `id`, in `process`.
+    /// Where the node at `from` takes node `id` to be, by its own map.
+    fn resolve(&self, from: NodeId, id: NodeId) -> Option<NodeId> {
+        address_of(&self.0.lock().servers.get(&from)?.1.peek_map(), id)
+    }
+
+    /// Has `node` serve the calls to the address `id`, in `process`.
     pub fn listen(&self, id: NodeId, process: Process, node: Arc<Node>) {
         self.0.lock().servers.insert(id, (process, node));
     }
@@ -233,7 +244,9 @@ impl Transport for Caller {
         request: Frame,
     ) -> BoxFuture<'static, Result<Frame, Unreachable>> {
         let (network, from) = (self.network.clone(), self.from);
+        let to = network.resolve(from, to);
         async move {
+            let to = to.ok_or(Unreachable)?;
             trace::absorb_bytes(&request.header);
             let copies = if dice::chance(network.0.lock().weather.repeat_chance) { 2 } else { 1 };
             let (answer, mut answers) = mpsc::unbounded();

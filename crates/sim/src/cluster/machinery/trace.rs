@@ -8,12 +8,14 @@ use std::collections::BTreeSet;
 use std::fmt::{self, Write};
 use std::sync::Once;
 
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tracing::field::{Field, Visit};
 use tracing::span::{Attributes, Id, Record};
 use tracing::subscriber::Interest;
 use tracing::{Event, Metadata, Subscriber};
 
+use super::dice;
 use super::executor::{self, Passed};
 use crate::Counters;
 
@@ -22,6 +24,7 @@ const PATH_FIELD: &str = "path";
 thread_local! {
     static PRINTING: Cell<bool> = const { Cell::new(false) };
     static HASH: Cell<u64> = const { Cell::new(0) };
+    static WATCHERS: RefCell<Vec<oneshot::Sender<String>>> = RefCell::default();
     static COUNTERS: RefCell<Counters> = RefCell::default();
 }
 
@@ -33,6 +36,7 @@ pub(super) fn begin(printing: bool) {
     PRINTING.set(printing);
     HASH.set(0);
     COUNTERS.take();
+    WATCHERS.take();
 }
 
 pub(super) fn end() -> Passed {
@@ -64,6 +68,21 @@ pub fn add(name: &'static str, times: u64) {
 /// How often `name` has been counted in this run.
 pub fn counted(name: &str) -> u64 {
     COUNTERS.with_borrow(|counters| counters.get(name))
+}
+
+/// Done as some process takes a path, and gives its name. The rarer a path has been in this run, the
+/// likelier it is to be the one.
+pub async fn rare_path() -> Option<String> {
+    let (tell, told) = oneshot::channel();
+    WATCHERS.with_borrow_mut(|watchers| watchers.push(tell));
+    told.await.ok()
+}
+
+fn take_path(name: &'static str) {
+    count(name);
+    if WATCHERS.with_borrow(|it| !it.is_empty()) && dice::chance(1.0 / counted(name) as f64) {
+        WATCHERS.take().into_iter().for_each(|it| drop(it.send(executor::current_name())));
+    }
 }
 
 struct Tracer;
@@ -109,7 +128,7 @@ struct Line(Option<String>);
 impl Visit for Line {
     fn record_str(&mut self, field: &Field, value: &str) {
         if field.name() == PATH_FIELD {
-            count(interned(value));
+            take_path(interned(value));
         }
         self.record_debug(field, &value);
     }

@@ -13,8 +13,12 @@ use cairn_map::{Change, Disk, DiskId, Loss, Map, NodeId, Presence};
 use crate::cluster::machinery::trace;
 use crate::cluster::{Machine, World};
 
-/// A drive, by its node and path.
+/// A drive, by its machine and path.
 type Bay = (NodeId, String);
+
+fn bay(world: &World, disk: &Disk) -> Bay {
+    (world.machine_of(disk).id, disk.path.clone())
+}
 
 /// What has been done to the cluster that it is not promised to survive unharmed.
 #[derive(Default)]
@@ -86,13 +90,13 @@ impl Allowances {
     }
 
     /// Whether a flush by `disk` may since have been undone.
-    pub fn is_harmed(&self, disk: &Disk) -> bool {
-        self.harmed.borrow().contains(&(disk.node, disk.path.clone()))
+    pub fn is_harmed(&self, world: &World, disk: &Disk) -> bool {
+        self.harmed.borrow().contains(&bay(world, disk))
     }
 
     /// Whether `disk` may open without its latest flushed writes, and still be trusted.
-    pub fn is_forgetful(&self, disk: &Disk) -> bool {
-        self.forgetful.borrow().contains(&(disk.node, disk.path.clone()))
+    pub fn is_forgetful(&self, world: &World, disk: &Disk) -> bool {
+        self.forgetful.borrow().contains(&bay(world, disk))
     }
 
     /// Whether nothing is promised about `name` any more.
@@ -161,7 +165,7 @@ impl Allowances {
     /// A disk that silently lost flushed writes goes unnoticed if the only other holder is away.
     /// The map shows when that can be: the disk votes without having heard from both peers.
     fn review_votes(&self, world: &World, map: &Map) {
-        for disk in map.disks().filter(|disk| self.is_forgetful(disk) && !disk.is_lost()) {
+        for disk in map.disks().filter(|disk| self.is_forgetful(world, disk) && !disk.is_lost()) {
             let unvouched = |id| disk.unsynced.contains(id) && !disk.voteless.contains(id);
             for name in world.history.names() {
                 if unvouched(world.partition(map, &name)) && !self.is_void(&name) {

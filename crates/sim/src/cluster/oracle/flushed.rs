@@ -27,7 +27,7 @@ pub fn check_acknowledgement(world: &World, by: NodeId, name: &str, version: Ver
             let image = world.drive(disk).disk().snapshot();
             Autopsy::of(image, world.layout.geometry)?.stat(world.store_key(name))
         };
-        let undone = disk.is_lost() || world.allowances.is_harmed(disk);
+        let undone = disk.is_lost() || world.allowances.is_harmed(world, disk);
         undone || stat().is_some_and(|stat| stat.version >= version)
     };
     let seats = partition.seats.map(|seat| map.seated(seat));

@@ -49,13 +49,14 @@ impl Versions {
             let floors = histories.iter().filter_map(|it| it.partition(key::partition(it, &key)?));
             let floor = floors.map(|it| it.floor).max().unwrap_or_default();
             // In another history a disk may have left the partition.
-            let in_history = |disk: &&Disk| Arc::ptr_eq(&world.map_for(disk.node), &map);
+            let in_history =
+                |disk: &&Disk| Arc::ptr_eq(&world.map_for(world.machine_of(disk).id), &map);
             for disk in partition.disks().map(|disk| map.seated(disk)).filter(in_history) {
                 let Some(replica) = world.replica(disk) else { continue };
                 let marks = self.0.entry(disk.id).or_default();
                 let reopened =
                     std::mem::replace(&mut marks.opened_at, disk.opened_at) != disk.opened_at;
-                if reopened && world.allowances.is_forgetful(disk) {
+                if reopened && world.allowances.is_forgetful(world, disk) {
                     marks.highest.clear();
                 }
                 let Some(Ok(stat)) = replica.store.stat(key.clone()).now_or_never() else {

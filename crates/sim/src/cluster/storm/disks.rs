@@ -52,7 +52,7 @@ impl Storm {
     fn doom_preferably(&self, preferred: Victim) -> Victim {
         let recovered = |casualty: &Casualty| {
             let (map, registry) = (self.world.map(), &self.world.registry);
-            let disk = map.disk_at(casualty.node, &Machine::path(casualty.slot));
+            let disk = self.world.machine(casualty.node).disk_in(&map, casualty.slot);
             // A node that is slow to notice goes on serving a store that has failed.
             let answer = |it: Arc<Replica>| it.store.stat(Key::new()).now_or_never();
             let replica = disk.and_then(|disk| self.world.replica(disk));
@@ -149,7 +149,7 @@ impl Storm {
     pub(super) async fn rotting_objects(&self) {
         let (victim, map) = (self.doom(), self.world.map());
         self.world.allowances.note_forgetful(victim.machine.id, victim.slot);
-        let disk = map.disk_at(victim.machine.id, &Machine::path(victim.slot));
+        let disk = victim.machine.disk_in(&map, victim.slot);
         let Some(replica) = disk.and_then(|disk| self.world.replica(disk)) else { return };
         let page = victim.machine.perform(move |_| replica.store.scan(Key::new(), None, 64));
         let Some(Ok(page)) = executor::timeout(ms(100), page).await.flatten() else { return };
@@ -178,7 +178,8 @@ impl Storm {
         let survivor = dice::one_of(partition.seats);
         let doomed = partition.seats.into_iter().filter(|&seat| seat != survivor).map(|seat| {
             let disk = map.seated(seat);
-            let victim = self.doom_preferably(self.victim_at(disk.node, Machine::slot(&disk.path)));
+            let (node, slot) = (self.world.machine_of(disk).id, Machine::slot(&disk.path));
+            let victim = self.doom_preferably(self.victim_at(node, slot));
             self.swap_contents(victim, Image::default())
         });
         futures::future::join_all(doomed).await;
@@ -205,7 +206,7 @@ impl Storm {
     /// An operator writes off a disk that may be in perfect health.
     pub(super) async fn declared_loss(&self) {
         let (victim, map) = (self.doom(), self.world.map());
-        let Some(disk) = map.disk_at(victim.machine.id, &Machine::path(victim.slot)) else {
+        let Some(disk) = victim.machine.disk_in(&map, victim.slot) else {
             return;
         };
         let declare = Operation::DeclareLost(vec![disk.id]);

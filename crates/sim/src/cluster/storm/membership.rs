@@ -13,11 +13,9 @@ const MAX_PARTITIONS: u32 = 16;
 impl Storm {
     pub(super) async fn growth(&self) {
         let (machines, machine) = (self.world.machines().len(), self.world.any_machine());
-        // The map gives a new node its machine's id if it comes alone, and the log is the first.
-        let settled = self.world.map().node_count() == machines;
         if dice::chance(0.5) && machine.drives().len() < MAX_DRIVES && machine.host().is_some() {
             machine.add_drive();
-        } else if machines < MAX_NODES && settled && self.world.registry.restorations() == 0 {
+        } else if machines < MAX_NODES {
             self.world.add_machine(self.world.layout.drives).start();
         }
     }
@@ -51,7 +49,8 @@ impl Storm {
     /// One disk of a node, or all.
     fn some_disks(&self) -> Vec<DiskId> {
         let map = self.world.map();
-        let disks = map.disks_of(self.world.any_machine().id).map(|disk| disk.id);
+        let node = self.target().id_in(&map);
+        let disks = node.into_iter().flat_map(|node| map.disks_of(node)).map(|disk| disk.id);
         if dice::chance(0.5) { disks.collect() } else { dice::pick(disks).into_iter().collect() }
     }
 

@@ -6,6 +6,7 @@
 mod disks;
 mod membership;
 mod nodes;
+mod swarm;
 mod wires;
 
 use std::cell::Cell;
@@ -69,11 +70,14 @@ const WIDER_FAULTS: &[Fault] = faults![
     partition_split: 1,
 ];
 
+/// Those that only a swarm draws.
+const RARER_FAULTS: &[Fault] = faults![slow_folder: 1];
+
 /// The faults of one run.
 pub struct Storm {
     world: Rc<World>,
-    /// The one node that is struck, if the others are spared.
-    scapegoat: Option<NodeId>,
+    /// The one node that is struck for now, if the others are spared.
+    scapegoat: Cell<Option<NodeId>>,
     ends_at: Duration,
     /// The longest that one fault lasts.
     longest_fault: Duration,
@@ -85,6 +89,13 @@ pub struct Storm {
 impl Storm {
     /// Rages over the whole cluster for `duration`, and is done when every fault has been lifted.
     pub async fn rage(world: Rc<World>, duration: Duration) {
+        let storm = Self::gather(world.clone(), duration);
+        storm.strike_with(LOCAL_FAULTS.iter().chain(WIDER_FAULTS)).await;
+        world.network.set_weather(world.layout.weather);
+    }
+
+    /// Draws how far the faults may go, and the weather between them.
+    fn gather(world: Rc<World>, duration: Duration) -> Self {
         if dice::chance(0.3) {
             tracing::info!(path = "runs that harm several disks at once");
             world.allowances.become_reckless();
@@ -97,9 +108,7 @@ impl Storm {
         };
         tracing::info!("{climate:?}");
         world.network.set_weather(climate);
-        let storm = Self { climate, ..Self::new(world.clone(), duration) };
-        storm.strike_with(LOCAL_FAULTS.iter().chain(WIDER_FAULTS)).await;
-        world.network.set_weather(world.layout.weather);
+        Self { climate, ..Self::new(world, duration) }
     }
 
     /// Likewise, and for long enough that the map's history forks meanwhile.
@@ -110,7 +119,11 @@ impl Storm {
         let stir = async {
             for _ in 0..6 {
                 fork.lull(dice::within(ms(0)..ms(4000))).await;
-                if dice::chance(0.5) { fork.crash().await } else { fork.drain().await }
+                match dice::within(0..5) {
+                    0 => fork.growth().await,
+                    1 | 2 => fork.crash().await,
+                    _ => fork.drain().await,
+                }
             }
         };
         futures::join!(Self::rage(world, duration), fork.registry_fork(), stir);
@@ -118,13 +131,13 @@ impl Storm {
 
     /// Likewise, but only over `node`, which the clients of the others should hardly notice.
     pub async fn rage_over(node: NodeId, world: Rc<World>, duration: Duration) {
-        let storm = Self { scapegoat: Some(node), ..Self::new(world, duration) };
+        let storm = Self { scapegoat: Some(node).into(), ..Self::new(world, duration) };
         storm.strike_with(LOCAL_FAULTS.iter()).await;
     }
 
     fn new(world: Rc<World>, duration: Duration) -> Self {
         Self {
-            scapegoat: None,
+            scapegoat: Cell::new(None),
             ends_at: executor::now() + duration,
             longest_fault: dice::one_of([ms(1000), ms(4000), ms(8000)]),
             climate: world.layout.weather,
@@ -140,7 +153,7 @@ impl Storm {
         let longest_gap = dice::one_of([ms(1000), ms(3000), ms(8000)]);
         let storm = Rc::new(self);
         let mut raging = Vec::new();
-        while let Some(&&(name, _, strike)) = dice::pick(&weighted) {
+        while let Some(&fault) = dice::pick(&weighted) {
             storm.lull(dice::up_to(longest_gap)).await;
             // A change to the map is when the protocol is between two steps.
             if dice::chance(0.3) {
@@ -150,17 +163,24 @@ impl Storm {
             if executor::now() >= storm.ends_at {
                 break;
             }
-            tracing::info!("{name}");
-            trace::count(name);
-            raging.push(Process::SIMULATOR.perform(strike(storm.clone())));
+            raging.push(storm.strike(fault));
         }
         storm.lull(Duration::MAX).await;
         join_all(raging).await;
     }
 
+    /// Sets `fault` going, and is done when it has been lifted.
+    fn strike(self: &Rc<Self>, &(name, _, fault): &Fault) -> impl Future + use<> {
+        tracing::info!("{name}");
+        trace::count(name);
+        Process::SIMULATOR.perform(fault(self.clone()))
+    }
+
     /// The machine for a local fault to strike.
     fn target(&self) -> Rc<Machine> {
-        self.scapegoat.map_or_else(|| self.world.any_machine(), |node| self.world.machine(node))
+        self.scapegoat
+            .get()
+            .map_or_else(|| self.world.any_machine(), |node| self.world.machine(node))
     }
 
     /// Waits for `duration`, but not beyond the storm's end.

@@ -1,10 +1,12 @@
 //! Faults of processes and their clocks.
 
+use std::rc::Rc;
+
 use futures::future::join_all;
 
 use super::Storm;
 use crate::cluster::layout::ms;
-use crate::cluster::machinery::dice;
+use crate::cluster::machinery::{address_of, dice};
 use crate::cluster::{Crash, Machine};
 
 impl Storm {
@@ -14,22 +16,25 @@ impl Storm {
 
     /// Strikes whoever holds the lease.
     pub(super) async fn crash_controller(&self) {
-        let Some(controller) = self.world.registry.controller() else { return };
+        let holder = self.world.registry.controller();
+        let Some(controller) = holder.and_then(|id| address_of(&self.world.map(), id)) else {
+            return;
+        };
         self.crash_and_restart(&self.world.machine(controller)).await;
     }
 
     /// All nodes at once, and they come back one by one.
     pub(super) async fn blackout(&self) {
         let machines = self.world.machines();
-        let outage = async |machine: &Machine| {
+        let outage = async |machine: &Rc<Machine>| {
             machine.crash(Crash::Power);
             self.endure().await;
             machine.start();
         };
-        join_all(machines.iter().map(|machine| outage(machine))).await;
+        join_all(machines.iter().map(outage)).await;
     }
 
-    async fn crash_and_restart(&self, machine: &Machine) {
+    async fn crash_and_restart(&self, machine: &Rc<Machine>) {
         machine.crash(dice::one_of([Crash::Process, Crash::Power]));
         self.endure().await;
         machine.start();
@@ -46,6 +51,14 @@ impl Storm {
         life.process.pause();
         self.endure().await;
         life.process.resume();
+    }
+
+    /// Its copy of the map, its vow and its flush counts all lag.
+    pub(super) async fn slow_folder(&self) {
+        let machines = if dice::chance(0.3) { self.world.machines() } else { vec![self.target()] };
+        machines.iter().for_each(|it| it.slow_folder(Some(dice::one_of([ms(300), ms(8000)]))));
+        self.endure().await;
+        machines.iter().for_each(|machine| machine.slow_folder(None));
     }
 
     pub(super) async fn clock_jump(&self) {

@@ -104,14 +104,12 @@ impl Storm {
         let (apart, deaf) = (cut(&unaware, &aware), cut(&unaware, &[REGISTRY]));
         let Some(backup) = self.aged_backup(self.linger()).await else { return };
         let deafened = cut(&aware, &[REGISTRY]);
-        let restored = self.put_back(backup);
+        self.put_back(backup);
         drop(deaf);
         let apart = dice::chance(0.5).then_some(apart);
         self.linger().await;
         drop((deafened, apart));
-        if restored {
-            operator::rebuild_registry(world).await;
-        }
+        operator::rebuild_registry(world).await;
     }
 
     /// Long enough for a side to elect a controller, give the other up and rebuild without it.
@@ -128,19 +126,13 @@ impl Storm {
     }
 
     async fn restore_registry(&self, state: State) {
-        if self.put_back(state) {
-            self.endure().await;
-            operator::rebuild_registry(&self.world).await;
-        }
+        self.put_back(state);
+        self.endure().await;
+        operator::rebuild_registry(&self.world).await;
     }
 
-    fn put_back(&self, state: State) -> bool {
-        // A node whose joining is forgotten would be given an id that is not its machine's.
-        if self.world.machines().len() > self.world.layout.nodes as usize {
-            return false;
-        }
+    fn put_back(&self, state: State) {
         tracing::info!("the registry goes back to {:?}", state.head());
         self.world.registry.restore(state);
-        true
     }
 }
