@@ -80,3 +80,13 @@ disk, up to 4 ms a message):
 That is linear, at about 150 deltas a second, so 1,000 nodes would need over a minute. The guess was that disks merge in pairs
 while the third is still opening, and then have to sync again. Making them wait a second for it changed nothing (10.6 s, 1,829
 deltas) and was taken out. The next thing to try is to hand a change that keeps losing to the controller, to be batched there.
+
+## An old disk with the last copy
+
+On three nodes, with two disks old and the survivor behind, the partition needs the old disks' places to take writes again. At first an old disk that had anything
+which the survivor lacked was kept, and the partition refused puts until an operator accepted the survivor, which then erased that last copy after all.
+
+We weighed filling only one of the two lost seats. That would take writes in two copies, but not when both old disks have the object, which is the usual case. So the old disk now hands over
+what it has. That is safe because nothing is concluded from it: no mark is cleared, the partition falls into doubt as before, and the handover is fenced like any write, so it cannot land after an operator
+has accepted the survivor. A version from below the floor that the survivor lacks is not handed over, since its tombstone may have been dropped. It needed a request of its own, because a commit from
+before the seal is refused.

@@ -111,6 +111,9 @@ pub(crate) enum Op {
     Pull { key: Key, version: Version, from: DiskId },
     /// A page of the index. Gives [`Reply::Page`].
     Scan(Scan),
+    /// What an old disk has and the survivor of two losses lacks: a tombstone, or a streamed object.
+    /// Like a copy, and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
+    Bequeath { key: Key, version: Version, content: Content },
 }
 
 /// Whom an object is opened for.

@@ -138,6 +138,9 @@ impl Visit<'_> {
             Op::Pull { key, version, from } => {
                 Box::pin(self.vouching(self.pull(key, version, from))).await?
             }
+            Op::Bequeath { key, version, content } => {
+                Box::pin(self.vouching(self.inherit(key, version, content))).await?
+            }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
         if writes {

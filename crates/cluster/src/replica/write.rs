@@ -95,10 +95,7 @@ impl Visit<'_> {
             }
             Source::Streamed(lease) => {
                 // The upload is given up only once admitted: a refused commit will be sent again.
-                let commit = |_: &Handle| {
-                    let incoming = self.replica.uploads.release(lease)?;
-                    Some(incoming.try_lock().ok()?.upload.take()?.commit(header))
-                };
+                let commit = |_: &Handle| Some(self.take_upload(lease)?.commit(header));
                 self.write(&key, version, commit).await
             }
             Source::Parts(upload, parts) => Box::pin(self.link(header, &upload, parts)).await,
@@ -129,6 +126,23 @@ impl Visit<'_> {
                 node.cache_write(disk, &key, version, &content, streamed);
             }
         });
+    }
+
+    pub(super) async fn inherit(&self, key: Key, version: Version, content: Content) -> Response {
+        let submit = |_: &Route| match content {
+            Content::Tombstone => Some(self.replica.store.delete(key.clone(), version)),
+            Content::Object { attributes, metadata, body: Source::Streamed(lease) } => {
+                let header = Header { key: key.clone(), version, attributes, metadata };
+                Some(self.take_upload(lease)?.commit(header))
+            }
+            Content::Object { .. } => None,
+        };
+        self.admit(&key, submit).await?.ok_or(Refusal::Missing)?.await?;
+        Ok(Reply::Done)
+    }
+
+    fn take_upload(&self, lease: LeaseId) -> Option<Upload> {
+        self.replica.uploads.release(lease)?.try_lock().ok()?.upload.take()
     }
 
     fn take_kept(&self, lease: LeaseId) -> Option<Kept> {

@@ -1,9 +1,9 @@
 //! What healing costs, and what it must not give up on.
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Error, Operation};
 use cairn_disk::Faults;
 use cairn_map::registry::State;
-use cairn_map::{DiskId, Presence};
+use cairn_map::{Change, DiskId, Presence};
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, ms, script, until};
@@ -78,11 +78,29 @@ fn two_old_disks_with_nothing_that_the_survivor_lacks_make_room_for_new_writes()
 }
 
 #[test]
-fn an_old_disk_with_the_last_copy_of_an_object_is_kept_for_the_operator() {
+fn an_old_disk_with_the_last_copy_of_an_object_is_kept_until_the_survivor_has_that() {
     holds(async |stage| {
+        let (rounds, cut) = (stage.hold_rounds(C), stage.cut(WRITER, [C]));
+        let mut last_copies = Vec::new();
+        for (name, size_bytes) in [("empty", 0), ("long", 40_000)] {
+            let put = stage.client(WRITER).put(name, size_bytes).await;
+            last_copies.push((name, put.expect("two members answer")));
+        }
+        // Those versions could no longer be committed.
+        let seal = Change::Seal { partition: PARTITION, seal: stage.map().epoch() };
+        stage.machine(READER).perform(async |host| host.node().propose(seal).await).await;
+        let bequests = [A, B].map(|node| stage.hold(node, [C], "Bequeath"));
         bring_back_two_old_disks(&stage, true).await?;
         stage.probe().await;
         assert!([A, B].map(|node| stage.disk(node)).iter().any(|disk| disk.is_lost()));
+
+        drop((rounds, cut, bequests));
+        until("the partition is in doubt", || stage.map().doubted().next().is_some()).await?;
+        stage.put().await?;
+        for (name, value) in last_copies {
+            assert_eq!(stage.client(READER).get(name).await, Err(Error::PossiblyStale));
+            assert_eq!(stage.client(READER).get_salvaged(name).await, Ok(Some(value)));
+        }
         Ok(())
     });
 }

@@ -8,6 +8,7 @@
 //! ```
 
 mod admit;
+mod bequest;
 mod kept;
 mod label;
 mod scrub;
