@@ -2,10 +2,9 @@
 
 mod chunked;
 pub mod form;
+mod hashing;
 mod verifier;
 
-use std::num::NonZero;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -14,10 +13,9 @@ use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use s3s::{S3Error, S3Result, s3_error};
-use tokio::sync::Semaphore;
-use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, timeout_at};
 
+use self::hashing::Hashing;
 pub use self::verifier::{Digests, Verifier};
 use crate::budget::Reservation;
 use crate::checksum::Algorithm;
@@ -26,16 +24,14 @@ use crate::checksum::Algorithm;
 /// hold up the other requests on that thread for more than a quarter of a millisecond.
 const INLINE_BYTES: u64 = 128 * 1024;
 
-/// How much is gathered for one trip to a hashing thread, and for how long at most.
+/// How much is gathered before it is passed on, and for how long at most.
 const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_TIME: Duration = Duration::from_secs(1);
 
 /// Less than this is no progress, or a byte now and then would hold an upload open for ever.
 const PROGRESS_BYTES: usize = 1024;
 
-/// More hashing threads than cores would only take turns away from those that serve requests.
-static HASHING_THREADS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)));
+const FINISHED: &str = "a payload is not used once it is finished";
 
 /// The bytes of an object or a part, which must not be committed unless [`Self::finish`] succeeds.
 pub struct Payload {
@@ -47,9 +43,9 @@ pub struct Payload {
     copied_bytes: u64,
     size_bytes: u64,
     stall_timeout: Duration,
-    /// The verifier is here, or else away with `hashing`.
+    /// `None` once it is finished.
     verifier: Option<Box<Verifier>>,
-    hashing: Option<JoinHandle<Hashed>>,
+    hashing: Option<Hashing>,
     _memory: Reservation,
 }
 
@@ -66,8 +62,6 @@ pub fn source_of(body: Incoming) -> Source {
 pub fn stalled() -> S3Error {
     s3_error!(RequestTimeout, "the body stopped coming; send it again")
 }
-
-type Hashed = (Box<Verifier>, S3Result<Vec<Bytes>>);
 
 impl Payload {
     /// Of the bytes that `source` brings.
@@ -113,33 +107,26 @@ impl Payload {
 
     /// Asks for a checksum. Call it before reading.
     pub fn compute(&mut self, algorithm: Algorithm) -> S3Result<()> {
-        self.verifier.as_mut().expect("reading has not begun").compute(algorithm)
+        self.verifier.as_mut().expect(FINISHED).compute(algorithm)
     }
 
     /// Some more of the bytes, or `None` at their end.
-    ///
-    /// A long body runs a batch behind: while one is hashed, the caller sends the one before on,
-    /// and the one after is read.
     pub async fn next(&mut self) -> S3Result<Option<Vec<Bytes>>> {
-        if self.is_read && self.hashing.is_none() {
+        if self.is_read {
+            if let Some((hashing, verifier)) = self.hashing.take().zip(self.verifier.as_mut()) {
+                verifier.take_back(hashing.finish().await?);
+            }
             return Ok(None);
         }
         let batch = self.gather().await?;
-        let (mut verifier, data) = match self.hashing.take() {
-            Some(hashing) => hashing.await.map_err(S3Error::internal_error)?,
-            None => (self.verifier.take().expect("it is here or away"), Ok(Vec::new())),
-        };
-        let mut data = data?;
-        if self.size_bytes <= INLINE_BYTES || batch.is_empty() {
-            data.append(&mut verifier.feed(batch)?);
-            self.verifier = Some(verifier);
-        } else {
-            let thread = HASHING_THREADS.acquire().await.map_err(S3Error::internal_error)?;
-            self.hashing = Some(spawn_blocking(move || {
-                let data = verifier.feed(batch);
-                drop(thread);
-                (verifier, data)
-            }));
+        let verifier = self.verifier.as_mut().expect(FINISHED);
+        let data = verifier.decode(batch)?;
+        if self.size_bytes <= INLINE_BYTES {
+            verifier.hashes().update(&data);
+        } else if data.iter().any(|piece| !piece.is_empty()) {
+            let hashing =
+                self.hashing.get_or_insert_with(|| Hashing::start(verifier.lend_hashes()));
+            hashing.push(data.clone()).await?;
         }
         Ok(Some(data))
     }
@@ -147,7 +134,7 @@ impl Payload {
     /// Checks the body against all that was declared. Call it once `next` has returned `None`.
     pub fn finish(&mut self) -> S3Result<Digests> {
         assert!(self.is_read, "a payload was finished before its end");
-        self.verifier.take().expect("all has been hashed").finish()
+        self.verifier.take().expect(FINISHED).finish()
     }
 
     /// All of a short body, checked.

@@ -1,4 +1,4 @@
-//! Holds a body to all that its request declared. It does no I/O, so any thread can run it.
+//! Holds a body to all that its request declared. It does no I/O.
 
 use bytes::Bytes;
 use fast_md5::Md5;
@@ -13,13 +13,21 @@ use crate::error::unlisted;
 use crate::guard::Chain;
 use crate::text;
 
-/// Decodes a body, hashes it, and compares.
+const LENT: &str = "the hashes have been given back";
+
+/// Decodes a body, and compares it with what was declared.
 pub struct Verifier {
     size_bytes: u64,
     seen_bytes: u64,
     decoder: Option<Decoder>,
-    md5: Md5,
     claimed_md5: Option<Vec<u8>>,
+    /// `None` while they are lent out.
+    hashes: Option<Hashes>,
+}
+
+/// The slow part of verifying, which another thread may do.
+pub struct Hashes {
+    md5: Md5,
     /// With what `x-amz-content-sha256` gave.
     sha256: Option<(Sha256, [u8; 32])>,
     checksum: Option<(Hasher, Claimed)>,
@@ -45,10 +53,8 @@ impl Verifier {
             size_bytes,
             seen_bytes: 0,
             decoder: None,
-            md5: Md5::new(),
             claimed_md5: None,
-            sha256: None,
-            checksum: None,
+            hashes: Some(Hashes { md5: Md5::new(), sha256: None, checksum: None }),
         })
     }
 
@@ -94,7 +100,8 @@ impl Verifier {
             None => None,
         };
         let mut verifier = Self::new(size_bytes);
-        (verifier.decoder, verifier.sha256, verifier.claimed_md5) = (decoder, sha256, claimed_md5);
+        (verifier.decoder, verifier.claimed_md5) = (decoder, claimed_md5);
+        verifier.hashes().sha256 = sha256;
         Ok(verifier)
     }
 
@@ -109,7 +116,8 @@ impl Verifier {
             }
             (Some(_), Some(_)) => return Err(s3_error!(InvalidRequest, "send only one checksum")),
         };
-        self.checksum = claim.map(|(algorithm, claimed)| (Hasher::new(algorithm), claimed));
+        self.hashes().checksum =
+            claim.map(|(algorithm, claimed)| (Hasher::new(algorithm), claimed));
         let namers = ["x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm"];
         for name in namers.into_iter().filter_map(|header| text::header(headers, header)) {
             self.compute(Algorithm::named(name)?)?;
@@ -119,8 +127,10 @@ impl Verifier {
 
     /// Computes this checksum, whether or not the client gives it.
     pub fn compute(&mut self, algorithm: Algorithm) -> S3Result<()> {
-        let (hasher, _) =
-            self.checksum.get_or_insert_with(|| (Hasher::new(algorithm), Claimed::Nowhere));
+        let (hasher, _) = self
+            .hashes()
+            .checksum
+            .get_or_insert_with(|| (Hasher::new(algorithm), Claimed::Nowhere));
         let (sent, expected) = (hasher.algorithm.name(), algorithm.name());
         (sent == expected).then_some(()).ok_or_else(|| {
             s3_error!(InvalidRequest, "the checksum is {sent}, but {expected} was asked for")
@@ -132,8 +142,8 @@ impl Verifier {
         self.size_bytes
     }
 
-    /// Takes the next bytes off the wire, and returns the data in them.
-    pub fn feed(&mut self, input: Bytes) -> S3Result<Vec<Bytes>> {
+    /// Takes the next bytes off the wire, and returns the data in them, which is still to be hashed.
+    pub fn decode(&mut self, input: Bytes) -> S3Result<Vec<Bytes>> {
         let data = match &mut self.decoder {
             None => vec![input],
             Some(decoder) => {
@@ -142,17 +152,21 @@ impl Verifier {
                 data
             }
         };
-        for piece in &data {
-            self.seen_bytes += piece.len() as u64;
-            self.md5.update(piece);
-            if let Some((sha256, _)) = &mut self.sha256 {
-                sha256.update(piece);
-            }
-            if let Some((hasher, _)) = &mut self.checksum {
-                hasher.update(piece);
-            }
-        }
+        self.seen_bytes += data.iter().map(|piece| piece.len() as u64).sum::<u64>();
         if self.seen_bytes > self.size_bytes { Err(self.wrong_length()) } else { Ok(data) }
+    }
+
+    pub fn hashes(&mut self) -> &mut Hashes {
+        self.hashes.as_mut().expect(LENT)
+    }
+
+    /// Nothing but [`Self::decode`] works until they are given back.
+    pub fn lend_hashes(&mut self) -> Hashes {
+        self.hashes.take().expect(LENT)
+    }
+
+    pub fn take_back(&mut self, hashes: Hashes) {
+        self.hashes = Some(hashes);
     }
 
     /// Makes every check that needs the whole body.
@@ -161,15 +175,16 @@ impl Verifier {
             return Err(self.wrong_length());
         }
         let trailer = self.decoder.map(Decoder::finish).transpose()?.flatten();
-        if self.sha256.is_some_and(|(sha256, claimed)| sha256.finalize() != claimed) {
+        let Hashes { md5, sha256, checksum } = self.hashes.expect(LENT);
+        if sha256.is_some_and(|(sha256, claimed)| sha256.finalize() != claimed) {
             let message = "x-amz-content-sha256 is not the hash of the body";
             return Err(unlisted(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message));
         }
-        let md5 = self.md5.finalize();
+        let md5 = md5.finalize();
         if self.claimed_md5.is_some_and(|claimed| claimed != md5) {
             return Err(s3_error!(BadDigest, "Content-MD5 is not the digest of the body"));
         }
-        let (hasher, claimed) = self.checksum.unzip();
+        let (hasher, claimed) = checksum.unzip();
         let checksum = hasher.map(Hasher::finish);
         match (&checksum, claimed, trailer) {
             (_, None | Some(Claimed::Nowhere), None) => {}
@@ -189,6 +204,20 @@ impl Verifier {
     }
 }
 
+impl Hashes {
+    pub fn update(&mut self, data: &[Bytes]) {
+        for piece in data {
+            self.md5.update(piece);
+            if let Some((sha256, _)) = &mut self.sha256 {
+                sha256.update(piece);
+            }
+            if let Some((hasher, _)) = &mut self.checksum {
+                hasher.update(piece);
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;
@@ -205,7 +234,8 @@ mod tests {
             let whole = pieces.concat();
             let mut verifier = Verifier::new(whole.len() as u64);
             for piece in pieces {
-                verifier.feed(piece.into()).unwrap();
+                let data = verifier.decode(piece.into()).unwrap();
+                verifier.hashes().update(&data);
             }
             prop_assert_eq!(verifier.finish().unwrap().md5, s3s::crypto::Md5::checksum(&whole));
         }
