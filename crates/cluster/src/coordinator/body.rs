@@ -21,13 +21,15 @@ use crate::counters::Event;
 use crate::health::Cost;
 use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Response, Window};
 use crate::route::{Route, Seat};
-use crate::{ByteRange, Error, Instant, Node};
+use crate::{ByteRange, Config, Error, Instant, Node};
 
 /// How many windows are asked for before they are needed.
 const READ_AHEAD: usize = 2;
 
 /// How many more for a client that takes them faster than they come.
 const FURTHER_AHEAD: usize = 6;
+/// A shorter body is not worth a change of source, which wastes what was read ahead.
+const LONG_WINDOWS: u64 = 4 * READ_AHEAD as u64;
 /// How often in a call's time limit a late source has to show that it is merely busy.
 const PATIENCE_STEPS: u32 = 20;
 /// How long a source is waited for when no other will do. On an overloaded hard disk later windows
@@ -177,7 +179,11 @@ impl Body {
             source.keep_up();
         }
         if self.unread.end > self.node.config.window_bytes {
+            let is_first = self.held_at.is_none();
             self.hold_elsewhere();
+            if is_first {
+                self.prefer_own_disk().await;
+            }
         }
         let mut answer = self.await_source(self.node.config.min_hedge).await;
         if answer.is_none() {
@@ -254,6 +260,34 @@ impl Body {
             let hold = Op::Hold { key: self.key.clone(), version: self.version, lease };
             let (asker, route) = (node.clone(), route.clone());
             node.spawn(async move { drop(asker.ask_once(&route, seat, hold).await) });
+        }
+    }
+
+    /// Reads a long body from this node's own flash, if that is a standby. Gets go to a key's home
+    /// for its cache, which is of no use to such a body, and the transfer costs more than the read.
+    async fn prefer_own_disk(&mut self) {
+        let node = &self.node;
+        let Config { cache_bytes, window_bytes, min_hedge, .. } = node.config;
+        if self.unread.end - self.unread.start < (cache_bytes / 4).max(LONG_WINDOWS * window_bytes)
+        {
+            return;
+        }
+        let is_fit = |standby: &&mut Source| {
+            let disk = standby.route.disks[standby.seat].disk;
+            node.replica(disk).is_some_and(|replica| !replica.store.seeks())
+                && !node.health.of(disk, Cost::Disk).is_shunned()
+        };
+        let (Some(own), Some(source)) = (self.standbys.iter_mut().find(is_fit), &mut self.source)
+        else {
+            return;
+        };
+        let hold = Op::Hold { key: self.key.clone(), version: self.version, lease: own.lease };
+        let held = node.env.runtime.within(min_hedge, node.ask(&own.route, own.seat, hold));
+        if let Some(Ok(Reply::Done)) = held.await {
+            source.flights.clear();
+            source.further.clear();
+            own.unasked = self.unread.clone();
+            std::mem::swap(own, source);
         }
     }
 
