@@ -1,38 +1,60 @@
 //! Memory that direct I/O accepts.
 
+#![expect(unsafe_code, reason = "memory is not zeroed before it is filled")]
+
 use std::mem::MaybeUninit;
 
 use bytes::Bytes;
 
+use crate::huge::{self, Loan};
+
 const ALIGN_BYTES: usize = 4096;
 
+/// Anything shorter is only a few pages wherever it lies.
+const LONG_BYTES: usize = 32 << 10;
+
 /// A byte buffer of fixed capacity whose start is aligned for direct I/O.
-#[derive(Debug)]
 pub struct Buffer {
-    memory: Vec<u8>,
-    start: usize,
+    memory: Memory,
+    /// So much of the memory has been written.
+    len: usize,
     capacity: usize,
+}
+
+enum Memory {
+    /// With where its aligned part starts.
+    Heap(Box<[MaybeUninit<u8>]>, usize),
+    Huge(Loan),
 }
 
 impl Buffer {
     /// An empty buffer that can grow to `capacity` bytes.
     pub fn with_capacity(capacity: usize) -> Self {
-        let mut memory = Vec::<u8>::with_capacity(capacity + ALIGN_BYTES);
+        let memory = Box::<[u8]>::new_uninit_slice(capacity + ALIGN_BYTES);
         let start = memory.as_ptr().align_offset(ALIGN_BYTES);
-        memory.resize(start, 0);
-        Self { memory, start, capacity }
+        Self { memory: Memory::Heap(memory, start), len: 0, capacity }
+    }
+
+    /// The same in memory that a device takes faster. There is little of it, so this is for a
+    /// buffer that is dropped once it is written.
+    pub fn for_writing(capacity: usize) -> Self {
+        match (capacity >= LONG_BYTES).then(|| huge::borrow(capacity)).flatten() {
+            Some(loan) => Self { memory: Memory::Huge(loan), len: 0, capacity },
+            None => Self::with_capacity(capacity),
+        }
     }
 
     /// Appends `bytes`, which must fit.
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
-        assert!(self.len() + bytes.len() <= self.capacity, "a buffer cannot grow");
-        self.memory.extend_from_slice(bytes);
+        self.spare()[..bytes.len()].write_copy_of_slice(bytes);
+        self.len += bytes.len();
     }
 
     /// Cuts the contents to `len` bytes, or pads them with zeros.
     pub fn resize(&mut self, len: usize) {
-        assert!(len <= self.capacity, "a buffer cannot grow");
-        self.memory.resize(self.start + len, 0);
+        let padding = len.saturating_sub(self.len);
+        self.spare()[..padding].fill(MaybeUninit::new(0));
+        self.len = len;
     }
 
     /// The contents, shareable and still aligned.
@@ -45,15 +67,14 @@ impl Buffer {
         if data.as_ptr().addr().is_multiple_of(ALIGN_BYTES) {
             return data.clone();
         }
-        let mut copy = Self::with_capacity(data.len());
+        let mut copy = Self::for_writing(data.len());
         copy.extend_from_slice(data);
         copy.freeze()
     }
 
     /// The room after the contents, for the kernel to fill without it being zeroed first.
     pub(crate) fn spare(&mut self) -> &mut [MaybeUninit<u8>] {
-        let room = self.capacity - self.len();
-        &mut self.memory.spare_capacity_mut()[..room]
+        &mut self.memory.as_mut()[self.len..self.capacity]
     }
 
     /// Adds the first `len` spare bytes to the contents.
@@ -61,11 +82,25 @@ impl Buffer {
     /// # Safety
     ///
     /// They must all have been written.
-    #[expect(unsafe_code)]
     pub(crate) unsafe fn assume_filled(&mut self, len: usize) {
-        assert!(self.len() + len <= self.capacity, "a buffer cannot grow");
-        // SAFETY: within the capacity as just checked, and initialized as the caller promises.
-        unsafe { self.memory.set_len(self.memory.len() + len) }
+        assert!(self.len + len <= self.capacity, "a buffer cannot grow");
+        self.len += len;
+    }
+}
+
+impl Memory {
+    fn as_ref(&self) -> &[MaybeUninit<u8>] {
+        match self {
+            Self::Heap(memory, start) => &memory[*start..],
+            Self::Huge(loan) => loan.memory(),
+        }
+    }
+
+    fn as_mut(&mut self) -> &mut [MaybeUninit<u8>] {
+        match self {
+            Self::Heap(memory, start) => &mut memory[*start..],
+            Self::Huge(loan) => loan.memory_mut(),
+        }
     }
 }
 
@@ -79,13 +114,15 @@ impl std::ops::Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.memory[self.start..]
+        // SAFETY: `len` grows only over bytes that have been written.
+        unsafe { self.memory.as_ref()[..self.len].assume_init_ref() }
     }
 }
 
 impl std::ops::DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory[self.start..]
+        // SAFETY: as for `deref`.
+        unsafe { self.memory.as_mut()[..self.len].assume_init_mut() }
     }
 }
 
@@ -95,8 +132,8 @@ mod tests {
 
     #[test]
     fn a_new_buffer_is_aligned_and_shows_nothing_of_the_last() {
-        for _ in 0..2 {
-            let mut buffer = Buffer::with_capacity(1 << 20);
+        for new in [Buffer::with_capacity, Buffer::for_writing].repeat(2) {
+            let mut buffer = new(1 << 20);
             assert!(buffer.is_empty() && buffer.as_ptr().addr().is_multiple_of(ALIGN_BYTES));
             buffer.resize(1 << 20);
             assert!(buffer.iter().all(|&byte| byte == 0));

@@ -9,6 +9,7 @@ mod cache;
 mod crash;
 mod faults;
 mod hdd;
+mod huge;
 mod image;
 mod io;
 mod real;

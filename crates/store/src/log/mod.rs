@@ -234,7 +234,7 @@ impl Log {
         let written_bytes =
             if bridges { medium.geometry.extent_bytes - place.offset } else { padded };
 
-        let mut batch = Buffer::with_capacity(written_bytes as usize);
+        let mut batch = Buffer::for_writing(written_bytes as usize);
         batch.resize(FRAME_BYTES as usize);
         for (slot, block) in &open.blocks {
             batch.extend_from_slice(block.bytes());

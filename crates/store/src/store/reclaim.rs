@@ -281,7 +281,7 @@ impl Store {
         };
 
         let padded = geometry.round_up(bytes);
-        let mut buffer = Buffer::with_capacity(padded as usize);
+        let mut buffer = Buffer::for_writing(padded as usize);
         let mut chunks = Vec::with_capacity(count);
         for Swept { chunk, bytes, intact, .. } in self.reclaim.sweeper.stretch.drain(..count) {
             let offset = buffer.len();
