@@ -29,7 +29,7 @@ const READ_AHEAD: usize = 2;
 /// How many more for a client that takes them faster than they come.
 const FURTHER_AHEAD: usize = 6;
 /// A shorter body is not worth a change of source, which wastes what was read ahead.
-const LONG_WINDOWS: u64 = 4 * READ_AHEAD as u64;
+const LONG_WINDOWS: u64 = READ_AHEAD as u64 + 1;
 /// How often in a call's time limit a late source has to show that it is merely busy.
 const PATIENCE_STEPS: u32 = 20;
 /// How long a source is waited for when no other will do. On an overloaded hard disk later windows

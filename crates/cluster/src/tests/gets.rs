@@ -98,7 +98,8 @@ async fn a_long_get_outlives_its_source_although_the_key_is_overwritten() {
     let (stage, bytes) = (Stage::new().await, body(1, 9 * WINDOW));
     stage.put("k", &bytes).await.unwrap();
     let reader = stage.reader_of("k").await;
-    let coordinator = &stage.nodes[reader as usize % 3];
+    // Not a member, which would read from its own disk and so never miss the source.
+    let coordinator = &stage.nodes[3];
     let read = crate::ByteRange::ALL.into();
     let (mut object, mut got) =
         (coordinator.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
@@ -110,6 +111,42 @@ async fn a_long_get_outlives_its_source_although_the_key_is_overwritten() {
             stage.down(&[reader]);
         }
     }
+    assert_eq!(got, bytes);
+    assert_eq!(stage.count("resumed_streams"), 1);
+}
+
+/// Begins a get through a member that is not the key's home, and reads a few windows of it.
+async fn half_read(stage: &Stage, bytes: &bytes::Bytes) -> (u32, crate::Body, Vec<u8>) {
+    stage.put("k", bytes).await.unwrap();
+    let member = stage.reader_of("k").await % 3 + 1;
+    let get = stage.nodes[member as usize - 1].get(&stage.bucket, "k", ByteRange::ALL.into());
+    let (mut body, mut got) = (get.await.unwrap().body, Vec::new());
+    while got.len() < 4 * WINDOW {
+        got.extend(body.next().await.unwrap().unwrap());
+    }
+    (member, body, got)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_reads_a_body_from_its_own_disk_unless_a_cache_could_hold_it() {
+    for (cache_bytes, windows_sent) in [(0, 0..=2), (1 << 20, 19..=19)] {
+        let config = Config { cache_bytes, ..Stage::config() };
+        let (stage, bytes) = (Stage::with(3, vec![[1, 2, 3]], config).await, body(1, 20 * WINDOW));
+        let (_, mut rest, mut got) = half_read(&stage, &bytes).await;
+        got.extend(drain(&mut rest).await.unwrap());
+        assert_eq!(got, bytes);
+        let sent = stage.calls("Read").await.len();
+        assert!(windows_sent.contains(&sent), "{sent}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_outlives_the_members_own_disk_although_the_key_is_overwritten() {
+    let (stage, bytes) = (Stage::new().await, body(1, 20 * WINDOW));
+    let (member, mut rest, mut got) = half_read(&stage, &bytes).await;
+    stage.put("k", &body(2, 10)).await.unwrap();
+    stage.rot(member, &bytes[18 * WINDOW..][..100]);
+    got.extend(drain(&mut rest).await.unwrap());
     assert_eq!(got, bytes);
     assert_eq!(stage.count("resumed_streams"), 1);
 }

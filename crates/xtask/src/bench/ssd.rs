@@ -40,7 +40,7 @@ const ARCHIVE: Workload = Workload {
     name: "archive",
     objects: 6_000,
     tenth_cache: "42MiB",
-    full_objects: 16_400,
+    full_objects: 16_000,
     recorded_best: (4732.0, 339.0),
 };
 
