@@ -2,6 +2,7 @@
 
 use cairn_cluster::Operation;
 use cairn_map::Rule;
+use cairn_map::registry::State;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{ms, simulate_fork, until};
@@ -51,6 +52,26 @@ fn a_move_that_is_finished_in_one_history_and_abandoned_in_another_makes_no_two_
         stage.probe().await;
         Ok(())
     });
+}
+
+#[test]
+fn a_loss_after_a_rebuild_that_only_the_lost_registry_knew_of_gives_errors_and_nothing_worse() {
+    let counters = holds(async |stage| {
+        let record = stage.hold_change(A, "FinishRound");
+        stage.wipe(A);
+        stage.until_caught(&record, 1).await?;
+        let deaf = stage.cut_ways(stage.addresses().map(|node| (REGISTRY, node)));
+        record.release();
+        stage.until_whole().await?;
+
+        stage.wipe(B);
+        stage.registry.restore(State::default());
+        drop(deaf);
+        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.probe().await;
+        Ok(())
+    });
+    assert!(counters.get("excused: the registry forgot a rebuild before the next loss") > 0);
 }
 
 #[test]

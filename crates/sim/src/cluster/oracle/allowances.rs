@@ -30,6 +30,8 @@ pub struct Allowances {
     /// Drives that went back so little that only their node's unflushed note tells: each with its
     /// disk, and the flush count that it has kept.
     barely_old: RefCell<BTreeMap<(NodeId, usize), (DiskId, u64)>>,
+    /// Disks that were gone, and whose every seat had been taken by another.
+    replaced: RefCell<BTreeSet<DiskId>>,
     /// Failed puts that were taken for losses.
     lost_puts: RefCell<BTreeSet<ValueId>>,
     /// Whether a disk may be harmed before the cluster has recovered from the last.
@@ -149,6 +151,7 @@ impl Allowances {
             self.review_declarations(world, map);
         }
         self.review_marks(world, map);
+        self.review_replacements(map);
         for change in changes {
             // An operator takes a survivor that may have missed writes for the truth.
             if let Change::AcceptSurvivor { partition } = *change {
@@ -183,6 +186,27 @@ impl Allowances {
         }
         if map.disks().any(|disk| !disk.unsynced.is_empty()) {
             maps.push((map.clone(), u64::MAX));
+        }
+    }
+
+    /// The next drive is harmed as soon as the last has been replaced. If the registry then forgets
+    /// that it was, no node can tell the two losses from two at once.
+    fn review_replacements(&self, map: &Map) {
+        let mut replaced = self.replaced.borrow_mut();
+        for disk in map.disks().filter(|disk| disk.is_gone()) {
+            let is_one_of_two = || disk.partitions.iter().any(|id| map.losses(id) > 1);
+            if disk.partitions.is_empty() {
+                replaced.insert(disk.id);
+            } else if disk.is_lost()
+                && replaced.contains(&disk.id)
+                && is_one_of_two()
+                && !self.is_reckless()
+            {
+                tracing::info!(
+                    path = "excused: the registry forgot a rebuild before the next loss"
+                );
+                self.become_reckless();
+            }
         }
     }
 
