@@ -20,6 +20,7 @@ mod memory;
 mod message;
 mod node;
 mod ratify;
+mod receipts;
 mod replica;
 mod route;
 #[cfg(test)]

@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::follower::Verdicts;
+use crate::receipts::Bundle;
 use crate::upkeep::{Answer, Question};
 use crate::{ByteRange, Frame, Lane};
 
 /// The first byte of every header.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// The most payload that a message may carry in the small lane.
 pub(crate) const SMALL_LANE_BYTES: u64 = 128 * 1024;
@@ -175,6 +176,13 @@ pub(crate) struct Folding {
 pub(crate) struct LeaseId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 pub(crate) type Response = Result<Reply, Refusal>;
+
+/// A response on its way to another node, and what travels with it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub response: Response,
+    pub receipts: Bundle,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
@@ -386,7 +394,7 @@ impl Frame {
 
     /// A response in words, for traces.
     pub fn describe_response(&self) -> Option<String> {
-        Response::decode(self.clone()).map(|response| format!("{response:?}"))
+        Envelope::decode(self.clone()).map(|envelope| format!("{:?}", envelope.response))
     }
 }
 
@@ -407,9 +415,9 @@ impl Wire for Call {
     }
 }
 
-impl Wire for Response {
+impl Wire for Envelope {
     fn blocks(&mut self) -> Option<&mut Vec<Block>> {
-        match self {
+        match &mut self.response {
             Ok(Reply::Window(window) | Reply::Opened(_, Some(Contents { window, .. }))) => {
                 // No object is that long, and the blocks' places could not be counted.
                 (window.offset <= u64::MAX / 2).then_some(&mut window.blocks)
@@ -425,14 +433,15 @@ mod tests {
 
     fn frame() -> Frame {
         let blocks = vec![Block::new("first".into()), Block::new("second".into())];
-        Response::encode(Ok(Reply::Window(Window { offset: 7, blocks })))
+        let response = Ok(Reply::Window(Window { offset: 7, blocks }));
+        Envelope { response, receipts: Bundle::new() }.encode()
     }
 
     #[test]
     fn blocks_cross_uncopied() {
         let frame = frame();
         let sent = frame.payload[1].as_ptr();
-        let Some(Ok(Reply::Window(window))) = Response::decode(frame) else { panic!() };
+        let Ok(Reply::Window(window)) = Envelope::decode(frame).unwrap().response else { panic!() };
         assert_eq!((window.end(), window.blocks[1].bytes().as_ptr()), (18, sent));
     }
 
@@ -440,7 +449,7 @@ mod tests {
     fn a_payload_that_was_changed_reordered_or_cut_is_refused() {
         for payload in [&["first", "secont"][..], &["second", "first"], &["first"]] {
             let payload = payload.iter().map(|text| Bytes::from(*text)).collect();
-            assert!(Response::decode(Frame { payload, ..frame() }).is_none());
+            assert!(Envelope::decode(Frame { payload, ..frame() }).is_none());
         }
     }
 
@@ -449,7 +458,7 @@ mod tests {
         let header = frame().header;
         let later_format = [&[FORMAT + 1], &header[1..]].concat().into();
         for header in (0..header.len()).map(|len| header.slice(..len)).chain([later_format]) {
-            assert!(Response::decode(Frame { header, ..frame() }).is_none());
+            assert!(Envelope::decode(Frame { header, ..frame() }).is_none());
         }
     }
 }

@@ -18,7 +18,8 @@ use crate::counters::Counters;
 use crate::follower::{Follower, ProposeError};
 use crate::health::Health;
 use crate::memory::Memory;
-use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
+use crate::message::{Call, Envelope, Refusal, Reply, Request, Response, Wire};
+use crate::receipts::Receipts;
 use crate::route::Route;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
 
@@ -35,6 +36,7 @@ pub struct Node {
     pub(crate) lead: Budget,
     pub(crate) admission: Admission,
     pub(crate) absentees: Absentees,
+    pub(crate) receipts: Receipts,
     pub(crate) follower: Arc<Follower>,
     /// Who answers questions about upkeep.
     pub(crate) host: OnceLock<Weak<Host>>,
@@ -61,6 +63,7 @@ impl Node {
             lead: Budget::new(config.lead_bytes),
             admission: Admission::new(),
             absentees: Absentees::default(),
+            receipts: Receipts::new(),
             follower,
             host: OnceLock::new(),
             memory,
@@ -193,7 +196,9 @@ impl Node {
 
     /// Answers another node's call. Run it to its end.
     pub async fn serve(self: &Arc<Self>, call: Call) -> Frame {
-        self.dispatch(call).await.encode()
+        let from = call.from;
+        let response = self.dispatch(call).await;
+        Envelope { response, receipts: self.receipts.take_owed(from) }.encode()
     }
 
     async fn dispatch(self: &Arc<Self>, Call { from, request }: Call) -> Response {
@@ -219,14 +224,16 @@ impl Node {
         to: NodeId,
         request: Request,
     ) -> BoxFuture<'static, Response> {
-        let call = Call { from: self.id, request };
+        let (call, node) = (Call { from: self.id, request }, self.clone());
         if to == self.id {
-            let node = self.clone();
             return Box::pin(async move { node.dispatch(call).await });
         }
         let answer = self.env.transport.call(to, call.request.lane(), call.encode());
-        let decode = |frame: Result<Frame, _>| frame.ok().and_then(Response::decode);
-        Box::pin(answer.map(move |frame| decode(frame).unwrap_or(Err(Refusal::Unreachable))))
+        Box::pin(answer.map(move |frame| {
+            let envelope = frame.ok().and_then(Envelope::decode).ok_or(Refusal::Unreachable)?;
+            envelope.receipts.into_iter().for_each(|receipt| node.receipts.keep(receipt));
+            envelope.response
+        }))
     }
 
     pub(crate) fn now(&self) -> Instant {

@@ -6,18 +6,14 @@
 //! requests never wait for the lock: they are answered from [`Glances`], or left at the [`Desk`].
 
 use std::convert::identity;
-use std::future::Future;
 use std::ops::Range;
-use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use cairn_disk::{Device, IoError, Priority, Sink};
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::BoxFuture;
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
@@ -28,8 +24,8 @@ use crate::probe::Probe;
 use crate::published::Published;
 use crate::store::{Answer, HoldId, Outcome, Output, Store};
 use crate::{
-    Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Piece,
-    Sight, Span, Start, Stat, Stats, Version, Written, recovery,
+    Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Pending,
+    Piece, Sight, Span, Start, Stat, Stats, Version, Written, recovery,
 };
 
 /// The store of one disk.
@@ -363,9 +359,10 @@ impl Handle {
                     let outcome = request(store);
                     Box::new(|| drop(sender.send(outcome)))
                 }));
-                Pending::Later(Box::pin(async move {
-                    handle.pending(taken.await.map_err(|_| handle.refusal())?, identity).await
-                }))
+                Pending::Left(Box::pin(taken.map(move |outcome| {
+                    let outcome = outcome.unwrap_or_else(|_| Outcome::failed(handle.refusal()));
+                    handle.pending(outcome, identity)
+                })))
             }
         };
         self.serve_left();
@@ -397,36 +394,15 @@ impl Handle {
         outcome: Outcome<T>,
         wrap: impl FnOnce(T) -> U + Send + 'static,
     ) -> Pending<U> {
+        let accepted = matches!(outcome, Outcome::Accepted(_));
         match outcome {
             Outcome::Now(result) => Pending::Now(Some(result.map(wrap))),
-            Outcome::Later(receiver) => {
+            Outcome::Later(receiver) | Outcome::Accepted(receiver) => {
                 let handle = self.clone();
                 let unanswered = move |_| Err(handle.refusal());
-                Pending::Later(
-                    receiver.map(|sent| sent.unwrap_or_else(unanswered).map(wrap)).boxed(),
-                )
+                let answer = receiver.map(|sent| sent.unwrap_or_else(unanswered).map(wrap)).boxed();
+                Pending::Later { answer, accepted }
             }
-        }
-    }
-}
-
-/// The answer to a request that has been submitted.
-pub enum Pending<T> {
-    #[doc(hidden)]
-    Now(Option<Result<T, Error>>),
-    #[doc(hidden)]
-    Later(BoxFuture<'static, Result<T, Error>>),
-}
-
-impl<T> Unpin for Pending<T> {}
-
-impl<T> Future for Pending<T> {
-    type Output = Result<T, Error>;
-
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        match self.get_mut() {
-            Self::Now(result) => Poll::Ready(result.take().expect("polled after it was ready")),
-            Self::Later(future) => future.poll_unpin(context),
         }
     }
 }

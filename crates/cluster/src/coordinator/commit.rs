@@ -15,6 +15,7 @@ use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::health::Cost;
 use crate::message::{Content, Op, Refusal, Reply, Response};
+use crate::receipts::Receipt;
 use crate::replica::holds;
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Error, Instant, Node};
@@ -121,7 +122,9 @@ impl Commit<'_> {
         }
         let sent = self.calls.node.now();
         self.await_quorum().await?;
-        self.await_receipts(sent).await;
+        if !self.collect_receipts() {
+            Box::pin(self.await_receipts(sent)).await;
+        }
         if self.absentees().next().is_some() {
             Box::pin(self.await_excuses()).await?;
         }
@@ -179,6 +182,19 @@ impl Commit<'_> {
         })
     }
 
+    /// Counts the receipts that have come unasked. Returns whether nobody is absent any more.
+    fn collect_receipts(&mut self) -> bool {
+        let Calls { node, route, .. } = &self.calls;
+        for seat in route.seats() {
+            if self.progress[seat] == Progress::Sent
+                && node.receipts.has(Receipt::of(self.version, route.target(seat)))
+            {
+                self.progress[seat] = Progress::Received;
+            }
+        }
+        self.absentees().next().is_none()
+    }
+
     /// Gives the rest a short time to receive the commit. Their flush is not waited for: they are
     /// asked whether they have it, but not at once, since on fast disks the flush comes first.
     /// Asking takes a round trip, so that is how long it is worth waiting to be spared it.
@@ -189,7 +205,7 @@ impl Commit<'_> {
         // When everything is slow, a record and the round that follows it only add to the load.
         let leeway = (began - sent).min(2 * limit) + node.queueing(began) * 2;
         let mut alarm = began + pauses.next_delay();
-        while self.absentees().next().is_some()
+        while !self.collect_receipts()
             && self.absentees().all(|seat| self.progress[seat] == Progress::Sent)
         {
             // Other requests may find out meanwhile that it has fallen silent.
@@ -197,7 +213,7 @@ impl Commit<'_> {
             let end = began + leeway + if silent { limit / 4 } else { limit };
             match self.calls.next(alarm.min(end)).await {
                 News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
-                _ if alarm >= end => return,
+                _ if self.collect_receipts() || alarm >= end => return,
                 _ => {
                     self.ask_for_receipts();
                     alarm = node.now() + pauses.next_delay();

@@ -13,6 +13,7 @@ use super::{Replica, Visit, Way, holds};
 use crate::budget::Share;
 use crate::counters::Event;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
+use crate::receipts::Receipt;
 use crate::route::{Route, home_seat};
 use crate::{Node, key};
 
@@ -172,7 +173,14 @@ impl Visit<'_> {
             }
             submit(&self.replica.store).ok_or(Refusal::Missing)
         };
-        let written = self.admit(key, submit).await??;
+        let mut written = self.admit(key, submit).await??;
+        if written.is_accepted().await {
+            let (receipts, receipt) = (&self.node.receipts, Receipt::of(version, self.target));
+            match self.from == self.node.id {
+                true => receipts.keep(receipt),
+                false => receipts.owe(self.from, receipt),
+            }
+        }
         if self.node.peek_map().obeys(Rule::DurableVersions) {
             self.replica.pace.time(self.node, Way::In, written).await?;
         }

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, timed};
 use super::world::Fate;
+use crate::message::Op;
 use crate::{Config, Error, key};
 
 const SIZES: [usize; 7] = [0, 1, WINDOW - 1, WINDOW, WINDOW + 1, 2 * WINDOW, 9 * WINDOW + 7];
@@ -75,6 +76,44 @@ async fn the_third_replica_need_only_have_received_the_commit() {
     let (outcome, took) = timed(stage.put("k", &body(1, 10))).await;
     assert!(outcome.is_ok() && took < Duration::from_millis(50), "{took:?}");
     assert!(!stage.is_behind(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receipt_travels_with_the_answer_to_another_call() {
+    let stage = with_a_slow_third().await;
+    stage.obstruct(&[(3, "Received", Fate::Ignored)]);
+    put_beside_gets(&stage).await;
+    assert!(!stage.is_behind(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_waits_for_room_gets_no_receipt() {
+    let stage = with_a_slow_third().await;
+    let _cramping = stage.cramp(3);
+    put_beside_gets(&stage).await;
+    assert!(stage.is_behind(3));
+}
+
+async fn with_a_slow_third() -> Stage {
+    let stage = Stage::new().await;
+    stage.put("other", &body(1, 10)).await.unwrap();
+    stage.slow_disk(1, Duration::from_millis(20));
+    stage.slow_disk(2, Duration::from_millis(20));
+    stage.slow_disk(3, Duration::from_secs(2));
+    stage
+}
+
+/// Meanwhile the client's node asks the third replica about another key.
+async fn put_beside_gets(stage: &Stage) {
+    let (key, bytes) = (key::object(&stage.bucket, "other").unwrap(), body(2, 10));
+    let route = stage.client.route(&key).unwrap();
+    let gets = async {
+        for _ in 0..10 {
+            sleep(Duration::from_millis(5)).await;
+            drop(stage.client.ask_once(&route, 2, Op::Stat { key: key.clone() }).await);
+        }
+    };
+    tokio::join!(stage.put("k", &bytes), gets).0.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

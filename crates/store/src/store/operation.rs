@@ -23,6 +23,8 @@ pub enum Outcome<T> {
     Now(Result<T, Error>),
     /// If the sender is dropped, the store has stopped serving such requests.
     Later(oneshot::Receiver<Result<T, Error>>),
+    /// The same, but it has taken effect and waits only to be durable.
+    Accepted(oneshot::Receiver<Result<T, Error>>),
 }
 
 impl<T> Outcome<T> {
@@ -135,9 +137,9 @@ impl Store {
                 if self.medium.scheduler.is_durable(after) {
                     return Outcome::Now(Ok(value));
                 }
-                let (reply, outcome) = Outcome::later();
+                let (reply, receiver) = oneshot::channel();
                 self.answer(reply, Ok(value), after);
-                return outcome;
+                return Outcome::Accepted(receiver);
             }
             Err(Halt::Refused(error)) => {
                 self.finish(kind, None);
