@@ -1,13 +1,13 @@
 //! The one binary.
 
-mod allocator;
-
 use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Buffers are mostly freed by another thread than the one that made them, which costs the
+/// system's allocator a lock.
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     cairn::Cli::parse().run().unwrap_or_else(|error| {
