@@ -107,7 +107,7 @@ impl Cache {
         let (slot, shard) = self.slot(key, range.start);
         let mut shard = shard.write();
         shard.count_miss(slot);
-        Self::keep(&mut shard, slot, key, stat, metadata, window);
+        Self::keep(&mut shard, slot, key, stat, metadata, window, compact);
     }
 
     /// Memory for holding on to a body that is being streamed, unless it is too long to be offered.
@@ -123,6 +123,8 @@ impl Cache {
     /// Keeps a body that has just been put. New objects are the likeliest to be read, and the first
     /// read would go to the disk. Until then it displaces only what is not being read either.
     pub fn offer(&self, key: &[u8], stat: Stat, metadata: &Bytes, body: &[Block]) {
+        // A body of one block came in a buffer of its own size.
+        let retain = if body.len() == 1 { <[Block]>::to_vec } else { compact };
         let mut rest = Window { offset: 0, blocks: body.to_vec() };
         while !rest.blocks.is_empty() {
             let mut window = rest;
@@ -132,7 +134,7 @@ impl Cache {
             }
             let (slot, shard) = self.slot(key, window.offset);
             let metadata = (window.offset == 0).then_some(metadata);
-            Self::keep(&mut shard.write(), slot, key, stat, metadata, &window);
+            Self::keep(&mut shard.write(), slot, key, stat, metadata, &window, retain);
         }
     }
 
@@ -143,6 +145,7 @@ impl Cache {
         stat: Stat,
         metadata: Option<&Bytes>,
         window: &Window,
+        retain: fn(&[Block]) -> Vec<Block>,
     ) {
         let labels = key.len() + metadata.map_or(0, Bytes::len);
         let bytes = ENTRY_BYTES + labels as u64 + length(&window.blocks);
@@ -151,7 +154,7 @@ impl Cache {
                 key: key.into(),
                 stat,
                 metadata: metadata.map(|metadata| Bytes::copy_from_slice(metadata)),
-                window: Window { offset: window.offset, blocks: compact(&window.blocks) },
+                window: Window { offset: window.offset, blocks: retain(&window.blocks) },
                 hits: AtomicU32::new(0),
                 bytes,
             };
