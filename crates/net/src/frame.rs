@@ -93,15 +93,18 @@ impl Encoder {
         &mut self,
         write: impl FnOnce(&[IoSlice<'_>]) -> io::Result<usize>,
     ) -> io::Result<()> {
-        self.queue_tail();
-        let slices: Vec<_> = self.queue.iter().take(128).map(|bytes| IoSlice::new(bytes)).collect();
+        let pieces = self.queue.iter().map(Bytes::as_ref).chain([self.tail.as_ref()]);
+        let slices: Vec<_> = pieces.take(128).map(IoSlice::new).collect();
         let mut taken = write(&slices)?;
         self.backlog_bytes -= taken;
         while let Some(whole) = self.queue.pop_front_if(|front| front.len() <= taken) {
             taken -= whole.len();
         }
-        if let Some(front) = self.queue.front_mut() {
-            front.advance(taken);
+        match self.queue.front_mut() {
+            Some(front) => front.advance(taken),
+            // Its buffer is then written to again, while it is still in the processor's cache.
+            None if taken == self.tail.len() => self.tail.clear(),
+            None => self.tail.advance(taken),
         }
         Ok(())
     }
