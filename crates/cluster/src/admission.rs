@@ -108,7 +108,7 @@ impl Node {
     }
 
     fn is_overloaded(&self) -> bool {
-        let (Admission { inquiries, commits }, now) = (&self.admission, self.now());
+        let (Admission { inquiries, commits }, now) = (&*self.admission, self.now());
         inquiries.is_limited(now) || commits.is_limited(now)
     }
 

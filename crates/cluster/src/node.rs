@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use arc_swap::{ArcSwap, Guard};
 use cairn_map::{Change, DiskId, Epoch, Map, NodeId, registry};
 use cairn_store::Handle;
+use crossbeam_utils::CachePadded;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
@@ -24,6 +25,9 @@ use crate::route::Route;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
 
 /// One node: a replica for each of its disks, and a coordinator for any key.
+///
+/// Every request counts references to it, which must not be on a cache line with what they read.
+#[repr(align(128))]
 pub struct Node {
     pub(crate) id: NodeId,
     pub(crate) env: Env,
@@ -34,7 +38,7 @@ pub struct Node {
     pub(crate) transfers: Budget,
     /// For the windows by which puts are ahead of their replicas.
     pub(crate) lead: Budget,
-    pub(crate) admission: Admission,
+    pub(crate) admission: CachePadded<Admission>,
     pub(crate) absentees: Absentees,
     pub(crate) receipts: Receipts,
     pub(crate) follower: Arc<Follower>,
@@ -61,7 +65,7 @@ impl Node {
             counters: Counters::default(),
             transfers: Budget::new(config.transfer_bytes),
             lead: Budget::new(config.lead_bytes),
-            admission: Admission::new(),
+            admission: Admission::new().into(),
             absentees: Absentees::default(),
             receipts: Receipts::new(),
             follower,
@@ -195,25 +199,30 @@ impl Node {
     }
 
     /// Answers another node's call. Run it to its end.
-    pub async fn serve(self: &Arc<Self>, call: Call) -> Frame {
-        let from = call.from;
-        let response = self.dispatch(call).await;
-        Envelope { response, receipts: self.receipts.take_owed(from) }.encode()
+    pub fn serve(self: &Arc<Self>, call: Call) -> impl Future<Output = Frame> + use<> {
+        let (node, from) = (self.clone(), call.from);
+        let seal = move |response| Envelope { response, receipts: node.receipts.take_owed(from) };
+        self.dispatch(call).map(seal).map(Wire::encode)
     }
 
-    async fn dispatch(self: &Arc<Self>, Call { from, request }: Call) -> Response {
+    /// Each kind of request gets a box of its own size, so that the common ones stay small.
+    fn dispatch(self: &Arc<Self>, Call { from, request }: Call) -> BoxFuture<'static, Response> {
+        let node = self.clone();
         match request {
-            Request::Replica(target, op) => self.serve_replica(from, target, op).await,
-            Request::Deltas(after) => Ok(Reply::Deltas(self.follower.deltas_after(after))),
-            Request::Propose(head, changes) => {
-                let gathered = Box::pin(self.follower.gather(head, changes));
-                gathered.await.map_err(|_| Refusal::Unreachable)
+            Request::Replica(target, op) => Box::pin(node.serve_replica(from, target, op)),
+            Request::Deltas(after) => {
+                Box::pin(async move { Ok(Reply::Deltas(node.follower.deltas_after(after))) })
             }
-            Request::Vow(landmark) => Box::pin(self.endorse(landmark)).await.map(|()| Reply::Done),
-            Request::Upkeep(question) => {
-                let host = self.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
-                Box::pin(host.answer(*question)).await.map(|answer| Reply::Upkeep(answer.into()))
+            Request::Propose(head, changes) => Box::pin(async move {
+                node.follower.gather(head, changes).await.map_err(|_| Refusal::Unreachable)
+            }),
+            Request::Vow(landmark) => {
+                Box::pin(async move { node.endorse(landmark).await.map(|()| Reply::Done) })
             }
+            Request::Upkeep(question) => Box::pin(async move {
+                let host = node.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
+                host.answer(*question).await.map(|answer| Reply::Upkeep(answer.into()))
+            }),
         }
     }
 
@@ -224,10 +233,11 @@ impl Node {
         to: NodeId,
         request: Request,
     ) -> BoxFuture<'static, Response> {
-        let (call, node) = (Call { from: self.id, request }, self.clone());
+        let call = Call { from: self.id, request };
         if to == self.id {
-            return Box::pin(async move { node.dispatch(call).await });
+            return self.dispatch(call);
         }
+        let node = self.clone();
         let answer = self.env.transport.call(to, call.request.lane(), call.encode());
         Box::pin(answer.map(move |frame| {
             let envelope = frame.ok().and_then(Envelope::decode).ok_or(Refusal::Unreachable)?;

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
 
 use crate::caller::{Caller, Dialer};
@@ -39,7 +39,8 @@ pub enum CallError {
 #[derive(Clone)]
 pub struct Client {
     dialer: Arc<Dialer>,
-    peers: Arc<RwLock<FxHashMap<SocketAddr, Peer>>>,
+    /// Read for every call, and so without a lock.
+    peers: Arc<ArcSwap<FxHashMap<SocketAddr, Peer>>>,
 }
 
 impl Client {
@@ -58,18 +59,24 @@ impl Client {
 
     /// The peer that listens at `address`. Nothing is dialed before the first call.
     pub fn peer(&self, address: SocketAddr) -> Peer {
-        if let Some(peer) = self.peers.read().get(&address) {
-            return peer.clone();
+        loop {
+            let known = self.peers.load();
+            if let Some(peer) = known.get(&address) {
+                return peer.clone();
+            }
+            let caller = || Arc::new(Caller::new(address, self.dialer.clone()));
+            let mut more = FxHashMap::clone(&known);
+            more.insert(address, Peer(Arc::new(Lanes { small: caller(), bulk: caller() })));
+            self.peers.compare_and_swap(&known, Arc::new(more));
         }
-        let caller = || Arc::new(Caller::new(address, self.dialer.clone()));
-        let peer = || Peer { small: caller(), bulk: caller() };
-        self.peers.write().entry(address).or_insert_with(peer).clone()
     }
 }
 
 /// Another node, to make calls to.
 #[derive(Clone)]
-pub struct Peer {
+pub struct Peer(Arc<Lanes>);
+
+struct Lanes {
     small: Arc<Caller>,
     bulk: Arc<Caller>,
 }
@@ -81,19 +88,20 @@ impl Peer {
     /// the window is full. Dropping the future abandons the reply, but does not take back a request
     /// that the window has admitted.
     pub async fn call(&self, lane: Lane, request: Message) -> Result<Message, CallError> {
-        match lane {
-            Lane::Small => self.small.call(request).await,
-            Lane::Bulk => self.bulk.call(request).await,
-        }
+        let caller = match lane {
+            Lane::Small => &self.0.small,
+            Lane::Bulk => &self.0.bulk,
+        };
+        caller.call(request).await
     }
 
     /// Whether a bulk call would wait behind more than one short request.
     pub fn is_crowded(&self) -> bool {
-        self.bulk.is_crowded()
+        self.0.bulk.is_crowded()
     }
 
     /// Whether the peer refused the last dial or fell silent, so that calls fail at once.
     pub fn is_down(&self) -> bool {
-        self.small.is_down() || self.bulk.is_down()
+        self.0.small.is_down() || self.0.bulk.is_down()
     }
 }

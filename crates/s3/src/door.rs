@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use cairn_cluster::Node;
+use crossbeam_utils::CachePadded;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{
     CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT, HeaderName, HeaderValue, ORIGIN,
@@ -35,7 +36,7 @@ pub struct Door {
     service: S3Service,
     metrics: Arc<Metrics>,
     /// Starts anywhere, so that ids from different nodes and runs differ.
-    next_request_id: AtomicU64,
+    next_request_id: CachePadded<AtomicU64>,
 }
 
 impl Handler for Door {
@@ -43,7 +44,7 @@ impl Handler for Door {
 
     async fn answer(&self, request: Request<Incoming>) -> HttpResponse {
         let began = Instant::now();
-        let id = format!("{:016X}", self.next_request_id.fetch_add(1, Ordering::Relaxed));
+        let id = text::request_id(self.next_request_id.fetch_add(1, Ordering::Relaxed));
         if !overload::admits(&self.node, request.method()) {
             self.metrics.turned_away.inc();
             self.turnstile.pass().await;
@@ -118,7 +119,7 @@ impl Door {
             operations,
             service,
             metrics,
-            next_request_id: AtomicU64::new(rand::random()),
+            next_request_id: AtomicU64::new(rand::random()).into(),
         }
     }
 

@@ -38,6 +38,11 @@ pub fn hex(digest: &[u8; 32]) -> [u8; 64] {
     text
 }
 
+/// A request's number, as S3 writes it.
+pub fn request_id(number: u64) -> String {
+    hex_simd::encode_to_string(number.to_be_bytes(), AsciiCase::Upper)
+}
+
 /// Exactly `N` bytes from hexadecimal.
 pub fn parse_hex<const N: usize>(text: &[u8]) -> Option<[u8; N]> {
     let mut bytes = [0; N];

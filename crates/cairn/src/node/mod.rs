@@ -18,6 +18,7 @@ use cairn_map::registry;
 use cairn_net::{Client, Message, Timing};
 use cairn_s3::{Limits, Listener};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 
 use self::disks::Devices;
 pub use self::disks::LocalDisk;
@@ -97,19 +98,24 @@ impl Daemon {
     }
 
     /// Answers a call from another node. Only what is brief runs on the connection's task.
-    async fn answer(self: Arc<Self>, request: Message) -> Option<Message> {
-        if let Some(errand) = Errand::from_message(&request) {
-            return tokio::spawn(self.run_errand(errand)).await.ok();
-        }
-        let node = self.host.get()?.node();
-        let call = Call::decode(transport::frame(request))?;
-        let response = if call.is_brief() {
-            node.serve(call).await
-        } else {
-            let node = node.clone();
-            tokio::spawn(async move { node.serve(call).await }).await.ok()?
+    fn answer(
+        self: &Arc<Self>,
+        request: Message,
+    ) -> Option<impl Future<Output = Option<Message>> + use<>> {
+        let task = match Errand::from_message(&request) {
+            Some(errand) => tokio::spawn(self.clone().run_errand(errand)),
+            None => {
+                let (node, call) =
+                    (self.host.get()?.node(), Call::decode(transport::frame(request))?);
+                let is_brief = call.is_brief();
+                let response = node.serve(call).map(transport::message);
+                if is_brief {
+                    return Some(response.map(Some).left_future());
+                }
+                tokio::spawn(response)
+            }
         };
-        Some(transport::message(response))
+        Some(task.map(Result::ok).right_future())
     }
 }
 
@@ -160,7 +166,8 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         .with_context(refused("admin", listen.admin))?;
     let _node_port = patiently(async || {
         let daemon = daemon.clone();
-        let handler = move |request| daemon.clone().answer(request);
+        let handler =
+            move |request| OptionFuture::from(daemon.answer(request)).map(Option::flatten);
         cairn_net::Server::bind(listen.nodes, credentials.clone(), Timing::default(), handler).await
     })
     .await

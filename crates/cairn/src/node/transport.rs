@@ -1,7 +1,7 @@
 //! The node port: the cluster's calls, over `cairn_net`.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use cairn_cluster::{Frame, Lane, Node, Transport, Unreachable};
 use cairn_map::NodeId;
@@ -13,8 +13,9 @@ pub struct Network {
     /// One thread at each end encrypts all that a connection carries, which limits it to about a
     /// gigabyte a second. These take the bulk calls that `client` is too busy for.
     spares: [Client; 2],
-    /// Its map has the addresses. Weak, since the node holds its transport.
-    node: OnceLock<Weak<Node>>,
+    /// Its map has the addresses. The node holds its transport too, but both last as long as the
+    /// process.
+    node: OnceLock<Arc<Node>>,
 }
 
 impl Network {
@@ -24,7 +25,7 @@ impl Network {
 
     /// Until this is called, nobody can be reached.
     pub fn follow(&self, node: &Arc<Node>) {
-        self.node.get_or_init(|| Arc::downgrade(node));
+        self.node.get_or_init(|| node.clone());
     }
 
     pub fn peer(&self, id: NodeId) -> Option<Peer> {
@@ -39,7 +40,7 @@ impl Network {
     }
 
     fn address(&self, id: NodeId) -> Option<SocketAddr> {
-        self.node.get()?.upgrade()?.peek_map().node(id)?.address.parse().ok()
+        self.node.get()?.peek_map().node(id)?.address.parse().ok()
     }
 }
 

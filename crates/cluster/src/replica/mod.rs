@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Sight, Stat, Version};
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 
 use self::leases::Leases;
@@ -81,13 +82,13 @@ struct Visit<'a> {
 
 impl Node {
     pub(crate) async fn serve_replica(
-        self: &Arc<Self>,
+        self: Arc<Self>,
         from: NodeId,
         target: Target,
         op: Op,
     ) -> Response {
         let replica = self.replica(target.disk).ok_or(Refusal::Unreachable)?;
-        let response = Visit { node: self, replica: &replica, from, target }.serve(op).await;
+        let response = Visit { node: &self, replica: &replica, from, target }.serve(op).await;
         match response {
             Err(Refusal::Busy) => self.counters.note(Event::Overload),
             Err(Refusal::Sealed) => self.counters.note(Event::Sealed),
@@ -115,16 +116,16 @@ impl Visit<'_> {
             Op::Release { .. } => None,
             op => Some(replica.backlog.enter(length(op.blocks()), began)?),
         };
-        // Rare requests are boxed, to keep the state of the common ones small.
+        // Most requests are votes. The rest are boxed, so that a vote does not carry their state.
         let reply = match op {
             Op::Stat { key } => Reply::Stat(self.vote(&key).await?),
             Op::Attest { key } => Reply::Stat(Box::pin(self.attest(&key)).await?),
-            Op::Open { key, range, opener } => self.open(key, range, opener).await?,
+            Op::Open { key, range, opener } => Box::pin(self.open(key, range, opener)).await?,
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
-            Op::Read { lease, range } => self.read(lease, range).await?,
+            Op::Read { lease, range } => Box::pin(self.read(lease, range)).await?,
             Op::Queue => Reply::Queue(replica.store.read_wait(0)),
             Op::Append { lease, size_bytes, offset, home, blocks } => {
-                self.append(lease, size_bytes, offset, home, blocks).await?
+                Box::pin(self.append(lease, size_bytes, offset, home, blocks)).await?
             }
             Op::Release { lease } => {
                 replica.readers.release(lease);
@@ -132,14 +133,14 @@ impl Visit<'_> {
                 Reply::Done
             }
             Op::Commit { key, version, content } => {
-                self.vouching(self.commit(key, version, content)).await?
+                self.vouching(Box::pin(self.commit(key, version, content))).await?
             }
             Op::Received { key, version } => self.received(&key, version).await?,
             Op::Pull { key, version, from } => {
-                Box::pin(self.vouching(self.pull(key, version, from))).await?
+                self.vouching(Box::pin(self.pull(key, version, from))).await?
             }
             Op::Bequeath { key, version, content } => {
-                Box::pin(self.vouching(self.inherit(key, version, content))).await?
+                self.vouching(Box::pin(self.inherit(key, version, content))).await?
             }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
@@ -207,7 +208,7 @@ impl Visit<'_> {
 
     /// Has `write` answered only when this node cannot forget the map that it rests on. Any later
     /// quorum then has a member that refuses to go on from an older backup of the registry.
-    async fn vouching(&self, write: impl Future<Output = Response>) -> Response {
+    async fn vouching(&self, write: BoxFuture<'_, Response>) -> Response {
         let (node, basis) = (self.node, self.target.basis);
         let reply = if node.memory.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
             let (response, vowed) = futures::join!(write, Box::pin(node.vow(basis)));
