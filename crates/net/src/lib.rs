@@ -10,6 +10,7 @@
 
 mod caller;
 mod client;
+mod conversation;
 mod credentials;
 mod frame;
 mod link;

@@ -1,5 +1,6 @@
 //! Answering calls.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -142,7 +143,7 @@ impl<H: Handler> Service<H> {
                     link.push(frame);
                     has_replied = true;
                 }
-                tick = pulse.tick() => {
+                tick = poll_fn(|cx| pulse.poll_tick(cx)) => {
                     let Tick::Beat = tick else { break Ok(()) };
                     if owed_bytes > 0 || link.backlog_bytes() > 0 {
                         pulse.stir();

@@ -1,6 +1,7 @@
 //! How long connections wait, and the timer that each of them runs.
 
 use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep};
@@ -67,20 +68,20 @@ impl Pulse {
         self.state = Activity::Stirred;
     }
 
-    pub(crate) async fn tick(&mut self) -> Tick {
+    pub(crate) fn poll_tick(&mut self, cx: &mut Context<'_>) -> Poll<Tick> {
         loop {
-            self.timer.as_mut().await;
+            ready!(self.timer.as_mut().poll(cx));
             match self.state {
                 Activity::Stirred => {
                     self.state = Activity::Calm;
                     self.wake_after(self.beat);
-                    return Tick::Beat;
+                    return Poll::Ready(Tick::Beat);
                 }
                 Activity::Calm => {
                     self.state = Activity::Dozing;
                     self.wake_after(self.idle);
                 }
-                Activity::Dozing => return Tick::Idle,
+                Activity::Dozing => return Poll::Ready(Tick::Idle),
             }
         }
     }
