@@ -123,6 +123,7 @@ impl Client {
         tracing::info!("put {name} = {:#x}: {:?}", value.id.0, written.map(|info| info.version));
         let version = written?.version;
         self.world.history.acknowledge(entry);
+        self.world.history.note_version(name, version);
         oracle::check_acknowledgement(&self.world, self.node, name, version);
         trace::count("acknowledged puts");
         Ok(value)

@@ -59,7 +59,16 @@ pub fn simulate_fork(run: Run) -> Result<Counters, Violation> {
 
 /// One seed of `cairn-sim swarm`, in which a few kinds of fault are aimed at busy clients.
 pub fn simulate_swarm(run: Run) -> Result<Counters, Violation> {
-    weather(None, run, Workload::draw_busy, Storm::swarm).map(|passed| passed.counters)
+    simulate_swarm_without(None, run)
+}
+
+/// The same, but with a rule of the protocol left out if one is given.
+pub fn simulate_swarm_without(omit: Option<Rule>, run: Run) -> Result<Counters, Violation> {
+    let swarm = async |world: Rc<World>| {
+        executor::spawn(oracle::watch_marks(world.clone()));
+        Storm::swarm(world).await;
+    };
+    weather(omit, run, Workload::draw_busy, swarm).map(|passed| passed.counters)
 }
 
 fn weather(

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use cairn_map::Rule;
-use cairn_sim::cluster::{simulate, simulate_without};
+use cairn_sim::cluster::{simulate, simulate_swarm, simulate_swarm_without, simulate_without};
 use cairn_sim::{Campaign, Counters, Run};
 
 use crate::stage::{breaks_a_promise, expect_broken_promise};
@@ -78,6 +78,16 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     }
     let (checked, excused) = (counters.get("reads checked"), counters.get("reads excused"));
     assert!(excused * 10 < checked, "the limits excuse too much:\n{counters}");
+}
+
+#[test]
+fn swarms_keep_every_promise_and_notice_at_once_if_behind_records_are_left_out() {
+    assert!(
+        Campaign::new(0, 200).run(simulate_swarm).expect_no_violation().get("marks checked") > 0
+    );
+    let rule = Rule::BehindRecords;
+    let unrecorded = Campaign::new(0, 20).run(|run| simulate_swarm_without(Some(rule), run));
+    expect_broken_promise(rule, &unrecorded);
 }
 
 #[test]

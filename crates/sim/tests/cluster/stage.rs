@@ -60,7 +60,7 @@ pub fn expect_broken_promise(rule: Rule, summary: &Summary) {
 }
 
 pub fn breaks_a_promise(violation: &Violation) -> bool {
-    ["is not linearizable", "before two flushed it", "went back on"]
+    ["is not linearizable", "before two flushed it", "went back on", ", and lack"]
         .iter()
         .any(|it| violation.0.contains(it))
 }

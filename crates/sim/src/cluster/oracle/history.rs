@@ -7,6 +7,7 @@ use cairn_bench::history::{self, Action, Operation, Outcome, ValueId};
 use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{ObjectInfo, UploadId};
 use cairn_map::NodeId;
+use cairn_store::Version;
 
 use super::Allowances;
 use crate::Violation;
@@ -19,6 +20,7 @@ pub struct History {
     /// The checker's number for each name.
     keys: RefCell<BTreeMap<String, u64>>,
     operations: RefCell<Vec<Operation>>,
+    newest_acknowledged: RefCell<BTreeMap<String, Version>>,
     read_whole: RefCell<BTreeSet<ValueId>>,
     created_uploads: RefCell<BTreeSet<UploadId>>,
     /// The name and the start of each write of an upload record that is not acknowledged.
@@ -70,6 +72,18 @@ impl History {
         if let Action::Put(_, outcome) | Action::Delete(outcome) = &mut operation.action {
             *outcome = Outcome::Acknowledged;
         }
+    }
+
+    /// A put of `name` was acknowledged with `version`.
+    pub fn note_version(&self, name: &str, version: Version) {
+        let mut newest = self.newest_acknowledged.borrow_mut();
+        let newest = newest.entry(name.into()).or_insert(version);
+        *newest = version.max(*newest);
+    }
+
+    /// For each name, the highest version of a put that was acknowledged.
+    pub fn newest_acknowledged(&self) -> BTreeMap<String, Version> {
+        self.newest_acknowledged.borrow().clone()
     }
 
     /// The start of a read, which is entered only if it is answered.

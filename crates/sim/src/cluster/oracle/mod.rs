@@ -4,6 +4,7 @@ mod allowances;
 mod autopsy;
 mod flushed;
 mod history;
+mod marks;
 mod versions;
 
 use std::cell::RefCell;
@@ -13,6 +14,7 @@ pub use allowances::Allowances;
 pub use autopsy::Autopsy;
 pub use flushed::check_acknowledgement;
 pub use history::History;
+pub use marks::watch_marks;
 
 use super::World;
 use super::layout::ms;
