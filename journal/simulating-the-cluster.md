@@ -113,3 +113,24 @@ are kept as a test, but what guards against a bug is its scene, and bugs 4 and 8
 
 Creating and deleting buckets under faults (only staged tests of the data path do that), adding a node after the registry was rebuilt, a
 node whose own folder goes back together with its disks, and corruption on the wire.
+
+## Swarms, and an oracle for marks
+
+The last two bugs that fresh seeds found had each shown about once in 200,000 runs, so we tried two ways of making such things likelier.
+
+The first was a different storm. A *swarm* draws a few kinds of fault, the rare as often as the usual, and aims them at a node that has just taken a rare path or sent a chosen request.
+We expected a harvest, and its first 38,000 runs found nothing.
+
+The second was to stop waiting for a client to be misled. Leaving out behind records went unnoticed in 999 runs of 1,000, because it shows only if two disks are lost just afterwards. But the map makes
+claims that can be checked at any moment: a disk with no mark has every acknowledged put, and so has one of any two disks that vote.
+
+| Left out, with that oracle | Caught in 400 ordinary runs | In 400 swarms | Before, in 1,000 runs |
+|---|--:|--:|--:|
+| Behind records | 224 | 235 | 1 |
+| Unsynced disks do not vote | 8 | 9 | 5 |
+| Joint quorums | 5 | 5 | 10 |
+| Fencing | 2 | 1 | 0 |
+| The seal | 0 | 1 | 0 |
+
+So the oracle is worth far more than the aiming: a swarm is no better at these five than an ordinary run. The oracle runs only in swarms for now, because the ordinary runs decide whether a change is
+accepted, and it has not yet had as many clean runs as they make each time.
