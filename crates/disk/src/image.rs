@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-const SPARSE_FROM_BYTES: usize = 64 * 1024;
-const ZEROS: [u8; 1024] = [0; 1024];
+const ZEROS: [u8; 2048] = [0; 2048];
+const WORD_BYTES: usize = 128;
 
 /// The contents of a disk: zeros, but for what was written. Clones share their bytes.
 #[derive(Debug, Clone, Default)]
@@ -38,18 +38,23 @@ impl Image {
         }
     }
 
-    /// The same, but a long write that is mostly zeros takes little memory.
-    pub(crate) fn write_sparsely(&mut self, mut offset: u64, data: Bytes) {
-        let blank = data.chunks(ZEROS.len()).filter(|grain| *grain == ZEROS).count() * ZEROS.len();
-        if data.len() < SPARSE_FROM_BYTES || blank < data.len() / 2 {
+    /// The same, but zeros take next to no memory if the write is mostly of them.
+    pub(crate) fn write_sparsely(&mut self, offset: u64, data: Bytes) {
+        let grains = (offset..).step_by(ZEROS.len()).zip(data.chunks(ZEROS.len()));
+        let used: Vec<_> = grains.filter(|(_, grain)| *grain != ZEROS).collect();
+        if used.len() * ZEROS.len() > data.len() / 2 {
             return self.write(offset, data);
         }
         self.erase(offset..offset + data.len() as u64);
-        for grain in data.chunks(ZEROS.len()) {
-            if grain != ZEROS {
-                self.pieces.insert(offset, Bytes::copy_from_slice(grain));
-            }
-            offset += grain.len() as u64;
+        for (offset, grain) in used {
+            let in_use = |word: &[u8]| word != &ZEROS[..word.len()];
+            let words = || grain.chunks(WORD_BYTES);
+            let (Some(first), Some(last)) = (words().position(in_use), words().rposition(in_use))
+            else {
+                continue;
+            };
+            let span = first * WORD_BYTES..grain.len().min((last + 1) * WORD_BYTES);
+            self.pieces.insert(offset + span.start as u64, Bytes::copy_from_slice(&grain[span]));
         }
     }
 

@@ -14,6 +14,9 @@ use crate::crash::{Crash, Fate};
 use crate::faults::{Fault, Placement};
 use crate::{Command, Completion, Faults, Image, Io, IoError, IoId};
 
+/// A smaller disk keeps the zeros that it is given too, so that rot may strike them.
+const SPARSE_FROM_BYTES: u64 = 64 << 20;
+
 /// A simulated disk, with no threads or clock. The same seed and calls give the same results.
 ///
 /// A request takes effect when the caller completes it. One that is unaligned or out of bounds is
@@ -241,7 +244,10 @@ impl SimDisk {
 
     fn persist(&mut self, writes: Vec<CachedWrite>) {
         for write in writes {
-            self.medium.write_sparsely(write.offset, write.data);
+            match self.size_bytes >= SPARSE_FROM_BYTES {
+                true => self.medium.write_sparsely(write.offset, write.data),
+                false => self.medium.write(write.offset, write.data),
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! The clients. A body is its put's number and then zeros, which a simulated disk need not store.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,10 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_bench::{Choice, Sampler, Workload};
 use cairn_cluster::{ByteRange, Error, Node};
-use cairn_map::NodeId;
+use cairn_map::{DiskId, NodeId};
 use cairn_sim::cluster::World;
 use cairn_sim::cluster::machinery::{dice, executor};
+use cairn_store::Block;
 use futures::StreamExt;
+use futures::future::join_all;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -20,6 +22,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::report::Latencies;
 
 const FILL_ATTEMPTS: u32 = 8;
+const MOST_CLIENTS: usize = 2000;
 const MIB: u64 = 1 << 20;
 const METADATA: Bytes = Bytes::from_static(b"content-type: application/octet-stream");
 static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
@@ -54,18 +57,43 @@ impl Load {
 
     pub async fn fill(&self, sizes: Vec<u64>) {
         self.ranks.replace(sizes.iter().map(|_| self.next_serial()).collect());
-        let put = |(key, size_bytes)| async move {
-            for _ in 0..FILL_ATTEMPTS {
-                if self.put(key, size_bytes).await {
-                    return;
-                }
-                executor::sleep(Duration::from_secs(1)).await;
-            }
-            panic!("the objects do not fit");
-        };
+        let put = |(key, size_bytes)| self.put_patiently(key, size_bytes);
         let mut objects: Vec<_> = (0..).zip(sizes).collect();
         objects.shuffle(&mut Random::seed_from_u64(dice::bits()));
         futures::stream::iter(objects).for_each_concurrent(self.clients(), put).await;
+    }
+
+    /// Adds `bytes` of objects that `disk` holds, and that the load leaves alone.
+    ///
+    /// On a disk that is full of other partitions' objects, each of these would cost a seek. So
+    /// that it does here, its other holders write an upload after each, and abandon it.
+    pub async fn fill_one(&self, disk: DiskId, mut bytes: u64, random: &mut Random) {
+        let (world, map) = (&self.world, &self.world.map());
+        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+        while bytes > 0 {
+            let key = self.next_serial();
+            if world.holders(&key.to_string()).contains(&disk) {
+                let (partition, size_bytes) =
+                    (world.partition(map, &key.to_string()), self.sampler.size_bytes(random));
+                by_partition.entry(partition).or_default().push((key, size_bytes));
+                bytes = bytes.saturating_sub(size_bytes);
+            }
+        }
+        let gap = &Block::split(Bytes::from_static(&ZEROS)).collect::<Vec<_>>();
+        let leave_gap = async |holder| {
+            let replica = world.replica(map.seated(holder)).expect("every disk is served");
+            let mut upload = replica.store.upload(2 * MIB).await.expect("there is room");
+            upload.append(gap.clone()).await.expect("there is room");
+        };
+        let fill = async |objects: Vec<(u64, u64)>| {
+            for (key, size_bytes) in objects {
+                self.put_patiently(key, size_bytes).await;
+                let holders = world.holders(&key.to_string()).into_iter();
+                join_all(holders.filter(|&holder| holder != disk).map(leave_gap)).await;
+            }
+        };
+        futures::stream::iter(by_partition.into_values()).for_each_concurrent(None, fill).await;
+        self.take_latencies();
     }
 
     pub async fn age(&self, objects: u64, random: &mut Random) {
@@ -106,7 +134,7 @@ impl Load {
     }
 
     fn clients(&self) -> usize {
-        8 * self.world.layout.nodes as usize * self.world.layout.drives
+        (8 * self.world.layout.nodes as usize * self.world.layout.drives).min(MOST_CLIENTS)
     }
 
     fn next_serial(&self) -> u64 {
@@ -134,6 +162,16 @@ impl Load {
             node.delete(&bucket, &key.to_string()).await
         })
         .await;
+    }
+
+    async fn put_patiently(&self, key: u64, size_bytes: u64) {
+        for _ in 0..FILL_ATTEMPTS {
+            if self.put(key, size_bytes).await {
+                return;
+            }
+            executor::sleep(Duration::from_secs(1)).await;
+        }
+        panic!("the objects do not fit");
     }
 
     async fn put(&self, key: u64, size_bytes: u64) -> bool {
@@ -209,7 +247,7 @@ impl Load {
         match answer {
             Ok(_) => latencies.served += 1,
             Err(Error::Overloaded) => latencies.refusals += 1,
-            Err(_) => latencies.failures += 1,
+            Err(ref error) => *latencies.failures.entry(error.to_string()).or_default() += 1,
         }
         answer.ok()
     }

@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use cairn_bench::Workload;
 use cairn_cluster::{Config, Upkeep};
-use cairn_map::NodeId;
+use cairn_disk::Faults;
+use cairn_map::{DiskId, NodeId};
 use cairn_sim::cluster::machinery::{Timing, executor};
-use cairn_sim::cluster::{Crash, Layout, World};
+use cairn_sim::cluster::{Crash, Layout, Machine, World};
 use cairn_sim::{Run, Violation};
 use cairn_store::Geometry;
 use clap::Parser;
@@ -50,7 +51,13 @@ struct Args {
     /// Or make one of its disks 100 times slower
     #[arg(long, value_name = "PHASE")]
     slow_in: Option<usize>,
-    /// End any of those as this phase begins
+    /// Or let one of its disks fail for good
+    #[arg(long, value_name = "PHASE")]
+    fail_in: Option<usize>,
+    /// Give that disk so many more gigabytes to be rebuilt, where all are too many to fill
+    #[arg(long, default_value_t = 0)]
+    failed_disk_gb: u64,
+    /// End a kill, a pause or slowness as this phase begins
     #[arg(long, value_name = "PHASE")]
     mend_in: Option<usize>,
     /// How long a silent disk is waited for before it is rebuilt
@@ -80,6 +87,7 @@ async fn run(args: Args) -> Result<(), Violation> {
     let load = Rc::new(Load::new(world.clone(), &args.workload, doors));
     load.fill(sizes).await;
     load.age(args.workload.objects * args.age_percent / 100, random).await;
+    load.fill_one(victims(&args, &world)[0], args.failed_disk_gb * 1_000_000_000, random).await;
     // Filling at full speed leaves some disks behind.
     if let Err(Violation(trouble)) = world.until_whole().await {
         println!("not whole: {trouble}");
@@ -100,7 +108,10 @@ fn strike(args: &Args, world: &Rc<World>, nth: usize) {
     let (machine, now) = (world.machine(NodeId(args.nodes)), Some(nth));
     if args.kill_in == now {
         machine.crash(Crash::Process);
-        executor::spawn(time_the_rebuild(world.clone()));
+        executor::spawn(time_the_rebuild(world.clone(), victims(args, world)));
+    } else if args.fail_in == now {
+        machine.drives()[0].disk().set_faults(Faults { failed: true, ..Faults::default() });
+        executor::spawn(time_the_rebuild(world.clone(), victims(args, world)[..1].to_vec()));
     } else if args.slow_in == now {
         machine.drives()[0].set_slowdown(100);
     } else if args.pause_in == now {
@@ -112,15 +123,25 @@ fn strike(args: &Args, world: &Rc<World>, nth: usize) {
     }
 }
 
-/// From the first move until the cluster is whole. It says nothing if the run ends before that.
-async fn time_the_rebuild(world: Rc<World>) {
-    const STEP: Duration = Duration::from_millis(20);
+/// The disks of the last node.
+fn victims(args: &Args, world: &World) -> Vec<DiskId> {
+    let map = world.map();
+    let at = |slot| map.disk_at(NodeId(args.nodes), &Machine::path(slot)).map(|disk| disk.id);
+    (0..args.disks).filter_map(at).collect()
+}
+
+/// From the first move until the `lost` disks have no seat left. It says nothing if the run ends
+/// before that.
+async fn time_the_rebuild(world: Rc<World>, lost: Vec<DiskId>) {
+    const STEP: Duration = Duration::from_millis(50);
+    let is_seated =
+        |&disk: &DiskId| world.map().disk(disk).is_some_and(|it| !it.partitions.is_empty());
     while world.map().moving().next().is_none() {
         executor::sleep(STEP).await;
     }
     let copied_mb = || Reading::of(&world).events["copied_bytes"] as f64 / 1e6;
     let (before_mb, mut progress) = (copied_mb(), Vec::new());
-    while world.trouble().is_some() {
+    while lost.iter().any(is_seated) {
         executor::sleep(STEP).await;
         progress.push(copied_mb() - before_mb);
     }

@@ -14,7 +14,8 @@ pub struct Latencies {
     pub large_puts: Vec<Duration>,
     pub served: u64,
     pub refusals: u64,
-    pub failures: u64,
+    /// By cause.
+    pub failures: BTreeMap<String, u64>,
     /// First bytes and puts again, by the second in which they were asked for.
     pub by_second: BTreeMap<u64, [Vec<Duration>; 2]>,
 }
@@ -87,7 +88,9 @@ pub fn print(latencies: Latencies, before: &Reading, after: &Reading) {
     println!("  p50/p99 ms: first byte {gets}, put {puts}; worst second {worst_get}, {worst_put}");
     let (gets, puts) = (percentiles(large_gets), percentiles(large_puts));
     println!("  over 1 MiB: whole get {gets}, put {puts}");
-    println!("  {served} requests served, {refusals} refused as overload, {failures} failed");
+    let failed: u64 = failures.values().sum();
+    println!("  {served} requests served, {refusals} refused as overload, {failed} failed");
+    failures.iter().for_each(|(cause, count)| println!("    {count}: {cause}"));
     let seconds = (after.at - before.at).as_secs_f64();
     let rates = after.rates.iter().zip(&before.rates);
     let rates =
