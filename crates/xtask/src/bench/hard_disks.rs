@@ -17,7 +17,7 @@ const USUAL: usize = 70;
 
 const DISK_BYTES: usize = 4 << 30;
 const EXTENT_BYTES: usize = DISK_BYTES / 1024;
-const MEAN_OBJECT_BYTES: usize = 222_000;
+const MEAN_OBJECT_BYTES: usize = 227_700;
 /// Of every 256 operations, 40 are puts.
 pub const PUT_BYTES_PER_OPERATION: f64 = MEAN_OBJECT_BYTES as f64 * 40.0 / 256.0;
 
