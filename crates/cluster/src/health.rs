@@ -13,6 +13,7 @@ use crate::Instant;
 
 /// Being outrun this many times in a row counts as failing.
 const STRIKES: u32 = 3;
+const ANSWERS_TO_GO_BY: u32 = 16;
 const PAGES: usize = 256;
 const DISKS_PER_PAGE: usize = 64;
 
@@ -26,18 +27,38 @@ pub(crate) enum Cost {
 }
 
 /// A table that is read without locks. Disks whose ids collide share their hints.
-pub(crate) struct Health([OnceLock<Box<[[Gauge; 3]; DISKS_PER_PAGE]>>; PAGES]);
+pub(crate) struct Health {
+    pages: [OnceLock<Box<[[Gauge; 3]; DISKS_PER_PAGE]>>; PAGES],
+    /// For all the disks that have not answered often enough to go by. Among thousands it takes a
+    /// node minutes to hear that much of each, and until then every read would seem late.
+    strangers: [Gauge; 3],
+}
 
 impl Health {
     pub fn new() -> Self {
-        Self([const { OnceLock::new() }; PAGES])
+        Self { pages: [const { OnceLock::new() }; PAGES], strangers: Default::default() }
     }
 
     pub fn of(&self, disk: DiskId, cost: Cost) -> &Gauge {
         let index = disk.0 as usize;
-        let page = self.0[index / DISKS_PER_PAGE % PAGES]
+        let page = self.pages[index / DISKS_PER_PAGE % PAGES]
             .get_or_init(|| Box::new(std::array::from_fn(|_| Default::default())));
         &page[index % DISKS_PER_PAGE][cost as usize]
+    }
+
+    pub fn answered(&self, disk: DiskId, cost: Cost, latency: Duration) {
+        let gauge = self.of(disk, cost);
+        gauge.answered(latency);
+        if gauge.is_stranger() {
+            gauge.answers.fetch_add(1, Relaxed);
+            self.strangers[cost as usize].sample(latency);
+        }
+    }
+
+    /// The time within which `disk` nearly always answers.
+    pub fn usual_limit(&self, disk: DiskId, cost: Cost) -> Duration {
+        let gauge = self.of(disk, cost);
+        if gauge.is_stranger() { &self.strangers[cost as usize] } else { gauge }.usual_limit()
     }
 }
 
@@ -47,12 +68,18 @@ pub(crate) struct Gauge {
     /// When it last failed or was given another chance, plus one. Zero while it is well.
     shunned_at_us: AtomicU64,
     strikes: AtomicU32,
+    /// Counted only up to [`ANSWERS_TO_GO_BY`].
+    answers: AtomicU32,
     mean_us: AtomicU32,
     deviation_us: AtomicU32,
 }
 
 impl Gauge {
-    pub fn answered(&self, latency: Duration) {
+    fn is_stranger(&self) -> bool {
+        self.answers.load(Relaxed) < ANSWERS_TO_GO_BY
+    }
+
+    fn answered(&self, latency: Duration) {
         self.sample(latency);
         self.recovered();
     }
@@ -129,6 +156,16 @@ mod tests {
         assert!(!gauge.take_turn(at(1), PERIOD));
         gauge.answered(Duration::from_millis(1));
         assert!(gauge.take_turn(at(1), PERIOD));
+    }
+
+    #[test]
+    fn a_disk_that_has_seldom_been_asked_is_taken_to_be_like_the_others() {
+        let (health, seek) = (Health::new(), Duration::from_millis(12));
+        (0..50).for_each(|disk| health.answered(DiskId(disk), Cost::Disk, seek));
+        let quick = DiskId(100);
+        assert!(health.usual_limit(quick, Cost::Disk) > seek);
+        (0..ANSWERS_TO_GO_BY).for_each(|_| health.answered(quick, Cost::Disk, seek / 100));
+        assert!(health.usual_limit(quick, Cost::Disk) < seek / 10);
     }
 
     #[test]

@@ -93,7 +93,8 @@ impl Calls {
     /// knows that long before it has heard enough of any one disk.
     fn patience(&self, seat: Seat, cost: Cost, now: Instant) -> Duration {
         let others = self.route.seats().filter(|&other| other != seat);
-        let best = others.map(|other| self.gauge(other, cost).usual_limit()).min();
+        let disks = others.map(|other| self.route.disks[other].disk);
+        let best = disks.map(|disk| self.node.health.usual_limit(disk, cost)).min();
         let config = &self.node.config;
         let usual = best.unwrap_or_default().max(self.node.queueing(now) * LATE_IN_A_QUEUE);
         usual.min(config.quorum_timeout / 4).max(config.min_hedge)
@@ -173,7 +174,11 @@ impl Calls {
             (Ok(Reply::Occupied(..)), _) => presence.recovered(),
             (Ok(_), Some(cost)) => {
                 presence.recovered();
-                self.gauge(seat, cost).answered(self.node.now() - sent);
+                self.node.health.answered(
+                    self.route.disks[seat].disk,
+                    cost,
+                    self.node.now() - sent,
+                );
             }
             _ => presence.recovered(),
         }
