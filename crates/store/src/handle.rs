@@ -9,7 +9,6 @@ use std::convert::identity;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use cairn_disk::{Device, IoError, Priority, Sink};
 use futures::FutureExt;
@@ -25,7 +24,7 @@ use crate::published::Published;
 use crate::store::{Answer, HoldId, Outcome, Output, Store};
 use crate::{
     Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Pending,
-    Piece, Sight, Span, Start, Stat, Stats, Version, Written, recovery,
+    Piece, ReadWait, Sight, Span, Start, Stat, Stats, Version, Written, recovery,
 };
 
 /// The store of one disk.
@@ -202,8 +201,8 @@ impl Handle {
         self.0.published.seeks.load(Relaxed)
     }
 
-    /// About how long a get of `bytes` would wait for the disk to come to it, if that seeks.
-    pub fn read_wait(&self, bytes: u64) -> Option<Duration> {
+    /// What a get of `bytes` would cost, if the disk seeks.
+    pub fn read_wait(&self, bytes: u64) -> Option<ReadWait> {
         self.seeks().then(|| self.step(|store| store.read_wait(bytes)).ok())?
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
+use cairn_store::{Handle, Key, ReadWait, Reader, Sight, Span, Version};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
@@ -108,11 +108,13 @@ impl Visit<'_> {
         patience: Option<Duration>,
     ) -> Option<Duration> {
         let patience = patience.filter(|_| !range.is_empty())?;
-        let wait = self.replica.store.read_wait(range.end - range.start)?;
+        let ReadWait { queued, reluctance } =
+            self.replica.store.read_wait(range.end - range.start)?;
+        let wait = queued + reluctance;
         // What is read elsewhere is not cached, and so will be missed again.
         let first = self.node.config.first_window(range);
         let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);
-        if wait <= patience || (wait <= patience + WORTH_CACHING && keeps()) {
+        if wait <= patience || (queued <= patience + WORTH_CACHING && keeps()) {
             return None;
         }
         if opened.home {

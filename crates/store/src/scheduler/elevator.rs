@@ -18,17 +18,17 @@ use rustc_hash::FxHashMap;
 
 use super::gauge::{Gauge, transfer_time};
 
-/// The rest of the 100 ms that a put may take is for the run in the way, and the commit itself.
-const TURN_INTERVAL: Duration = Duration::from_millis(60);
-/// A turn comes this much sooner if no large get, which has a client too, would pay for it. And
-/// as much again during housekeeping, which leaves no idle moment in which to commit early.
-const MARGIN: Duration = Duration::from_millis(10);
+/// The longest from one turn until the next has written its bytes. The rest of the 100 ms that a
+/// put may take is for a seek, the flush, and first bytes that cut in.
+const TURN_INTERVAL: Duration = Duration::from_millis(55);
+/// A turn may come this much later if a large get, which has a client too, would pay for it.
+const MARGIN: Duration = Duration::from_millis(15);
 /// Long bodies and copies wait while this much is queued for the next turn.
 const TURN_BYTES: u64 = 2560 << 10;
-/// A longer run would hold up a first byte for more than three seeks' time.
+/// A longer run of reads would hold up a first byte for more than three seeks' time.
 const RUN_BYTES: u64 = 2700 << 10;
-/// Lazy writes let background reads pass until there are this many bytes of them.
-const GATHER_BYTES: u64 = 2 << 20;
+/// Lazy writes let background reads pass until there are this many bytes of them, which go as one run.
+const GATHER_BYTES: u64 = 4 << 20;
 /// Reading through a gap this short is quicker than seeking over it.
 const GAP_BYTES: u64 = 768 << 10;
 /// How far down each queue to look for neighbours.
@@ -46,29 +46,38 @@ enum Class {
     Commit,
     /// Later reads of large objects.
     Bulk,
-    /// Reads for reclamation, scrub and copies.
+    /// Short reads that no client waits for, which come by the hundred from a rebuild.
     Background,
+    /// Long ones, for reclamation, scrub and copies. They alternate with the short.
+    Sweep,
     /// Writes that no client waits for.
     Lazy,
 }
 
 /// For how long each class may be passed over, so that none starves.
-const PATIENCE: [(Class, Duration); 4] = [
+const PATIENCE: [(Class, Duration); 5] = [
     (Class::Commit, Duration::from_millis(10)),
     (Class::Lazy, Duration::from_millis(250)),
     (Class::Background, Duration::from_millis(250)),
+    (Class::Sweep, Duration::from_millis(250)),
     (Class::Bulk, Duration::from_millis(300)),
 ];
 
 impl Class {
-    fn of(io: &Io) -> Self {
+    fn of(io: &Io, bytes: u64) -> Self {
         match (io.priority, is_read(io)) {
             (Priority::Foreground, true) => Self::First,
             (Priority::Bulk, true) => Self::Bulk,
             (Priority::Foreground | Priority::Bulk, false) => Self::Commit,
+            (Priority::Background, true) if bytes > GAP_BYTES => Self::Sweep,
             (Priority::Background, true) => Self::Background,
             (Priority::Background, false) => Self::Lazy,
         }
+    }
+
+    /// The most that is joined into one run.
+    fn run_bytes(self) -> u64 {
+        if self == Self::Lazy { GATHER_BYTES } else { RUN_BYTES }
     }
 }
 
@@ -90,6 +99,14 @@ struct Queue {
 }
 
 impl Queue {
+    /// About how long its next run will be, given that only later reads and writes often join.
+    fn next_run_bytes(&self, class: Class) -> u64 {
+        match class {
+            Class::Bulk | Class::Lazy => self.bytes.min(class.run_bytes()),
+            _ => self.waiting.front().map_or(0, |it| it.span.end - it.span.start),
+        }
+    }
+
     fn remove(&mut self, nth: usize) -> Option<Waiting> {
         let waiting = self.waiting.remove(nth)?;
         self.bytes -= waiting.span.end - waiting.span.start;
@@ -102,7 +119,7 @@ pub struct Elevator {
     pub now: Duration,
     gauge: Gauge,
     /// By [`Class`].
-    queues: [Queue; 5],
+    queues: [Queue; 6],
     /// Chosen, and about to be submitted.
     leaving: VecDeque<Io>,
     /// Reads that went as one, under the id of the first, with the offset of the whole.
@@ -125,7 +142,7 @@ impl Elevator {
         let Some(span) = io.command.span().filter(|_| self.seeks()) else {
             return self.leaving.push_back(io);
         };
-        let queue = &mut self.queues[Class::of(&io) as usize];
+        let queue = &mut self.queues[Class::of(&io, span.end - span.start) as usize];
         queue.bytes += span.end - span.start;
         queue.waiting.push_back(Waiting { io, span, since: self.now });
     }
@@ -174,12 +191,14 @@ impl Elevator {
         if !self.seeks() || self.turn.is_some() {
             return true;
         }
-        let margin =
-            MARGIN * (u32::from(!self.has(Class::Bulk)) + u32::from(self.has(Class::Background)));
-        let ahead = margin + transfer_time(self.queue(Class::Commit).bytes);
-        let due = self.now + ahead >= self.next_turn_at;
-        let others = [Class::First, Class::Bulk, Class::Background, Class::Lazy];
-        let granted = self.is_free() && (due || !others.into_iter().any(|class| self.has(class)));
+        // It is due if it could not wait for the next run to end.
+        let is_due = |next: Class| {
+            let run = self.gauge.price(1, self.queue(next).next_run_bytes(next));
+            let margin = if self.has(Class::Bulk) { MARGIN } else { Duration::ZERO };
+            let writing = transfer_time(self.queue(Class::Commit).bytes);
+            self.now + run + writing >= self.next_turn_at + margin
+        };
+        let granted = self.is_free() && self.choose(false).is_none_or(is_due);
         if granted {
             (self.turn, self.next_turn_at) = (Some(self.now), self.now + TURN_INTERVAL);
         }
@@ -254,7 +273,9 @@ impl Elevator {
             (passed_over_since(class)? + patience <= self.now).then_some(class)
         });
         let gathering = self.queue(Class::Lazy).bytes < GATHER_BYTES;
-        let background = gathering.then_some(Class::Background);
+        let mut background = [Class::Sweep, Class::Background];
+        background.sort_by_key(|&class| self.queue(class).served_at);
+        let background = background.into_iter().filter(|_| gathering);
         let ranks = [Class::First, Class::Commit, Class::Bulk].into_iter().chain(background);
         starved.or_else(|| ranks.chain([Class::Lazy]).find(|&c| passed_over_since(c).is_some()))
     }
@@ -269,13 +290,13 @@ impl Elevator {
         let runs = if class == Class::First { queue.waiting.len() / SORTED_SHARE } else { 1 };
         for _ in 0..runs.clamp(1, MOST_SORTED) {
             if let Some(lead) = self.queues[class as usize].remove(0) {
-                self.send_run(lead);
+                self.send_run(lead, class.run_bytes());
             }
         }
     }
 
     /// Sends `lead`, and whatever can be had with it for no further seek.
-    fn send_run(&mut self, lead: Waiting) {
+    fn send_run(&mut self, lead: Waiting, most_bytes: u64) {
         let (reading, mut span) = (is_read(&lead.io), lead.span.clone());
         let mut run = vec![lead];
         loop {
@@ -283,7 +304,9 @@ impl Elevator {
             let joins = |Waiting { io, span: other, .. }: &Waiting| {
                 let gap = span.start.max(other.start).saturating_sub(span.end.min(other.end));
                 let beside = if reading { gap <= GAP_BYTES } else { other.start == span.end };
-                is_read(io) == reading && beside && with(other).end - with(other).start <= RUN_BYTES
+                is_read(io) == reading
+                    && beside
+                    && with(other).end - with(other).start <= most_bytes
             };
             let next = self.queues.iter_mut().find_map(|queue| {
                 queue.remove(queue.waiting.iter().take(LOOKAHEAD).position(joins)?)

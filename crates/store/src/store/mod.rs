@@ -12,6 +12,7 @@ mod checkpoint;
 mod holds;
 mod merge;
 mod operation;
+mod peak;
 mod picture;
 mod read;
 mod reclaim;

@@ -1,7 +1,6 @@
 //! Gets and scans. Nothing is shown before it is durable, and no byte before it is verified.
 
 use std::ops::{ControlFlow, Range};
-use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
@@ -14,7 +13,7 @@ use crate::entry::{Entry, Tally};
 use crate::index::{Found, Layers, Stop};
 use crate::probe::ATTEMPTS;
 use crate::scheduler::Dependency;
-use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, Sight, Span, Stat, Version};
+use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, ReadWait, Sight, Span, Stat, Version};
 
 /// The most that one read brings, not counting checksums.
 const READ_BYTES: u32 = 1 << 20;
@@ -149,9 +148,9 @@ impl Store {
         }
     }
 
-    /// About how long a get of `bytes` would wait for the disk.
-    pub fn read_wait(&self, bytes: u64) -> Duration {
-        self.medium.scheduler.read_wait(bytes > READ_BYTES.into())
+    pub fn read_wait(&self, bytes: u64) -> ReadWait {
+        let queued = self.medium.scheduler.read_wait(bytes > READ_BYTES.into());
+        ReadWait { queued, reluctance: self.reluctance() }
     }
 
     /// Where within `range` one read of a disk that seeks would end, and the next begin.

@@ -25,9 +25,6 @@ use crate::{Edge, Event, Key, Policy};
 
 /// How many stretches may be written and not yet in the index.
 const MOVES_IN_FLIGHT: usize = 8;
-/// A hard disk at its peak has little time to reclaim, so it keeps room for a minute or so of that
-/// even while it is busy. More would cost: what is free is not spread over the extents as garbage.
-const BURST_BYTES: u64 = 1 << 30;
 /// Tiny objects leave the log mostly padding. It is squeezed out once there is this much, or an
 /// eighth of the disk, while their entries are still in the newest runs. Left until the room was
 /// needed, each hundred thousand of them would cost a pass over the whole index.
@@ -200,8 +197,7 @@ impl Store {
         let needed = (self.used_bytes() / extent_bytes).min(geometry.extents().into()) as u32;
         let (spare, mut target) = (geometry.extents() - needed, self.low_water());
         if self.medium.scheduler.seeks() {
-            let burst = (BURST_BYTES / extent_bytes) as u32;
-            target = (spare * 2 / 3).clamp(target, target + burst);
+            target = target.max(self.peak_reserve(spare));
         }
         if self.reclaim.idle {
             target = target.max((spare / 3).min(self.low_water() + geometry.extents() / 8));
@@ -243,7 +239,8 @@ impl Store {
     /// Those of `extents` whose emptying would gain room, best first.
     fn rank(&self, extents: impl Iterator<Item = ExtentId>) -> Vec<ExtentId> {
         let (table, geometry) = (&self.medium.extents, &self.medium.geometry);
-        let policy = if self.is_desperate() { Policy::Greedy } else { self.config.policy };
+        let is_short = self.is_desperate() || self.shortage() > 0.0;
+        let policy = if is_short { Policy::Greedy } else { self.config.policy };
         let score = |extent: &Extent| {
             let live = extent.needed_bytes() as f64 / f64::from(geometry.extent_bytes);
             let age = (table.clock - extent.usage.born + 1) as f64;

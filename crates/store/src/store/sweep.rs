@@ -119,6 +119,7 @@ impl Store {
         let Some(at) = self.sweeper(purpose).at.take() else { return };
         let geometry = self.medium.geometry;
         let mut chunks = Vec::new();
+        let reach_bytes = self.stretch_bytes(purpose);
         if self.medium.extents[at.extent].held_bytes > 0 && purpose == Purpose::Reclaim {
             let ahead = at..Place { offset: geometry.extent_bytes, ..at };
             chunks.extend(self.holds.chunks().filter(|chunk| ahead.contains(&chunk.place)));
@@ -128,7 +129,7 @@ impl Store {
         let Some(first) = indexed().take(1).chain(chunks.iter().copied()).min() else {
             return self.medium.extents.unpin(at.extent);
         };
-        let limit = first.place.plus(geometry.sweep_bytes());
+        let limit = first.place.plus(reach_bytes);
         chunks.extend(indexed().take_while(|chunk| chunk.place < limit));
         chunks.sort_unstable();
         chunks.dedup();
@@ -139,6 +140,14 @@ impl Store {
         sweeper.stretch = chunks.into_iter().map(unread).collect();
         let all = 0..sweeper.stretch.len();
         self.read_stretch(purpose, all);
+    }
+
+    /// A hard disk reclaims in longer stretches, to seek less, unless they would go ahead of clients.
+    fn stretch_bytes(&self, purpose: Purpose) -> u32 {
+        let long = purpose == Purpose::Reclaim
+            && self.medium.scheduler.seeks()
+            && self.housekeeping_priority() == Priority::Background;
+        self.medium.geometry.sweep_bytes() * if long { 2 } else { 1 }
     }
 
     pub(super) fn handle_sweep_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {

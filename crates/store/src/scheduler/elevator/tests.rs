@@ -34,6 +34,10 @@ impl Bench {
         self.push(Command::Read { offset, len: SECTOR as usize }, priority)
     }
 
+    fn sweep(&mut self, offset: u64) -> IoId {
+        self.push(Command::Read { offset, len: 4 * MIB as usize }, Priority::Background)
+    }
+
     fn write(&mut self, offset: u64, priority: Priority) -> IoId {
         self.push(Command::Write { offset, data: vec![0; SECTOR as usize].into() }, priority)
     }
@@ -106,6 +110,32 @@ fn commits_take_turns_with_other_work_and_do_not_wait_on_an_idle_disk() {
     for _ in 0..3 {
         assert!(bench.elevator.admit_flush());
     }
+}
+
+#[test]
+fn a_commit_goes_ahead_of_a_run_that_would_make_it_late_and_of_no_other() {
+    for (long, runs_between) in [(true, 1), (false, 7)] {
+        let mut bench = Bench::seeking();
+        assert!(bench.elevator.admit_flush());
+        for nth in 1..20 {
+            let offset = nth * 10 * MIB;
+            _ = if long { bench.sweep(offset) } else { bench.read(offset, Priority::Background) };
+        }
+        let mut runs = 0;
+        while !bench.elevator.take_turn() {
+            bench.serve();
+            runs += 1;
+        }
+        assert_eq!(runs, runs_between);
+    }
+}
+
+#[test]
+fn reclamation_does_not_queue_behind_a_rebuild_of_small_objects() {
+    let mut bench = Bench::seeking();
+    (1..100).for_each(|nth| _ = bench.read(nth * 10 * MIB, Priority::Background));
+    let sweep = bench.sweep(5000 * MIB);
+    assert!((0..2).any(|_| bench.serve()[0].id == sweep));
 }
 
 #[test]
