@@ -12,7 +12,7 @@ use super::ssd::COPIES;
 
 /// Operations a second a disk.
 pub const PEAK: usize = 142;
-const BEYOND_PEAK: usize = 200;
+const BEYOND_PEAK: usize = 230;
 const USUAL: usize = 70;
 
 const DISK_BYTES: usize = 4 << 30;
@@ -85,25 +85,24 @@ pub fn full(rig: &Rig) -> Result<Vec<Verdict>> {
     let burst = format!("--burst {peak} --burst-duration {BURST_SECONDS}s");
     let options = format!("{AGED_OBJECTS} --filled --warmup 60s --duration {seconds}s {burst}");
     let load = hall.offer(USUAL, 3, &options)?;
-    let each_disk = |name| Ok::<_, Error>(sum(&hall.scrape(3)?, name, "") / disks as f64);
-    let free_mb = || Ok::<_, Error>(each_disk("disk_free_extents")? * EXTENT_BYTES as f64 / 1e6);
-
-    let at_first = free_mb()?;
+    let at_first = hall.room()?;
     let usual_time = hall.watch(3, Duration::from_secs(USUAL_SECONDS as u64))?;
-    let (before_burst, live_bytes) = (free_mb()?, each_disk("disk_live_bytes")?);
+    let before_burst = hall.room()?;
     let burst_time = hall.watch(3, Duration::from_secs(BURST_SECONDS as u64))?;
-    let free = format!("{at_first:.0}, {before_burst:.0}, {:.0}", free_mb()?);
+    let rooms = [at_first, before_burst, hall.room()?];
     let report = load.finish()?;
 
-    let put_mb = COPIES * PUT_BYTES_PER_OPERATION * (USUAL * USUAL_SECONDS) as f64 / 1e6;
-    let reclaimed = 100.0 * (put_mb + before_burst - at_first) / put_mb;
+    let at_each = |figure: fn(&Room) -> String| rooms.each_ref().map(figure).join(", ");
+    let live = at_each(|it| format!("{:.1} ({:.1})", percent(it.live), percent(it.fullest)));
+    let free = at_each(|it| format!("{:.0} ({:.0})", it.free / 1e6, it.least_free / 1e6));
+    // Free extents alone would rise and fall with the luck of the sizes.
+    let lag_bytes = at_first.free + at_first.live - before_burst.free - before_burst.live;
+    let put_bytes = COPIES * PUT_BYTES_PER_OPERATION * (USUAL * USUAL_SECONDS) as f64;
+    let reclaimed = 100.0 * (1.0 - lag_bytes / put_bytes);
     Ok(vec![
         age,
-        Verdict::figure(
-            "live bytes, % of a disk",
-            (100.0 * live_bytes / DISK_BYTES as f64).round(),
-        ),
-        Verdict::figure("free on a disk at first, before the burst and after, MB", free),
+        Verdict::figure("% live at first, before the burst and after (fullest disk)", live),
+        Verdict::figure("MB free on a disk at those times (least)", free),
         report.no_failures(),
         report.within_limits_in(0..USUAL_SECONDS).of("at 70"),
         Verdict::at_least("room reclaimed, % of what was put", reclaimed, 95.0).of("at 70"),
@@ -111,6 +110,19 @@ pub fn full(rig: &Rig) -> Result<Vec<Verdict>> {
         report.within_limits_in(USUAL_SECONDS..seconds).of("in the burst"),
         burst_time.of("in the burst"),
     ])
+}
+
+/// In bytes: of the mean disk, and of the worst.
+#[derive(Clone, Copy)]
+struct Room {
+    live: f64,
+    fullest: f64,
+    free: f64,
+    least_free: f64,
+}
+
+fn percent(bytes: f64) -> f64 {
+    100.0 * bytes / DISK_BYTES as f64
 }
 
 /// A cluster of hard disks, and what it is to hold.
@@ -196,13 +208,31 @@ impl<'a> Hall<'a> {
         ))
     }
 
+    fn room(&self) -> Result<Room> {
+        let metrics = self.scrape(self.nodes)?;
+        let live = || values(&metrics, "disk_live_bytes", "");
+        let free = || values(&metrics, "disk_free_extents", "").map(|it| it * EXTENT_BYTES as f64);
+        let disks = (self.nodes * self.disks_per_node) as f64;
+        Ok(Room {
+            live: live().sum::<f64>() / disks,
+            fullest: live().fold(0.0, f64::max),
+            free: free().sum::<f64>() / disks,
+            least_free: free().fold(f64::INFINITY, f64::min),
+        })
+    }
+
     fn scrape(&self, nodes: usize) -> Result<String> {
         (0..nodes).map(|node| self.cluster.metrics(node)).collect()
     }
 }
 
 fn sum(metrics: &str, name: &str, labels: &str) -> f64 {
+    values(metrics, name, labels).sum()
+}
+
+fn values(metrics: &str, name: &str, labels: &str) -> impl Iterator<Item = f64> {
     let name = format!("cairn_{name}");
-    let lines = metrics.lines().filter(|line| line.starts_with(&name) && line.contains(labels));
-    lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+    let lines =
+        metrics.lines().filter(move |line| line.starts_with(&name) && line.contains(labels));
+    lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok())
 }
