@@ -214,6 +214,10 @@ impl<A, R> Scheduler<A, R> {
         self.elevator.now = now;
     }
 
+    pub fn now(&self) -> Duration {
+        self.elevator.now
+    }
+
     /// Whether the device behaves like a hard disk.
     pub fn seeks(&self) -> bool {
         self.elevator.seeks()

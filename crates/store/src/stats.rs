@@ -43,6 +43,8 @@ pub struct Stats {
     pub io: IoStats,
     /// Bytes of bodies appended to the log.
     pub put_bytes: u64,
+    /// Those, with the frames, records, echoes and padding of their batches.
+    pub logged_bytes: u64,
     /// Bytes copied by reclamation.
     pub moved_bytes: u64,
     /// Extents that reclamation set out to empty.

@@ -46,7 +46,6 @@ fn fixed_seeds_conform_and_reach_the_rare_paths() {
         "crashes with a reset pending",
         "resets that raced a read",
         "puts refused by a full disk",
-        "stalls for lack of room",
         "objects mended",
     ] {
         assert!(counters.get(path) > 0, "there were no {path}");

@@ -63,7 +63,10 @@ fn tombstones_for_keys_that_were_never_here_cannot_wedge_it() {
 /// has itself. Quick crashes add half-finished moves and merges.
 #[test]
 fn a_disk_kept_full_through_crashes_keeps_every_promise_of_room() {
-    let summary = Campaign::new(0, 48).run(|run: Run| {
+    // With 12, 44 and these, moves or other merges once took the room of the merge that was due.
+    let seeds: Vec<u64> = (0..48).chain([100, 120, 172]).collect();
+    let summary = Campaign::new(0, seeds.len() as u64).run(|nth: Run| {
+        let run = Run { seed: seeds[nth.seed as usize], ..nth };
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(run.seed);
         let largest_bytes = [10, 300, 1_500, 6_000][run.seed as usize % 4];
         let config = cairn_sim::store::scenario(run.seed).setup.config;

@@ -9,4 +9,5 @@ mod opening;
 mod reclamation;
 mod recovery;
 mod requests;
+mod room;
 mod scale;

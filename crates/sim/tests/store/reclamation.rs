@@ -37,7 +37,7 @@ fn moved_per_byte(policy: Policy) -> f64 {
 fn cost_and_benefit_moves_less_than_greed_when_some_keys_are_hot() {
     let [careful, greedy] = [Policy::CostBenefit, Policy::Greedy].map(moved_per_byte);
     println!("{careful:.3} against {greedy:.3}");
-    assert!(careful < 1.1 && (1.6..1.9).contains(&greedy));
+    assert!(careful < 0.9 && (1.3..1.5).contains(&greedy));
 }
 
 #[test]

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use cairn_store::{Config, Policy};
+use cairn_disk::Profile;
+use cairn_store::{Config, Fill, Policy, Stats};
 
-use crate::simulated::SimulatedHdd;
-use crate::workload::{GIB, KIB, Population, Skew, format};
+use crate::simulated::SimulatedDisk;
+use crate::workload::{GIB, IN_FLIGHT, KIB, Population, Skew, closed_loop, format};
 
 /// Its extents have 4 MiB, of which a hundredth is 41 KiB.
 pub const DISK_BYTES: u64 = 4 * GIB;
@@ -17,11 +18,15 @@ const THUMBNAIL_BYTES: Range<u64> = 4 * KIB..32 * KIB;
 /// Cold data takes several turnovers to sort itself out, so those do not count.
 pub const AGEING_TURNOVERS: u64 = 6;
 const MEASURED_TURNOVERS: u64 = 3;
+const PUTS_BETWEEN_PICTURES: u64 = 1000;
 
 pub fn run() -> Result<()> {
     println!("Bytes written per byte put: 4 GiB, 85% live, index and log records included");
     for sizes in [OBJECT_BYTES, THUMBNAIL_BYTES] {
-        compare_policies(|policy, skew| measure(policy, skew, sizes.clone()))?;
+        for profile in [Profile::Native, Profile::Hdd] {
+            println!(" {} to {} KiB, {profile:?}", sizes.start / KIB, sizes.end / KIB);
+            compare_policies(|policy, skew| measure(profile, policy, skew, sizes.clone()))?;
+        }
     }
     Ok(())
 }
@@ -43,22 +48,38 @@ pub fn compare_policies(report: impl Fn(Policy, Skew) -> Result<String> + Sync) 
     })
 }
 
-fn measure(policy: Policy, skew: Skew, sizes: Range<u64>) -> Result<String> {
-    let disk = SimulatedHdd::new(DISK_BYTES);
+fn measure(profile: Profile, policy: Policy, skew: Skew, sizes: Range<u64>) -> Result<String> {
+    let disk = SimulatedDisk::new(DISK_BYTES, profile);
     disk.block_on(async {
         let store = format(disk.clone(), Config { policy, ..Config::default() }).await?;
-        let mut population = Population::fill(&store, LIVE_BYTES, sizes.clone(), skew).await?;
+        let mut population = Population::fill(&store, LIVE_BYTES, sizes, skew).await?;
         population.turn_over(&store, AGEING_TURNOVERS).await?;
-        let before = store.stats();
-        population.turn_over(&store, MEASURED_TURNOVERS).await?;
+
+        let (before, mut cells) = (store.stats(), Vec::new());
+        let puts = MEASURED_TURNOVERS * population.objects;
+        closed_loop(0..puts, IN_FLIGHT, |nth| {
+            if nth % PUTS_BETWEEN_PICTURES == 0 {
+                cells.extend(store.picture(usize::MAX));
+            }
+            population.overwrite(&store)
+        })
+        .await?;
         let after = store.stats();
-        let per_byte_put = |bytes| bytes as f64 / (after.put_bytes - before.put_bytes) as f64;
+
+        let per_byte_put = |count: fn(&Stats) -> u64| {
+            (count(&after) - count(&before)) as f64 / (after.put_bytes - before.put_bytes) as f64
+        };
+        let percent = |part: fn(&Fill) -> u8| {
+            cells.iter().map(|cell| f64::from(part(cell))).sum::<f64>() / cells.len() as f64
+        };
+        let (all, moved) = (per_byte_put(|s| s.io.written_bytes), per_byte_put(|s| s.moved_bytes));
+        let logged = per_byte_put(|stats| stats.logged_bytes);
         Ok(format!(
-            "{} to {} KiB: {:.2}, of which {:.2} moved",
-            sizes.start / KIB,
-            sizes.end / KIB,
-            per_byte_put(after.io.written_bytes - before.io.written_bytes),
-            per_byte_put(after.moved_bytes - before.moved_bytes),
+            "{all:.2}: {logged:.2} to the log, {moved:.2} moved, {:.2} for the index; \
+             {:.1}% of the disk is index and {:.1}% is free",
+            all - moved - logged,
+            percent(|cell| cell.index),
+            percent(|cell| cell.free),
         ))
     })
 }

@@ -1,17 +1,18 @@
 //! What a put and a get ask of the disk.
 
 use anyhow::Result;
+use cairn_disk::Profile;
 use cairn_store::Config;
 use futures::future::try_join_all;
 
-use crate::simulated::SimulatedHdd;
+use crate::simulated::SimulatedDisk;
 use crate::workload::{GIB, KIB, closed_loop, format, get, put};
 
 const OBJECT_BYTES: u64 = 16 * KIB;
 
 pub fn run() -> Result<()> {
     println!("What requests cost, for objects of 16 KiB");
-    let disk = SimulatedHdd::new(4 * GIB);
+    let disk = SimulatedDisk::new(4 * GIB, Profile::Hdd);
     disk.block_on(async {
         let store = format(disk.clone(), Config::default()).await?;
         let mut objects = 0;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
-use cairn_disk::{DiskTime, Usage};
+use cairn_disk::{Device, DiskTime, Profile, Usage};
 use cairn_store::{Config, Handle, Policy};
 use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +13,7 @@ use rand::Rng;
 use crate::amplification::{
     AGEING_TURNOVERS, DISK_BYTES, LIVE_BYTES, OBJECT_BYTES, compare_policies,
 };
-use crate::simulated::SimulatedHdd;
+use crate::simulated::SimulatedDisk;
 use crate::workload::{KIB, Population, Skew, closed_loop, format, get, rng};
 
 /// Requests a second, as Poisson arrivals.
@@ -35,7 +35,7 @@ pub fn run() -> Result<()> {
 }
 
 fn commits(config: Config) -> Result<()> {
-    let disk = SimulatedHdd::new(DISK_BYTES);
+    let disk = SimulatedDisk::new(DISK_BYTES, Profile::Hdd);
     disk.block_on(async {
         let store = format(disk.clone(), config).await?;
         let mut population =
@@ -55,7 +55,7 @@ fn commits(config: Config) -> Result<()> {
 }
 
 fn reclamation(policy: Policy, skew: Skew) -> Result<String> {
-    let disk = SimulatedHdd::new(DISK_BYTES);
+    let disk = SimulatedDisk::new(DISK_BYTES, Profile::Hdd);
     disk.block_on(async {
         let store = format(disk.clone(), Config { policy, ..Config::default() }).await?;
         let mut population = Population::fill(&store, LIVE_BYTES, OBJECT_BYTES, skew).await?;
@@ -73,7 +73,7 @@ fn reclamation(policy: Policy, skew: Skew) -> Result<String> {
 }
 
 async fn offer(
-    disk: &SimulatedHdd,
+    disk: &SimulatedDisk,
     store: &Handle,
     population: &mut Population,
     Load { gets, puts, seconds }: Load,

@@ -1,4 +1,4 @@
-//! A hard disk in simulated time, where computing takes none.
+//! A disk in simulated time, where computing takes none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
@@ -6,15 +6,21 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use cairn_disk::{Command, Device, Hdd, Io, IoId, SECTOR_BYTES, SimDisk, Sink, Usage};
+use cairn_disk::{Command, Device, Hdd, Io, IoId, Profile, SECTOR_BYTES, SimDisk, Sink, Usage};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 
-pub struct SimulatedHdd(Mutex<State>);
+/// Without the `hdd` profile it is flash, which takes so long over anything, and moves so much.
+const FLASH_LATENCY: Duration = Duration::from_micros(50);
+const FLASH_BYTES_PER_MICROSECOND: u64 = 2000;
+
+pub struct SimulatedDisk(Mutex<State>);
 
 struct State {
     disk: SimDisk,
+    profile: Profile,
     hdd: Hdd<Sink>,
+    flash: VecDeque<(Io, Sink)>,
     now: Duration,
     yields: VecDeque<(IoId, Sink)>,
     serving: Option<(Duration, IoId, Sink)>,
@@ -22,21 +28,27 @@ struct State {
     woken: bool,
 }
 
-impl SimulatedHdd {
-    pub fn new(size_bytes: u64) -> Arc<Self> {
+impl State {
+    fn next_to_serve(&mut self) -> Option<(Io, Sink, Duration)> {
+        let Some((io, sink)) = self.flash.pop_front() else { return self.hdd.pop() };
+        let bytes = io.command.span().map_or(0, |span| span.end - span.start);
+        Some((io, sink, FLASH_LATENCY + Duration::from_micros(bytes / FLASH_BYTES_PER_MICROSECOND)))
+    }
+}
+
+impl SimulatedDisk {
+    pub fn new(size_bytes: u64, profile: Profile) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             disk: SimDisk::new(size_bytes, SECTOR_BYTES, 0),
+            profile,
             hdd: Hdd::default(),
             now: Duration::ZERO,
+            flash: VecDeque::new(),
             yields: VecDeque::new(),
             serving: None,
             sleepers: BTreeMap::new(),
             woken: false,
         })))
-    }
-
-    pub fn now(&self) -> Duration {
-        self.0.lock().now
     }
 
     pub fn usage(&self) -> Usage {
@@ -66,7 +78,7 @@ impl SimulatedHdd {
         let mut state = self.0.lock();
         if state.serving.is_none()
             && state.yields.is_empty()
-            && let Some((io, sink, time)) = state.hdd.pop()
+            && let Some((io, sink, time)) = state.next_to_serve()
         {
             state.serving = Some((state.now + time, io.id, sink));
         }
@@ -88,15 +100,19 @@ impl SimulatedHdd {
     }
 }
 
-impl Wake for SimulatedHdd {
+impl Wake for SimulatedDisk {
     fn wake(self: Arc<Self>) {
         self.0.lock().woken = true;
     }
 }
 
-impl Device for SimulatedHdd {
+impl Device for SimulatedDisk {
     fn size_bytes(&self) -> u64 {
         self.0.lock().disk.size_bytes()
+    }
+
+    fn now(&self) -> Duration {
+        self.0.lock().now
     }
 
     fn submit(&self, io: Io, sink: &Sink) {
@@ -104,7 +120,8 @@ impl Device for SimulatedHdd {
         state.disk.submit(io.clone());
         match io.command {
             Command::Yield => state.yields.push_back((io.id, sink.clone())),
-            _ => state.hdd.push(io, sink.clone()),
+            _ if state.profile == Profile::Hdd => state.hdd.push(io, sink.clone()),
+            _ => state.flash.push_back((io, sink.clone())),
         }
     }
 }

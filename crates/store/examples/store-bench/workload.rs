@@ -19,6 +19,9 @@ pub const KIB: u64 = 1 << 10;
 pub const MIB: u64 = 1 << 20;
 pub const GIB: u64 = 1 << 30;
 
+/// How many overwrites are under way while a disk is aged.
+pub const IN_FLIGHT: usize = 32;
+
 static NOISE: LazyLock<Bytes> =
     LazyLock::new(|| rng(0).random_iter().take(BLOCK_BYTES).collect::<Vec<u8>>().into());
 
@@ -140,7 +143,7 @@ impl Population {
 
     /// Overwrites as many objects as there are, `times` over.
     pub async fn turn_over(&mut self, store: &Handle, times: u64) -> Result<()> {
-        closed_loop(0..times * self.objects, 32, |_| self.overwrite(store)).await
+        closed_loop(0..times * self.objects, IN_FLIGHT, |_| self.overwrite(store)).await
     }
 
     fn size_of(&self, object: u64) -> u64 {

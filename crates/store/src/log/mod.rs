@@ -55,6 +55,8 @@ pub struct Log {
     filled: Vec<ExtentId>,
     /// The bytes written since then.
     grown_bytes: u64,
+    /// And since the disk was opened.
+    pub written_bytes: u64,
     batch_bytes: u32,
     barriers: bool,
 }
@@ -73,6 +75,7 @@ impl Log {
             awaiting_vouch: VecDeque::new(),
             filled,
             grown_bytes: 0,
+            written_bytes: 0,
             batch_bytes: config.batch_bytes,
             barriers: config.barriers,
         }
@@ -266,6 +269,7 @@ impl Log {
         self.vouched_through = vouches_through;
         self.echo = open.records;
         self.grown_bytes += u64::from(padded);
+        self.written_bytes += u64::from(written_bytes);
         self.position =
             Position { place: place.plus(padded), sequence: sequence + 1, chain, ..self.position };
     }

@@ -72,6 +72,11 @@ impl Checkpoints {
         self.next.get_or_insert_default()
     }
 
+    /// How much of its run the one that is under way has written.
+    pub fn stored_bytes(&self) -> u64 {
+        self.running.as_ref().map_or(0, |running| running.builder.run.bytes)
+    }
+
     pub fn builder(&mut self) -> &mut RunBuilder {
         &mut self.running.as_mut().expect("a checkpoint outlives its walk").builder
     }
@@ -214,6 +219,7 @@ impl Store {
         self.checkpoints.completed += 1;
         self.stats.checkpoints += 1;
         self.review_index(grew);
+        self.review_merge_room();
         for reply in replies {
             self.answer(reply, Ok(()), Dependency::NONE);
         }

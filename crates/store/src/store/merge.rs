@@ -18,6 +18,15 @@ const LEAST_RUNS: usize = 4;
 /// A run joins a merge unless it is this many times larger than all the newer ones together.
 const TIER_RATIO: u64 = 2;
 
+/// How much room a merge must have before it starts. One that runs out is abandoned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Room {
+    /// Enough even if no key shares anything with the one before.
+    Ample,
+    /// More than the last one that ran out had.
+    Untried,
+}
+
 pub struct Merge {
     /// Adjacent runs, newest first.
     pub inputs: Vec<Arc<Run>>,
@@ -26,6 +35,8 @@ pub struct Merge {
     pub builder: RunBuilder,
     /// A large run gets extents of its own, which short-lived runs and manifests cannot dilute.
     own_stream: Option<IndexStream>,
+    /// The most that it should take.
+    extents: u32,
     free_at_start: u32,
     /// The whole run, once it has been written.
     written: Option<Dependency>,
@@ -77,6 +88,12 @@ impl Merges {
         large.map(|merge| merge.builder.run.extents.len() as u32).sum()
     }
 
+    /// How many more they may take.
+    pub fn promised_extents(&self) -> u32 {
+        let most: u32 = self.running.values().map(|merge| merge.extents).sum();
+        most.saturating_sub(self.extents())
+    }
+
     pub fn extents_in_use(&self) -> impl Iterator<Item = ExtentId> {
         self.running.values().flat_map(|merge| merge.builder.run.extents.iter().copied())
     }
@@ -108,11 +125,12 @@ impl Store {
                 ended |= self.advance_merge(walk);
             }
         }
-        self.start_merge();
+        self.start_merge(Room::Ample);
         ended
     }
 
-    fn start_merge(&mut self) {
+    /// Starts the merge that is due, if there is one and `room` for it. Returns whether it did.
+    pub(super) fn start_merge(&mut self, room: Room) -> bool {
         let runs = &self.index.runs;
         let merging =
             |run: &Arc<Run>| self.merges.running.values().any(|m| m.inputs[0].id == run.id);
@@ -121,19 +139,21 @@ impl Store {
         let inputs = if all { idle } else { &idle[..tier(idle)] };
         if inputs.is_empty() {
             self.merges.all_due &= !all;
-            return;
+            return self.admit_merge(None);
         }
 
         let input_bytes: u64 = inputs.iter().map(|run| run.bytes).sum();
         let is_bottom = inputs.len() == runs.len();
         let bytes = if is_bottom { input_bytes.min(self.index.tally.bytes) } else { input_bytes };
+        let (count, extents) = (inputs.len(), self.index_extents_for(bytes));
         let free = self.medium.extents.free_count();
-        if free < self.checkpoint_extents() + self.index_extents_for(bytes)
-            || free <= self.merges.failed_with_free
-        {
-            return;
+        let beyond_failure =
+            (self.merges.failed_with_free + 1).saturating_sub(self.checkpoint_extents());
+        let wanted = if room == Room::Ample { extents } else { 1 };
+        if !self.admit_merge(Some(wanted.max(beyond_failure))) {
+            return false;
         }
-        let inputs = inputs.to_vec();
+        let inputs = self.index.runs[..count].to_vec();
         let run = Run::new(self.index.next_run_id(), inputs[0].cut_at);
         let merge = Merge {
             inputs,
@@ -141,11 +161,13 @@ impl Store {
             builder: RunBuilder::new(run, self.config.leaf_bytes),
             own_stream: (bytes > half_bytes(&self.medium.geometry).into())
                 .then(IndexStream::default),
+            extents,
             free_at_start: free,
             written: None,
         };
         self.merges.all_due &= !all;
         self.merges.running.insert(self.walks.start(Job::Merge), merge);
+        true
     }
 
     /// Returns whether it ended.
@@ -170,8 +192,15 @@ impl Store {
             merges.failed_with_free = 0;
             index.install(merge.builder.run, &merge.inputs);
             self.stats.merges += 1;
+            self.reclaim.reconsider();
+            // Or writers would wait for the room that it replaced until the next one is due.
+            if merge.own_stream.is_some() {
+                self.checkpoints.request();
+            }
         } else {
-            merges.failed_with_free = merge.free_at_start;
+            // Checkpoints may have taken some of what was free at its start.
+            let had = merge.builder.run.extents.len() as u32 + leave_free;
+            merges.failed_with_free = had.min(merge.free_at_start);
             merges.abandoned_writes = medium.scheduler.and(merges.abandoned_writes, written);
             index.evict(&merge.builder.run);
             self.walks.cancel(walk);

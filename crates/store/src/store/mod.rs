@@ -9,8 +9,10 @@
 
 mod audit;
 mod checkpoint;
+mod cushion;
 mod holds;
 mod merge;
+mod merge_room;
 mod operation;
 mod peak;
 mod picture;
@@ -36,6 +38,7 @@ use self::checkpoint::Checkpoints;
 pub use self::holds::HoldId;
 use self::holds::Holds;
 use self::merge::Merges;
+use self::merge_room::MergeRoom;
 pub use self::operation::{Answer, Outcome};
 use self::operation::{Kind, Operation, Queues};
 use self::read::ObjectRead;
@@ -102,6 +105,7 @@ pub struct Store {
     walks: Walks,
     checkpoints: Checkpoints,
     merges: Merges,
+    merge_room: MergeRoom,
     reclaim: Reclaim,
     scrub: Scrub,
     /// The records so far are to be vouched for even if no other batch comes.
@@ -143,6 +147,7 @@ impl Store {
             walks: Walks::default(),
             checkpoints: Checkpoints::new(&opened, recovered.generation, settled),
             merges: Merges::new(recovered.index_worn),
+            merge_room: MergeRoom::default(),
             reclaim: Reclaim::new(recovered.survivors),
             scrub: Scrub::default(),
             vouch_due: false,
@@ -222,6 +227,7 @@ impl Store {
             moving: self.reclaim.is_moving(),
             scrubbed_percent: self.scrub.percent(extents.live_bytes),
             io: scheduler.stats,
+            logged_bytes: self.log.written_bytes,
             ..self.stats
         }
     }

@@ -12,6 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use cairn_disk::Buffer;
 
+use super::cushion::Cushion;
 use super::space::Need;
 use super::sweep::{Purpose, Sweeper, Swept};
 use super::{Output, Store};
@@ -29,6 +30,8 @@ const MOVES_IN_FLIGHT: usize = 8;
 /// eighth of the disk, while their entries are still in the newest runs. Left until the room was
 /// needed, each hundred thousand of them would cost a pass over the whole index.
 const PADDING_BYTES: u64 = 256 << 20;
+/// The cushion on flash is at most this share of the room that is not in use.
+const CUSHION_SHARE: u64 = 8;
 
 /// Chunks that were copied together, and whose owners do not know yet.
 struct Move {
@@ -42,6 +45,10 @@ struct Move {
 }
 
 impl Move {
+    fn source(&self) -> ExtentId {
+        self.chunks[0].0.place.extent
+    }
+
     fn moved(&self, chunk: &Chunk) -> Option<(Chunk, bool)> {
         let nth = self.chunks.binary_search_by_key(chunk, |moved| moved.0).ok()?;
         Some((self.chunks[nth].1, self.chunks[nth].2))
@@ -73,6 +80,9 @@ pub struct Reclaim {
     barren_at: Option<(u64, u64, bool)>,
     /// Extents that the disk counts as live although nothing points into them. No sweep can help.
     miscounted: BTreeSet<ExtentId>,
+    /// Extents whose moves would take more than they free until the index is merged.
+    dear: BTreeSet<ExtentId>,
+    cushion: Cushion,
 }
 
 impl Reclaim {
@@ -86,6 +96,12 @@ impl Reclaim {
 
     pub fn disturb(&mut self) {
         (self.quiet, self.idle) = (false, false);
+    }
+
+    /// Gives the extents that were passed over another chance.
+    pub fn reconsider(&mut self) {
+        self.dear.clear();
+        self.barren_at = None;
     }
 
     pub fn is_reading(&self) -> bool {
@@ -112,18 +128,29 @@ impl Store {
     /// Returns whether it got anywhere.
     pub(super) fn advance_reclaim(&mut self) -> bool {
         self.reclaim.borrows = self.reclaim.borrows && !self.has_room(Need::Record);
+        self.adapt_cushion();
         let mut progressed = false;
         while self.apply_move() {
             progressed = true;
         }
-        while !self.reclaim.sweeper.is_busy() && self.sweep_for_reclaim() {
+        while !self.reclaim.sweeper.is_reading() && self.sweep_for_reclaim() {
             progressed = true;
         }
         // While the sweep goes on, its writes can wait for somebody else's flush.
-        if let Some(last) = self.reclaim.moves.back().filter(|_| !self.reclaim.sweeper.is_busy()) {
+        if let Some(last) = self.reclaim.moves.back().filter(|_| !self.reclaim.sweeper.is_reading())
+        {
             self.medium.scheduler.want(last.written);
         }
         progressed
+    }
+
+    fn adapt_cushion(&mut self) {
+        let geometry = self.medium.geometry;
+        let most_bytes = geometry.disk_bytes.saturating_sub(self.used_bytes()) / CUSHION_SHARE;
+        let waiting = self.is_short_of_room();
+        let cushion = &mut self.reclaim.cushion;
+        cushion.observe(waiting, self.medium.scheduler.now());
+        cushion.adapt(self.medium.extents.clock, geometry.extent_bytes.into(), most_bytes);
     }
 
     /// Schedules the reset of every extent that has become empty.
@@ -132,6 +159,7 @@ impl Store {
         while let Some(extent) = self.medium.extents.poll_empty(mind_holds) {
             self.reclaim.sweeper.forget(extent);
             self.scrub.sweeper.forget(extent);
+            self.reclaim.dear.remove(&extent);
             let released = self.log.vouched(&mut self.medium);
             let (extents, scheduler) = (&mut self.medium.extents, &mut self.medium.scheduler);
             let released = scheduler.edge(Edge::IndexBeforeReset, released);
@@ -160,9 +188,13 @@ impl Store {
         } else if !self.wants_victim() {
             return false;
         }
-        match self.rank(self.reclaim.sweeper.unswept.iter().copied()).first() {
-            Some(&victim) if self.reclaim.victims_left > 0 => {
-                self.reclaim.victims_left -= 1;
+        let surveying = sweeper.is_surveying();
+        match self.rank(sweeper.unswept.iter().copied()).first() {
+            Some(&victim) if self.owes_merge_room() && !self.pays_for_its_moves(victim) => {
+                self.reclaim.dear.insert(victim)
+            }
+            Some(&victim) if self.reclaim.victims_left > 0 || surveying => {
+                self.reclaim.victims_left = self.reclaim.victims_left.saturating_sub(1);
                 self.reclaim.forced = false;
                 self.stats.reclaimed_extents += 1;
                 let survey = self.reclaim.sweeper.survey.iter();
@@ -173,8 +205,7 @@ impl Store {
                 self.begin_sweep(Purpose::Reclaim, victim);
                 true
             }
-            // The moves in flight need the survey that they came from.
-            _ => self.reclaim.moves.is_empty() && self.survey_victims(),
+            _ => !surveying && self.survey_victims(),
         }
     }
 
@@ -195,9 +226,12 @@ impl Store {
         let (extents, geometry) = (&self.medium.extents, &self.medium.geometry);
         let extent_bytes = u64::from(geometry.extent_bytes);
         let needed = (self.used_bytes() / extent_bytes).min(geometry.extents().into()) as u32;
-        let (spare, mut target) = (geometry.extents() - needed, self.low_water());
+        let (spare, mut target) =
+            (geometry.extents() - needed, self.low_water() + self.unsaved_for_merges());
         if self.medium.scheduler.seeks() {
             target = target.max(self.peak_reserve(spare));
+        } else {
+            target += (self.reclaim.cushion.bytes / extent_bytes) as u32;
         }
         if self.reclaim.idle {
             target = target.max((spare / 3).min(self.low_water() + geometry.extents() / 8));
@@ -214,7 +248,7 @@ impl Store {
     fn survey_victims(&mut self) -> bool {
         let (extents, squeezing) = (&self.medium.extents, !self.wants_room());
         let state = (self.stats.checkpoints, extents.released_bytes, squeezing);
-        let victims = if self.reclaim.barren_at == Some(state) {
+        let mut victims = if self.reclaim.barren_at == Some(state) {
             Vec::new()
         } else if !squeezing {
             self.rank(extents.iter().map(|e| e.0))
@@ -223,16 +257,21 @@ impl Store {
         } else {
             Vec::new()
         };
+        let being_left: Vec<_> = self.reclaim.moves.iter().map(Move::source).collect();
+        victims.retain(|victim| !being_left.contains(victim));
         self.reclaim.squeezing = squeezing && !victims.is_empty();
         if victims.is_empty() {
-            self.reclaim.sweeper = Sweeper::default();
+            // The moves in flight need the survey that they came from.
+            if being_left.is_empty() {
+                self.reclaim.sweeper = Sweeper::default();
+            }
             (self.reclaim.barren_at, self.reclaim.forced) = (Some(state), false);
             return false;
         }
-        self.begin_survey(Purpose::Reclaim, victims);
-        // By the time the better half is done, others may have overtaken the rest.
-        let surveyed = self.reclaim.sweeper.unswept.len();
-        self.reclaim.victims_left = if squeezing { surveyed } else { surveyed.div_ceil(2) };
+        // By the time the better half is done, others may have overtaken the rest. That is swept
+        // while the next survey is made, so that writers never wait for a pass over the index.
+        let taken = self.begin_survey(Purpose::Reclaim, victims, &being_left).len();
+        self.reclaim.victims_left = if squeezing { taken } else { taken.div_ceil(2) };
         true
     }
 
@@ -246,13 +285,15 @@ impl Store {
             let age = (table.clock - extent.usage.born + 1) as f64;
             match policy {
                 Policy::Greedy => 1.0 - live,
-                Policy::CostBenefit => (1.0 - live) * age / (1.0 + live),
+                Policy::CostBenefit => (1.0 - live) * age.sqrt() / (1.0 + live),
             }
         };
         let gains =
             |extent: &Extent| (1..geometry.packed_bytes().into()).contains(&extent.needed_bytes());
         let sealed = extents.filter(|&id| table[id].role == Role::Sealed && gains(&table[id]));
         let sealed = sealed.filter(|id| !self.reclaim.miscounted.contains(id));
+        let choosy = self.owes_merge_room();
+        let sealed = sealed.filter(|id| !(choosy && self.reclaim.dear.contains(id)));
         let mut ranked: Vec<_> = sealed.map(|id| (score(&table[id]), id)).collect();
         ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
         ranked.into_iter().map(|(_, id)| id).collect()
@@ -263,14 +304,13 @@ impl Store {
     fn write_survivors(&mut self) -> bool {
         let geometry = self.medium.geometry;
         let start = self.reclaim.survivors;
-        let mut end = start.map_or(geometry.extent_bytes, |start| start.offset);
-        let fitting = self.reclaim.sweeper.stretch.iter().take_while(|swept| {
-            end += swept.chunk.footprint(&geometry);
-            end <= geometry.extent_bytes
+        let (room_bytes, mut bytes) = (start.map_or(0, |at| geometry.extent_bytes - at.offset), 0);
+        let fitting = self.reclaim.sweeper.stretch.extract_if(.., |swept| {
+            let with = bytes + swept.chunk.footprint(&geometry);
+            (with <= room_bytes).then(|| bytes = with).is_some()
         });
-        let (count, bytes) =
-            fitting.fold((0, 0), |(n, sum), swept| (n + 1, sum + swept.chunk.footprint(&geometry)));
-        let Some(start) = start.filter(|_| count > 0) else {
+        let fitting: Vec<_> = fitting.collect();
+        let Some(start) = start.filter(|_| !fitting.is_empty()) else {
             let room = self.has_room(Need::Survivors);
             let extent = room.then(|| self.medium.extents.allocate(Role::Survivors)).flatten();
             self.reclaim.survivors = extent.map(Place::start_of).or(start);
@@ -279,8 +319,8 @@ impl Store {
 
         let padded = geometry.round_up(bytes);
         let mut buffer = Buffer::for_writing(padded as usize);
-        let mut chunks = Vec::with_capacity(count);
-        for Swept { chunk, bytes, intact, .. } in self.reclaim.sweeper.stretch.drain(..count) {
+        let mut chunks = Vec::with_capacity(fitting.len());
+        for Swept { chunk, bytes, intact, .. } in fitting {
             let offset = buffer.len();
             chunks.push((chunk, Chunk { place: start.plus(offset as u32), ..chunk }, intact));
             // Even a damaged chunk moves as it is: its other blocks may be the last copy.

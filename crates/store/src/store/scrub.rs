@@ -107,8 +107,8 @@ impl Store {
             self.scrub.index = Some(copies.collect());
             self.scrub.sweeper = Sweeper::default();
         } else {
-            self.begin_survey(Purpose::Scrub, live);
-            self.scrub.next_extent = self.scrub.sweeper.unswept.last().map_or(0, |last| last.0 + 1);
+            let taken = self.begin_survey(Purpose::Scrub, live, &[]);
+            self.scrub.next_extent = taken.last().map_or(0, |last| last.0 + 1);
         }
     }
 

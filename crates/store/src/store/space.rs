@@ -7,6 +7,7 @@
 
 use cairn_disk::Priority;
 
+use super::merge::Room;
 use super::operation::Halt;
 use super::{HoldId, Output, Phase, Store};
 use crate::chunk::CHECKSUM_BYTES;
@@ -18,7 +19,10 @@ use crate::{Error, Event};
 const RESERVED_EXTENTS: u32 = 15;
 
 /// A byte of the index is stored twice, needs as much again while it is merged, and has overhead.
-const INDEX_WEIGHT: u64 = 5;
+pub const INDEX_WEIGHT: u64 = 5;
+
+/// On flash, the last extents that clients may fill are for small puts.
+const RATIONED_EXTENTS: u32 = 2;
 
 /// With this many runs, lookups are slow enough that writers should wait for merges.
 const MOST_RUNS: usize = 32;
@@ -42,7 +46,7 @@ impl Need {
     pub const ALL: [Self; 5] =
         [Self::Move, Self::Survivors, Self::Record, Self::Chunk, Self::Stream];
 
-    fn spare_extents(self) -> u32 {
+    pub fn spare_extents(self) -> u32 {
         match self {
             Self::Move => 0,
             Self::Survivors => 1,
@@ -119,18 +123,26 @@ impl Store {
         pace_is_right && medium.extents.free_count() > self.floor(need)
     }
 
-    /// Whether a hard disk is reclaiming and not keeping up. What room it makes then goes to small
+    /// Whether the disk is reclaiming and not keeping up. What room it makes then goes to small
     /// puts first, which are most of the requests and few of the bytes.
     fn is_rationing(&self) -> bool {
-        self.medium.scheduler.seeks()
-            && self.reclaim.is_moving()
-            && self.medium.extents.free_count() < self.low_water()
+        let least = || match self.medium.scheduler.seeks() {
+            true => self.low_water(),
+            false => self.low_water().min(self.floor(Need::Chunk) + RATIONED_EXTENTS + 1),
+        };
+        (self.reclaim.is_moving() || self.reclaim.is_reading())
+            && self.medium.extents.free_count() < least()
+    }
+
+    /// Whether any writer waits for free extents.
+    pub(super) fn is_short_of_room(&self) -> bool {
+        self.queues.is_cramped()
+            && (self.medium.extents.free_count() <= self.floor(Need::Chunk) || self.is_rationing())
     }
 
     /// The free extents that `need` must leave alone.
     pub(super) fn floor(&self, need: Need) -> u32 {
-        let merge = self.index_extents_for(self.index.tally.bytes);
-        let mut merge = merge.saturating_sub(self.merges.extents());
+        let mut merge = self.kept_for_merges();
         if self.reclaim.borrows && matches!(need, Need::Move | Need::Survivors) {
             merge = merge.min(1);
         }
@@ -145,13 +157,16 @@ impl Store {
 
     /// The free extents that reclamation keeps ready even when the disk is busy.
     pub(super) fn low_water(&self) -> u32 {
-        self.floor(Need::Chunk) + 2 + self.slack_extents()
+        self.floor(Need::Chunk) + self.slack_extents().max(2)
     }
 
     /// What writing out the updates so far may take.
     pub(super) fn checkpoint_extents(&self) -> u32 {
         let manifest_bytes = 8 * u64::from(self.medium.geometry.extents());
-        self.index_extents_for(self.index.unwritten_bytes() + manifest_bytes)
+        // What a checkpoint has stored has left the free extents already.
+        let stored_bytes = self.checkpoints.stored_bytes() * 4 / 5;
+        let left_bytes = self.index.unwritten_bytes().saturating_sub(stored_bytes);
+        self.index_extents_for(left_bytes + manifest_bytes)
     }
 
     pub(super) fn index_extents_for(&self, bytes: u64) -> u32 {
@@ -190,7 +205,12 @@ impl Store {
         if !self.log.filled().is_empty() || self.index.unwritten_bytes() > 0 || self.merges.retired
         {
             self.checkpoints.request();
-        } else if !self.merges.merge_all_if_loose() && !self.lend_to_reclaim() {
+        } else if self.recall_merge_room() {
+            self.reclaim.reconsider();
+        } else if !self.merges.merge_all_if_loose()
+            && !self.start_merge(Room::Untried)
+            && !self.lend_to_reclaim()
+        {
             // Only a delete can still help, so it may have what a merge was being saved for.
             self.last_resort = self.medium.extents.free_count() > self.checkpoint_extents() + 1;
             if !(self.last_resort && self.resume_first(Need::Record)) {

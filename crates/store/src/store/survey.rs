@@ -23,8 +23,12 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn of(extents: impl IntoIterator<Item = ExtentId>) -> Self {
-        Self { extents: extents.into_iter().collect(), ..Self::default() }
+    /// Follows these extents and no others. Those that are new to it need a pass over the index.
+    pub fn turn_to(&mut self, extents: FxHashSet<ExtentId>) {
+        let surveyed = |chunk: &Chunk| extents.contains(&chunk.place.extent);
+        self.owners.retain(|(chunk, _)| surveyed(chunk));
+        self.entries.retain(|_, entry| entry.chunks().iter().any(surveyed));
+        self.extents = extents;
     }
 
     /// Notes that this is now the entry of `key`.
@@ -54,8 +58,13 @@ impl Survey {
 
     /// The chunks from `place` to the end of its extent, in order, once for each owner.
     pub fn chunks_from(&self, place: Place) -> impl Iterator<Item = Chunk> {
-        let chunks = self.owners.range((least_at(place), Key::new())..).map(|(chunk, _)| *chunk);
-        chunks.take_while(move |chunk| chunk.place.extent == place.extent)
+        self.owners_from(place).map(|(chunk, _)| *chunk)
+    }
+
+    /// The same, each with its owner's key.
+    pub fn owners_from(&self, place: Place) -> impl Iterator<Item = &(Chunk, Key)> {
+        let owners = self.owners.range((least_at(place), Key::new())..);
+        owners.take_while(move |(chunk, _)| chunk.place.extent == place.extent)
     }
 
     /// The entries that point at `chunk`.

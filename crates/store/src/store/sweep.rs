@@ -1,6 +1,8 @@
 //! Reading the live chunks of surveyed extents in disk order, and verifying them. Reclamation and
 //! scrub both do this, and differ in what they do next.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cairn_disk::Priority;
 
@@ -16,7 +18,7 @@ use crate::probe::ATTEMPTS;
 /// A survey takes on no more extents once it expects this many entries, as they stay in memory.
 const SURVEY_ENTRIES: u64 = 128 * 1024;
 /// Nor more than this share of the disk.
-const SURVEY_SHARE: u32 = 16;
+const SURVEY_SHARE: u32 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -44,7 +46,8 @@ impl Swept {
 #[derive(Default)]
 pub struct Sweeper {
     pub survey: Option<Survey>,
-    surveying: bool,
+    /// The extents that a pass over the index is at work on, if one is.
+    surveying: Option<BTreeSet<ExtentId>>,
     /// Surveyed extents that have not been swept.
     pub unswept: Vec<ExtentId>,
     /// Where the sweep goes on. Its extent is pinned.
@@ -61,7 +64,17 @@ impl Sweeper {
         }
     }
 
+    /// Takes an entry from the pass over the index.
+    pub fn visit(&mut self, key: &[u8], entry: Option<&Entry>) {
+        let sought =
+            |chunk: &Chunk| self.surveying.iter().any(|it| it.contains(&chunk.place.extent));
+        if entry.is_some_and(|entry| entry.chunks().iter().any(sought)) {
+            self.note(key, entry);
+        }
+    }
+
     pub fn forget(&mut self, extent: ExtentId) {
+        self.surveying.iter_mut().for_each(|extents| _ = extents.remove(&extent));
         self.unswept.retain(|&other| other != extent);
         if let Some(survey) = &mut self.survey {
             survey.forget(extent);
@@ -69,12 +82,20 @@ impl Sweeper {
     }
 
     pub fn end_survey(&mut self) {
-        self.surveying = false;
+        self.unswept.extend(self.surveying.take().into_iter().flatten());
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        self.surveying.is_some()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.reading.is_some()
     }
 
     /// Whether it waits for the index or the disk.
     pub fn is_busy(&self) -> bool {
-        self.surveying || self.reading.is_some()
+        self.is_surveying() || self.is_reading()
     }
 }
 
@@ -87,7 +108,14 @@ impl Store {
     }
 
     /// Surveys as many of `extents`, from the first on, as is worth one pass over the index.
-    pub(super) fn begin_survey(&mut self, purpose: Purpose, mut extents: Vec<ExtentId>) {
+    /// Those that are surveyed already can be swept meanwhile, and those `being_left` are still
+    /// followed. Returns the ones that it took.
+    pub(super) fn begin_survey(
+        &mut self,
+        purpose: Purpose,
+        mut extents: Vec<ExtentId>,
+        being_left: &[ExtentId],
+    ) -> Vec<ExtentId> {
         let table = &self.medium.extents;
         let bytes_per_entry = table.live_bytes / self.index.tally.entries.max(1);
         let mut bytes = 0;
@@ -99,12 +127,18 @@ impl Store {
         let count = fitting.count().clamp(1, most);
         extents.truncate(count);
 
-        let born = extents.iter().map(|&extent| table[extent].usage.born).min().unwrap_or(0);
-        let survey = Some(Survey::of(extents.iter().copied()));
-        *self.sweeper(purpose) =
-            Sweeper { survey, surveying: true, unswept: extents, ..Sweeper::default() };
-        self.walks.start(Job::Survey(purpose, born));
-        self.stats.surveys += 1;
+        let sweeper = self.sweeper(purpose);
+        let mut sought: BTreeSet<_> = extents.iter().copied().collect();
+        sweeper.unswept.retain(|extent| sought.remove(extent));
+        let followed = extents.iter().chain(being_left).copied().collect();
+        sweeper.survey.get_or_insert_default().turn_to(followed);
+        let table = &self.medium.extents;
+        if let Some(born) = sought.iter().map(|&extent| table[extent].usage.born).min() {
+            self.sweeper(purpose).surveying = Some(sought);
+            self.walks.start(Job::Survey(purpose, born));
+            self.stats.surveys += 1;
+        }
+        extents
     }
 
     pub(super) fn begin_sweep(&mut self, purpose: Purpose, extent: ExtentId) {

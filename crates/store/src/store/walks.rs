@@ -179,7 +179,7 @@ impl Store {
                     Purpose::Scrub => &mut self.scrub.sweeper,
                 };
                 slice(Layers::Since(*born), &mut |key, value| {
-                    sweeper.note(key, Entry::decode(value).as_ref())
+                    sweeper.visit(key, Entry::decode(value).as_ref())
                 })
             }
             Job::Checkpoint => {

@@ -1,0 +1,120 @@
+//! How few free extents a busy disk makes do with, and who waits when they run out.
+
+use cairn_disk::Priority;
+use cairn_store::*;
+use futures::FutureExt;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::fixture::*;
+
+const EXTENTS: u32 = 512;
+
+/// Objects of one size that are overwritten evenly.
+struct Churn {
+    disk: Fixture,
+    keys: u64,
+    blocks: Vec<Block>,
+    rng: Xoshiro256PlusPlus,
+    puts: u64,
+}
+
+impl Churn {
+    fn new(disk: Fixture, keys: u64, size: usize) -> Self {
+        let rng = Xoshiro256PlusPlus::seed_from_u64(0);
+        Self { disk, keys, blocks: blocks(&body(0, size)), rng, puts: 0 }
+    }
+
+    fn submit(&mut self) -> Pending<Written> {
+        let name =
+            if self.puts < self.keys { self.puts } else { self.rng.random_range(0..self.keys) };
+        self.puts += 1;
+        self.disk.store.put(header(format!("{name:020}"), self.puts), self.blocks.clone())
+    }
+
+    /// Puts eight at once, and gives the state after.
+    fn step(&mut self) -> Stats {
+        let puts: Vec<_> = (0..8).map(|_| self.submit()).collect();
+        puts.into_iter().for_each(|put| assert!(self.disk.wait(put).is_ok()));
+        self.disk.store.stats()
+    }
+
+    fn turn_over(&mut self, times: u64) -> Vec<Stats> {
+        (0..times * self.keys / 8).map(|_| self.step()).collect()
+    }
+}
+
+#[test]
+fn the_room_for_a_merge_is_lent_while_there_is_garbage_enough_and_saved_up_when_one_is_due() {
+    let mean_free = [3_000, 4_100].map(|keys| {
+        let mut churn = Churn::new(Fixture::new(EXTENTS), keys, 3_000);
+        let before = churn.turn_over(3).pop().unwrap();
+        let steady = churn.turn_over(2);
+        let after = churn.disk.store.stats();
+        assert!(after.merges > before.merges + 5 && after.index_runs < 10);
+        assert_eq!(after.abandoned_merges, 0);
+        steady.iter().map(|stats| stats.free_extents).sum::<u32>() / steady.len() as u32
+    });
+    // A merge of everything takes about 20 extents of the first and 27 of the second.
+    assert!(mean_free[0] < 16 && mean_free[1] > 27, "{mean_free:?}");
+}
+
+#[test]
+fn with_the_room_for_a_merge_lent_extents_of_tiny_objects_are_left_alone() {
+    const TINY: u64 = 12_000;
+    let disk = Fixture::new(EXTENTS);
+    // One at a time, so that they are mostly padding, and are packed together at once.
+    (0..TINY).for_each(|n| assert_eq!(disk.put(n, 1, &body(n, 10)), Ok(Written::Applied)));
+    let mut churn = Churn::new(disk, 2_400, 3_000);
+    // Until some are forgotten the index is too large for lending, and its moves stall writers.
+    assert!(churn.turn_over(2).pop().unwrap().stalls > 0);
+    for n in (0..TINY).filter(|n| n % 3 != 0) {
+        assert_eq!(churn.disk.wait(churn.disk.store.forget(key(n), version(1))), Ok(true));
+    }
+    let place = |churn: &Churn, n| churn.disk.stat(n).unwrap().unwrap().object.unwrap().position;
+    let places = |churn: &Churn| (0..TINY).step_by(3).map(|n| place(churn, n)).collect::<Vec<_>>();
+    let before = places(&churn);
+    churn.turn_over(3);
+    let moved = before.iter().zip(places(&churn)).filter(|(was, is)| *was != is).count();
+    assert!(moved < before.len() / 10, "{moved} were moved");
+}
+
+#[test]
+fn reclamation_goes_on_while_the_next_victims_are_surveyed() {
+    let config = Config { slice_entries: 32, ..Config::default() };
+    let mut churn = Churn::new(Fixture::with(Geometry::tiny(EXTENTS), config, 0), 3_600, 3_000);
+    let mut before = churn.turn_over(2).pop().unwrap();
+    let mut surveys = 0;
+    for _ in 0..churn.keys {
+        let mut put = churn.submit();
+        loop {
+            let now = churn.disk.store.stats();
+            if now.surveys > before.surveys {
+                assert!(now.reclaimed_extents > before.reclaimed_extents);
+                surveys += 1;
+            }
+            before = now;
+            if (&mut put).now_or_never().is_some() {
+                break;
+            }
+            assert!(churn.disk.rig.step());
+        }
+    }
+    assert!(surveys > 10);
+}
+
+#[test]
+fn when_room_runs_short_long_bodies_wait_and_small_puts_go_on() {
+    let mut churn = Churn::new(Fixture::new(EXTENTS), 3_600, 3_000);
+    churn.turn_over(2);
+    let store = churn.disk.store.clone();
+    let before = store.stats().put_bytes;
+    let long = |n| store.put_at(Priority::Bulk, header(n, 1), blocks(&body(n, 10_000)));
+    let long: Vec<_> = (0..100).map(long).collect();
+    let stuck = store.stats().put_bytes;
+    assert!(stuck < before + 100 * 10_000);
+
+    let small: Vec<_> = (0..3).map(|_| churn.submit()).collect();
+    assert_eq!(store.stats().put_bytes, stuck + 3 * 3_000);
+    long.into_iter().chain(small).for_each(|put| assert!(churn.disk.wait(put).is_ok()));
+}
