@@ -250,3 +250,24 @@ fn a_slowed_disk_takes_a_hundred_times_as_long() {
         assert!(started.elapsed() >= Duration::from_millis(least_millis));
     }
 }
+
+/// No file on a ramfs can bypass the page cache. This program runs again on one, in a namespace.
+#[test]
+fn on_a_file_system_without_direct_io_the_page_cache_serves_as_well() {
+    const INSIDE: &str = "CAIRN_TEST_IS_ON_RAMFS";
+    if std::env::var_os(INSIDE).is_some() {
+        return assert!(Scratch::new(&PLAIN).disk.description().ends_with("buffered"));
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let output = std::process::Command::new("unshare")
+        .args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"))
+        .args(["--mount", "sh", "-c"])
+        .arg(r#"mount -t ramfs none "$TMPDIR" && exec "$0" "$@""#)
+        .arg(std::env::current_exe().unwrap())
+        .args(["without_direct_io", "right_bytes", "off_a_sector", "shrinks", "in_use"])
+        .env(INSIDE, "")
+        .env("TMPDIR", folder.path())
+        .output()
+        .expect("unshare, from util-linux");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 5 passed"), "{output:?}");
+}
