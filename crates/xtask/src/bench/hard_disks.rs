@@ -75,9 +75,9 @@ pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
     Ok(verdicts)
 }
 
-/// The usual load until clients have written several times the room that is left, and a burst.
+/// The usual load until clients have written over twice the room that is left, and a burst.
 pub fn full(rig: &Rig) -> Result<Vec<Verdict>> {
-    const USUAL_SECONDS: usize = 240;
+    const USUAL_SECONDS: usize = 150;
     const BURST_SECONDS: usize = 60;
     let (hall, age) = Hall::aged(rig, (3, 4), 85)?;
     let disks = hall.nodes * hall.disks_per_node;
@@ -146,7 +146,7 @@ impl<'a> Hall<'a> {
     /// Objects are replaced at random until extents are as mixed as they get. That would take hard
     /// disks a quarter of an hour, so they get their timing only afterwards.
     fn aged(rig: &'a Rig, shape: (usize, usize), percent: usize) -> Result<(Self, Verdict)> {
-        const SECONDS: f64 = 90.0;
+        const SECONDS: f64 = 60.0;
         let mut hall = Self::at_any_speed(rig, shape, percent, "")?;
         let churn = hall.cluster.measure(&format!(
             "--workload archive --objects {} {AGED_OBJECTS} --mix 0,0,1 --popularity uniform \
@@ -154,6 +154,7 @@ impl<'a> Hall<'a> {
             hall.objects
         ))?;
         hall.cluster.reopen(HARD)?;
+        drop(rig.ageing.take());
         let times = format!("{:.1}", churn.rate() * SECONDS / hall.objects as f64);
         Ok((hall, Verdict::figure("times that an object was replaced beforehand", times)))
     }

@@ -10,9 +10,11 @@ mod ssd;
 mod tails;
 mod verdict;
 
+use std::convert::Infallible;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::{Mutex, mpsc};
 use std::time::Instant;
 
 use anyhow::{Result, anyhow, ensure};
@@ -24,7 +26,7 @@ use verdict::Verdict;
 
 type Scenario = (&'static str, fn(&Rig) -> Result<Vec<Verdict>>);
 
-/// As long as all other scenarios on hard disks together, so it runs beside them.
+/// Nearly as long as all other scenarios on hard disks together, so they run beside it.
 const AGED: &[Scenario] = &[("hdd-full", hard_disks::full)];
 
 const HARD_DISKS: &[Scenario] = &[
@@ -85,10 +87,12 @@ impl Bench {
         let cairn = self.build.take().map_or_else(build_cairn, Ok)?.canonicalize()?;
         std::fs::create_dir_all(&self.dir)?;
         let results = File::create(self.dir.join("results.md"))?;
-        let sitting = Sitting { options: self, cairn, results };
+        let (ageing, aged_enough) = mpsc::channel();
+        let sitting = Sitting { options: self, cairn, results, ageing: Mutex::new(Some(ageing)) };
         sitting.publish("| Scenario | Target | Measured | |\n|---|---|--:|---|\n");
         let mut broken = std::thread::scope(|scope| {
-            let aged = scope.spawn(|| sitting.run(AGED, Lane::Aside));
+            let aged = scope.spawn(|| (sitting.run(AGED, Lane::Aside), sitting.take_ageing()).0);
+            let Err(mpsc::RecvError) = aged_enough.recv();
             let mut broken = sitting.run(HARD_DISKS, Lane::Main);
             broken.extend(aged.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
             broken
@@ -105,9 +109,17 @@ struct Sitting {
     options: Bench,
     cairn: PathBuf,
     results: File,
+    /// Ageing disks at full speed disturbs the whole machine, so the rest wait until this is dropped.
+    ageing: Mutex<Option<Ageing>>,
 }
 
+type Ageing = mpsc::Sender<Infallible>;
+
 impl Sitting {
+    fn take_ageing(&self) -> Option<Ageing> {
+        self.ageing.lock().ok()?.take()
+    }
+
     /// Runs those of `scenarios` that are wanted, one after another, and names those that broke.
     fn run(&self, scenarios: &[Scenario], lane: Lane) -> Vec<&'static str> {
         let wanted = &self.options.scenarios;

@@ -12,9 +12,9 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use super::Sitting;
 use super::fio::{self, Bandwidth};
 use super::report::Report;
+use super::{Ageing, Sitting};
 use crate::store::{Started, Store, cores, pinned};
 
 /// Which part of the machine a scenario has.
@@ -37,6 +37,8 @@ pub struct Rig {
     server_cores: String,
     load_cores: String,
     loads: Cell<u32>,
+    /// The other lane begins when this is taken.
+    pub(super) ageing: Cell<Option<Ageing>>,
 }
 
 /// A running `cairn dev`. Nodes are counted from 0 here, and named from `n1`.
@@ -74,6 +76,7 @@ impl Rig {
             server_cores: cores(servers)?,
             load_cores: cores(load)?,
             loads: Cell::new(0),
+            ageing: Cell::new(sitting.take_ageing()),
         })
     }
 
