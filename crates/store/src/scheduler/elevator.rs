@@ -8,8 +8,6 @@
 //!
 //! Nothing here bears on safety: requests that are issued together may happen in any order.
 
-mod slices;
-
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +16,6 @@ use bytes::Bytes;
 use cairn_disk::{Command, Completion, Io, IoId, Priority};
 use rustc_hash::FxHashMap;
 
-use self::slices::{SLICE_BYTES, Slices};
 use super::gauge::{Gauge, transfer_time};
 
 /// The longest from one turn until the next has written its bytes. The rest of the 100 ms that a
@@ -26,8 +23,6 @@ use super::gauge::{Gauge, transfer_time};
 const TURN_INTERVAL: Duration = Duration::from_millis(55);
 /// A turn may come this much later if a large get, which has a client too, would pay for it.
 const MARGIN: Duration = Duration::from_millis(15);
-/// For so long, housekeeping that needs no seek goes ahead of first reads.
-const SPELL: Duration = Duration::from_millis(20);
 /// Long bodies and copies wait while this much is queued for the next turn.
 const TURN_BYTES: u64 = 2560 << 10;
 /// A longer run of reads would hold up a first byte for more than three seeks' time.
@@ -82,7 +77,7 @@ impl Class {
 
     /// The most that is joined into one run.
     fn run_bytes(self) -> u64 {
-        if self == Self::Lazy { SLICE_BYTES as u64 } else { RUN_BYTES }
+        if self == Self::Lazy { GATHER_BYTES } else { RUN_BYTES }
     }
 }
 
@@ -108,11 +103,7 @@ impl Queue {
     fn next_run_bytes(&self, class: Class) -> u64 {
         match class {
             Class::Bulk | Class::Lazy => self.bytes.min(class.run_bytes()),
-            _ => self
-                .waiting
-                .front()
-                .map_or(0, |it| it.span.end - it.span.start)
-                .min(SLICE_BYTES as u64),
+            _ => self.waiting.front().map_or(0, |it| it.span.end - it.span.start),
         }
     }
 
@@ -133,9 +124,6 @@ pub struct Elevator {
     leaving: VecDeque<Io>,
     /// Reads that went as one, under the id of the first, with the offset of the whole.
     merged: FxHashMap<IoId, (u64, Vec<Waiting>)>,
-    slices: Slices,
-    /// The class of housekeeping that was served last, if that was last, and since when.
-    spell: Option<(Class, Duration)>,
     /// Where the last request that was submitted ends.
     head: u64,
     /// When the present turn began, if there is one.
@@ -184,20 +172,6 @@ impl Elevator {
             self.leaving.extend(queues.flat_map(|queue| queue.waiting).map(|waiting| waiting.io));
             self.turn = None;
         }
-        if let Some(rest) = self.slices.go_on(completion) {
-            let queue = Class::of(&rest, rest.command.span().map_or(0, |it| it.end - it.start));
-            self.push(rest);
-            let waiting = &mut self.queues[queue as usize].waiting;
-            waiting.rotate_right(usize::from(!waiting.is_empty()));
-            return Some(Vec::new());
-        }
-        let begun = self.slices.has_begun(completion.id);
-        let parts = self.split(completion).or_else(|| begun.then(|| vec![completion.clone()]))?;
-        Some(parts.into_iter().map(|part| self.slices.join(part)).collect())
-    }
-
-    /// The completions of the reads that went as one, if `completion` is of such.
-    fn split(&mut self, completion: &Completion) -> Option<Vec<Completion>> {
         let (offset, reads) = self.merged.remove(&completion.id)?;
         let Ok(bytes) = &completion.result else {
             // The bad sector may be no concern of most of them.
@@ -239,10 +213,6 @@ impl Elevator {
             [Class::First, Class::Commit, Class::Bulk].map(|c| self.queue(c));
         let mut wait =
             self.gauge.remaining(self.now) + self.gauge.price(first.waiting.len(), first.bytes);
-        if let Some((_, since)) = self.spell {
-            let left = (since + SPELL).saturating_sub(self.now + wait);
-            wait += left.min(transfer_time(self.slices.rest_bytes()));
-        }
         if self.turn.is_some() {
             wait += self.gauge.price(1 + usize::from(commit.bytes > 0), commit.bytes);
         } else if self.turn_awaited && self.now + wait >= self.next_turn_at {
@@ -302,21 +272,11 @@ impl Elevator {
         let starved = PATIENCE.into_iter().find_map(|(class, patience)| {
             (passed_over_since(class)? + patience <= self.now).then_some(class)
         });
-        let goes_on = |&(class, _): &(Class, Duration)| {
-            self.queue(class).waiting.front().is_some_and(|next| next.span.start == self.head)
-        };
-        let spell = self.spell.filter(goes_on);
-        let undisturbed =
-            spell.filter(|&(_, since)| self.turn.is_none() && self.now < since + SPELL);
-        let starved = starved.or(undisturbed.map(|(class, _)| class));
         let gathering = self.queue(Class::Lazy).bytes < GATHER_BYTES;
         let mut background = [Class::Sweep, Class::Background];
         background.sort_by_key(|&class| self.queue(class).served_at);
         let background = background.into_iter().filter(|_| gathering);
-        let ranks = [Class::First, Class::Commit, Class::Bulk]
-            .into_iter()
-            .chain(spell.map(|(class, _)| class))
-            .chain(background);
+        let ranks = [Class::First, Class::Commit, Class::Bulk].into_iter().chain(background);
         starved.or_else(|| ranks.chain([Class::Lazy]).find(|&c| passed_over_since(c).is_some()))
     }
 
@@ -327,9 +287,6 @@ impl Elevator {
         let Some(class) = self.choose(false) else { return };
         let queue = &mut self.queues[class as usize];
         queue.served_at = self.now;
-        let since = self.spell.map_or(self.now, |(_, since)| since);
-        self.spell = matches!(class, Class::Background | Class::Sweep | Class::Lazy)
-            .then_some((class, since));
         let runs = if class == Class::First { queue.waiting.len() / SORTED_SHARE } else { 1 };
         for _ in 0..runs.clamp(1, MOST_SORTED) {
             if let Some(lead) = self.queues[class as usize].remove(0) {
@@ -341,9 +298,6 @@ impl Elevator {
     /// Sends `lead`, and whatever can be had with it for no further seek.
     fn send_run(&mut self, lead: Waiting, most_bytes: u64) {
         let (reading, mut span) = (is_read(&lead.io), lead.span.clone());
-        if self.spell.is_some() && Slices::is_worth_cutting(span.end - span.start) {
-            return self.leaving.push_back(self.slices.cut(lead.io));
-        }
         let mut run = vec![lead];
         loop {
             let with = |other: &Range<u64>| span.start.min(other.start)..span.end.max(other.end);
