@@ -35,6 +35,13 @@ impl Store {
         }
     }
 
+    /// Whether a shortage is young enough to be a peak. One that outlasts the reserve twice over
+    /// is how the disk is used, and the cheapest victims are then the dearer choice under skew.
+    pub(super) fn is_in_a_peak(&self) -> bool {
+        let filled = self.medium.extents.clock - self.reclaim.ample_at;
+        self.shortage() > 0.0 && filled < 2 * u64::from(self.room_for_a_burst())
+    }
+
     /// How much longer a get had better wait at another replica, so that this one can reclaim.
     pub(super) fn reluctance(&self) -> Duration {
         MOST_RELUCTANCE.mul_f64(if self.reclaim.is_moving() { self.shortage() } else { 0.0 })

@@ -83,6 +83,8 @@ pub struct Reclaim {
     /// Extents whose moves would take more than they free until the index is merged.
     dear: BTreeSet<ExtentId>,
     cushion: Cushion,
+    /// The extents' clock when there was last no shortage.
+    pub ample_at: u64,
 }
 
 impl Reclaim {
@@ -129,6 +131,9 @@ impl Store {
     pub(super) fn advance_reclaim(&mut self) -> bool {
         self.reclaim.borrows = self.reclaim.borrows && !self.has_room(Need::Record);
         self.adapt_cushion();
+        if self.shortage() == 0.0 {
+            self.reclaim.ample_at = self.medium.extents.clock;
+        }
         let mut progressed = false;
         while self.apply_move() {
             progressed = true;
@@ -278,7 +283,7 @@ impl Store {
     /// Those of `extents` whose emptying would gain room, best first.
     fn rank(&self, extents: impl Iterator<Item = ExtentId>) -> Vec<ExtentId> {
         let (table, geometry) = (&self.medium.extents, &self.medium.geometry);
-        let is_short = self.is_desperate() || self.shortage() > 0.0;
+        let is_short = self.is_desperate() || self.is_in_a_peak();
         let policy = if is_short { Policy::Greedy } else { self.config.policy };
         let score = |extent: &Extent| {
             let live = extent.needed_bytes() as f64 / f64::from(geometry.extent_bytes);
