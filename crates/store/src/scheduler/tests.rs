@@ -161,3 +161,19 @@ fn only_the_edge_that_is_omitted_is_left_out() {
     assert_eq!(scheduler.edge(Edge::RunBeforeRoot, promise), Dependency::NONE);
     assert_eq!(scheduler.edge(Edge::LogBeforeRoot, promise), promise);
 }
+
+#[test]
+fn on_flash_long_bodies_wait_while_much_of_what_clients_wrote_is_in_flight() {
+    let (mut bench, half_bytes) = (Bench::new(), FLASH_QUEUE_BYTES as usize / 2);
+    bench.write(half_bytes, Priority::Foreground, Dependency::NONE);
+    bench.write(half_bytes, Priority::Background, Dependency::NONE);
+    assert!(!bench.scheduler.is_turn_full());
+    bench.write(half_bytes, Priority::Bulk, Dependency::NONE);
+    let writes = bench.expect("www");
+    bench.complete(writes[1]);
+    assert!(bench.scheduler.is_turn_full());
+    bench.complete(writes[0]);
+    assert!(!bench.scheduler.is_turn_full());
+    bench.write(half_bytes, Priority::Foreground, Dependency::NONE);
+    assert!(bench.scheduler.is_turn_full());
+}

@@ -403,3 +403,6 @@ impl Store {
         self.update(&key, Some(old), Some(&new));
     }
 }
+
+#[cfg(test)]
+mod tests;

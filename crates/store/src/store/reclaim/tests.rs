@@ -1,0 +1,118 @@
+//! The choices of reclamation, in states that a workload reaches only by luck.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_disk::{Command, Completion, Priority};
+
+use super::*;
+use crate::store::Reading;
+use crate::{Config, Geometry, Label, recovery};
+
+/// A store whose table of extents is made up, and that does no I/O of its own accord.
+struct Bench {
+    store: Store,
+    /// Half live, and sealed long ago.
+    old: ExtentId,
+    /// A quarter live, and sealed just now.
+    young: ExtentId,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let geometry = Geometry::tiny(256);
+        let (mut store, _) =
+            Store::new(recovery::format(Label([0; 32]), geometry), Config::default(), 0);
+        let extents = &mut store.medium.extents;
+        let [old, young] = [2, 4].map(|share| {
+            extents.clock += 1000;
+            let extent = extents.allocate(Role::Survivors).unwrap();
+            extents.add_live(extent, (geometry.extent_bytes / share).into());
+            extents.seal(extent, Dependency::NONE);
+            extent
+        });
+        Self { store, old, young }
+    }
+
+    fn leave_free(&mut self, free: u32) {
+        while self.store.medium.extents.free_count() > free {
+            self.store.medium.extents.allocate(Role::Index);
+        }
+    }
+
+    fn best(&self) -> ExtentId {
+        self.store.rank([self.old, self.young].into_iter())[0]
+    }
+
+    fn show_that_it_seeks(&mut self) {
+        let (medium, place) = (&mut self.store.medium, Place::start_of(self.old));
+        while !medium.scheduler.seeks() {
+            let span = (place, place.plus(1));
+            medium.read(span, Priority::Foreground, Dependency::NONE, Reading::IndexScrub);
+            let mut issued = std::iter::from_fn(|| medium.scheduler.poll_io());
+            let id = issued.find(|io| matches!(io.command, Command::Read { .. })).unwrap().id;
+            medium.scheduler.set_time(medium.scheduler.now() + Duration::from_millis(8));
+            medium.scheduler.handle_completion(Completion { id, result: Ok(Bytes::from("read")) });
+        }
+    }
+}
+
+#[test]
+fn with_no_room_even_for_deletes_the_emptiest_extent_goes_first() {
+    let mut bench = Bench::new();
+    let floor = bench.store.floor(Need::Record);
+    bench.leave_free(floor);
+    assert_eq!(bench.best(), bench.old);
+    bench.leave_free(floor - 1);
+    assert_eq!(bench.best(), bench.young);
+    bench.store.medium.extents.resetting += 1;
+    assert_eq!(bench.best(), bench.old);
+}
+
+#[test]
+fn a_hard_disk_that_is_short_of_room_is_greedy_only_for_as_long_as_a_peak_can_last() {
+    let mut bench = Bench::new();
+    bench.show_that_it_seeks();
+    bench.store.medium.extents.clock += 100_000;
+    bench.store.medium.extents.claim(bench.young, Role::Sealed);
+    bench.store.advance_reclaim();
+    assert_eq!(bench.best(), bench.old);
+    bench.leave_free(bench.store.low_water());
+    assert_eq!(bench.best(), bench.young);
+    bench.store.medium.extents.clock += 100_000;
+    bench.store.medium.extents.claim(bench.young, Role::Sealed);
+    assert_eq!(bench.best(), bench.old);
+}
+
+#[test]
+fn flash_keeps_more_extents_free_once_a_writer_has_waited_for_one() {
+    let mut bench = Bench::new();
+    let extent_bytes = u64::from(bench.store.medium.geometry.extent_bytes);
+    bench.leave_free(bench.store.low_water());
+    assert!(!bench.store.wants_room());
+    for waited in [Duration::ZERO, Duration::from_secs(1)] {
+        bench.store.reclaim.cushion.observe(true, waited);
+    }
+    bench.store.adapt_cushion();
+    assert!(bench.store.wants_room() && bench.store.reclaim.cushion.bytes == extent_bytes);
+    bench.store.medium.extents.resetting += 1;
+    assert!(!bench.store.wants_room());
+}
+
+#[test]
+fn a_merge_that_lacks_room_is_saved_for_at_half_the_pace_of_the_log() {
+    let mut bench = Bench::new();
+    bench.store.index.tally.bytes = 100_000;
+    let (low_water, needed) = (bench.store.low_water(), 8);
+    bench.leave_free(low_water);
+    assert!(!bench.store.wants_room() && bench.store.kept_for_merges() == 0);
+    assert!(!bench.store.admit_merge(Some(needed)) && bench.store.wants_room());
+    for (filled, kept) in [(1, 0), (5, 3), (100, needed)] {
+        bench.store.medium.extents.clock += filled;
+        let room = (bench.store.kept_for_merges(), bench.store.unsaved_for_merges());
+        assert_eq!(room, (kept, needed - kept));
+    }
+    bench.store.admit_merge(None);
+    assert!(bench.store.owes_merge_room() && bench.store.recall_merge_room());
+    assert!(bench.store.kept_for_merges() == needed && !bench.store.owes_merge_room());
+}
