@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use cairn::DiskState;
+use cairn::{DiskState, WHOLE_PATH};
 
 use crate::NO_FAILURES;
 use crate::disks::{state, wait_until_in_service};
-use crate::harness::{Cluster, EtcdCluster, Load, Signal};
+use crate::harness::{Cluster, EtcdCluster, Load, Signal, eventually};
 
 #[test]
 fn a_node_and_a_disk_are_added_and_others_drained_and_forgotten_with_no_failed_request() {
@@ -41,6 +41,35 @@ fn a_node_and_a_disk_are_added_and_others_drained_and_forgotten_with_no_failed_r
         gone && status.troubles.is_empty()
     });
     assert_eq!(load.finish(&cluster, 3), NO_FAILURES);
+}
+
+#[test]
+fn a_node_whose_joining_a_rebuilt_registry_lacks_stops_and_joins_anew() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    cluster.wait_until_whole();
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    etcd.save_snapshot();
+    cluster.extend(&etcd, 4);
+    cluster.spawn(3, &["--format"]);
+    let until_it_says = |cluster: &Cluster, words: &str| {
+        eventually("the newcomer's log", || {
+            let mut logs = cluster.logs().into_iter();
+            logs.any(|(_, log)| log.contains(words)).then_some(()).ok_or(format!("no {words}"))
+        });
+    };
+    until_it_says(&cluster, "started name=\"n4\"");
+
+    etcd.restore_snapshot();
+    cluster.wait_for_complaint(3, WHOLE_PATH, "restore");
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "restore"));
+    eventually("the rebuild", || cluster.admin(&["rebuild-registry", "--yes"]));
+    until_it_says(&cluster, "start it again, and it joins anew");
+
+    cluster.spawn(3, &["--format"]);
+    wait_until_in_service(&cluster, &cluster.manifest.nodes[3].disks[0]);
+    cluster.wait_until_whole();
 }
 
 #[test]
