@@ -133,4 +133,15 @@ impl Layout {
         store.memtable_bytes = dice::one_of([500, 1 << 20]);
         layout
     }
+
+    /// The same, but it may be short of memory, and have drives so small that it must reclaim.
+    pub fn draw_cramped() -> Self {
+        let mut layout = Self::draw();
+        layout.geometry = Geometry::tiny(dice::one_of([36, 48]));
+        let Config { transfer_bytes, disk_queue_bytes, .. } = &mut layout.config;
+        for bytes in [transfer_bytes, disk_queue_bytes] {
+            *bytes = dice::one_of([16 * WINDOW_BYTES, *bytes, *bytes]);
+        }
+        layout
+    }
 }

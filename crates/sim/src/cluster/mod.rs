@@ -41,6 +41,11 @@ use crate::{Counters, Run, Violation};
 /// Patience is checked between attempts, so only this ends a run in which one never returns.
 const LONGEST_RUN: Duration = ms(3_600_000);
 
+/// How to draw a cluster and its clients.
+type Setting = (fn() -> Layout, fn() -> Workload);
+
+const USUAL: Setting = (Layout::draw, Workload::draw);
+
 /// One seed of `cairn-sim cluster`.
 pub fn simulate(run: Run) -> Result<Counters, Violation> {
     simulate_without(None, run).map(|passed| passed.counters)
@@ -49,12 +54,12 @@ pub fn simulate(run: Run) -> Result<Counters, Violation> {
 /// The same, but with a rule of the protocol left out if one is given.
 pub fn simulate_without(omit: Option<Rule>, run: Run) -> Result<Passed, Violation> {
     let duration = || dice::one_of([ms(3000), ms(8000), ms(15_000)]);
-    weather(omit, run, Workload::draw, async move |world| Storm::rage(world, duration()).await)
+    weather(omit, run, USUAL, async move |world| Storm::rage(world, duration()).await)
 }
 
 /// One seed of `cairn-sim forks`, in which a restored registry is always kept from some nodes.
 pub fn simulate_fork(run: Run) -> Result<Counters, Violation> {
-    weather(None, run, Workload::draw, Storm::rage_across_a_fork).map(|passed| passed.counters)
+    weather(None, run, USUAL, Storm::rage_across_a_fork).map(|passed| passed.counters)
 }
 
 /// One seed of `cairn-sim swarm`, in which a few kinds of fault are aimed at busy clients.
@@ -68,18 +73,19 @@ pub fn simulate_swarm_without(omit: Option<Rule>, run: Run) -> Result<Counters, 
         executor::spawn(oracle::watch_marks(world.clone()));
         Storm::swarm(world).await;
     };
-    weather(omit, run, Workload::draw_busy, swarm).map(|passed| passed.counters)
+    weather(omit, run, (Layout::draw_cramped, Workload::draw_busy), swarm)
+        .map(|passed| passed.counters)
 }
 
 fn weather(
     omit: Option<Rule>,
     run: Run,
-    workload: fn() -> Workload,
+    (layout, workload): Setting,
     storm: impl AsyncFnOnce(Rc<World>) + 'static,
 ) -> Result<Passed, Violation> {
     script(
         run,
-        move || Layout { omit, from_birth: dice::chance(0.1), ..Layout::draw() },
+        move || Layout { omit, from_birth: dice::chance(0.1), ..layout() },
         async move |world| {
             let raging = Cell::new(true);
             let storm = async {

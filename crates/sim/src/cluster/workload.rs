@@ -9,6 +9,9 @@ use super::layout::{WINDOW_BYTES, ms};
 use super::machinery::{dice, executor};
 use super::{Client, World};
 
+/// How long objects get as a rule.
+const USUAL_WINDOWS: u64 = 5;
+
 #[derive(Debug, Clone, Copy)]
 enum Request {
     Put,
@@ -28,6 +31,8 @@ pub struct Workload {
     pub keys: usize,
     /// The longest that one waits between requests.
     pub think_time: Duration,
+    /// No put is longer than so many windows.
+    longest_windows: u64,
     /// Each request is drawn evenly from these.
     mix: Vec<Request>,
 }
@@ -47,13 +52,15 @@ impl Workload {
             clients: dice::within(1..=5),
             keys: dice::one_of([1, 2, 4, 12]),
             think_time: dice::one_of([ms(300), ms(600), ms(2000)]),
+            longest_windows: USUAL_WINDOWS,
             mix: weights.into_iter().flat_map(|(request, weight)| vec![request; weight]).collect(),
         }
     }
 
-    /// The same, from clients that hardly pause.
+    /// The same, from clients that hardly pause, and whose objects may be long.
     pub fn draw_busy() -> Self {
-        Self { think_time: dice::one_of([ms(50), ms(200), ms(600)]), ..Self::draw() }
+        let think_time = dice::one_of([ms(50), ms(200), ms(600)]);
+        Self { think_time, longest_windows: dice::one_of([USUAL_WINDOWS, 20]), ..Self::draw() }
     }
 
     /// The name of one of its keys. They lie in two folders.
@@ -83,7 +90,7 @@ impl Workload {
     async fn request(&self, client: &Client) -> Result<(), Error> {
         let name = Self::name(dice::within(0..self.keys));
         match self.mix[dice::within(0..self.mix.len())] {
-            Request::Put => client.put(&name, any_size()).await.map(drop),
+            Request::Put => client.put(&name, size_up_to(self.longest_windows)).await.map(drop),
             Request::Multipart => upload_in_parts(client, &name).await,
             Request::Delete => client.delete(&name).await,
             Request::Get => client.get(&name).await.map(drop),
@@ -117,11 +124,15 @@ async fn upload_in_parts(client: &Client, name: &str) -> Result<(), Error> {
     client.complete(upload).await.map(drop)
 }
 
-/// Mostly one that fits in a message; otherwise one that is streamed, or lies on the boundary.
 fn any_size() -> u64 {
+    size_up_to(USUAL_WINDOWS)
+}
+
+/// Mostly one that fits in a message; otherwise one that is streamed, or lies on the boundary.
+fn size_up_to(windows: u64) -> u64 {
     match dice::within(0..10) {
         0 => dice::one_of([0, 1, WINDOW_BYTES, WINDOW_BYTES + 1, 2 * WINDOW_BYTES]),
-        1 | 2 => dice::within(WINDOW_BYTES..5 * WINDOW_BYTES),
+        1 | 2 => dice::within(WINDOW_BYTES..windows * WINDOW_BYTES),
         _ => dice::within(1..WINDOW_BYTES / 2),
     }
 }
