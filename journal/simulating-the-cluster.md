@@ -119,7 +119,7 @@ node whose own folder goes back together with its disks, and corruption on the w
 The last two bugs that fresh seeds found had each shown about once in 200,000 runs, so we tried two ways of making such things likelier.
 
 The first was a different storm. A *swarm* draws a few kinds of fault, the rare as often as the usual, and aims them at a node that has just taken a rare path or sent a chosen request.
-We expected a harvest, and its first 38,000 runs found nothing.
+We expected a harvest, and its first 38,000 runs found nothing. The next 17,000 found [one bug](two-histories.md#two-rebuilds-from-one-copy), which needs the registry to be lost twice within a second or two.
 
 The second was to stop waiting for a client to be misled. Leaving out behind records went unnoticed in 999 runs of 1,000, because it shows only if two disks are lost just afterwards. But the map makes
 claims that can be checked at any moment: a disk with no mark has every acknowledged put, and so has one of any two disks that vote.

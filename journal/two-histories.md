@@ -71,3 +71,12 @@ names used to be turned into ids by the node that was asked, and read by the nod
 
 **Nobody remembers the newcomer.** This one came from reading, and no seed showed it. The rebuild asks the nodes in the map at hand. A vow is only a position, so after a power cut every
 old node's saved map could lack a new node that already held data. A node that vows for a ratification now first saves its map, if that has a node which the saved one lacks.
+
+## Two rebuilds from one copy
+
+One swarm in some 55,000 asked for a rebuild twice, and lost the registry again between the two. The second rebuild had chosen its copy before the first took effect, so both founded a log at
+the same epoch, and half of the nodes followed each. Those in the first neither followed the second nor ended it, and the cluster stayed stuck.
+
+The rule had been that a log of another lineage is a successor if its *head* is later than the node's own epoch. Reading it again showed worse than a hang: once the second log was compacted, those nodes would have
+jumped to it, and dropped their vows to the first. A successor must now have been *founded* far beyond the node's epoch and its vow, by half of the margin that a rebuild leaves. Any other is ended like a
+restored log, and the operator's next rebuild starts beyond both.

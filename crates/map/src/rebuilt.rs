@@ -38,4 +38,10 @@ impl Map {
         }
         map
     }
+
+    /// Whether it was rebuilt so far beyond `epoch` that it stands in for every history which led
+    /// there. Two rebuilds from the same copies are not that far apart.
+    pub fn is_rebuilt_beyond(&self, epoch: Epoch) -> bool {
+        self.rebuilt_at.0.saturating_sub(epoch.0) > EPOCH_MARGIN / 2
+    }
 }

@@ -58,6 +58,8 @@ pub(super) fn is_successor(head: Position, own: Position) -> bool {
 
 /// Whether `map`, which is at `position`, comes after `earlier` in one history or succeeds it.
 pub(super) fn descends(map: &Map, position: Position, earlier: Position) -> bool {
-    is_successor(position, earlier)
-        || (position.lineage == earlier.lineage && map.has_passed(earlier.into()))
+    match position.lineage == earlier.lineage {
+        true => map.has_passed(earlier.into()),
+        false => map.is_rebuilt_beyond(earlier.epoch),
+    }
 }

@@ -164,7 +164,9 @@ impl Follower {
     fn advance(&self, tail: Tail) -> bool {
         let mut log = self.log.lock();
         let (mut head, mut map) = (log.head, Map::clone(&self.map()));
-        let jump = tail.snapshot.filter(|snapshot| snapshot.position.epoch > head.epoch);
+        let jump = tail.snapshot.filter(|Snapshot { position, .. }| {
+            position.epoch > head.epoch || position.lineage != head.lineage
+        });
         if let Some(snapshot) = &jump {
             match decode(snapshot) {
                 Ok(later) if later.cluster() == map.cluster() => {

@@ -1,8 +1,8 @@
 //! A registry that is restored from a backup, and written to before anybody who knows better can.
 
 use cairn_cluster::Operation;
-use cairn_map::Rule;
-use cairn_map::registry::State;
+use cairn_map::registry::{Call, Position, Snapshot, State};
+use cairn_map::{Epoch, Rule};
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{ms, simulate_fork, until};
@@ -72,6 +72,27 @@ fn a_loss_after_a_rebuild_that_only_the_lost_registry_knew_of_gives_errors_and_n
         Ok(())
     });
     assert!(counters.get("excused: the registry forgot a rebuild before the next loss") > 0);
+}
+
+/// As when one of two rebuilds is held up until the registry has been lost a second time.
+#[test]
+fn a_second_rebuild_from_a_copy_that_lacks_the_first_is_not_followed() {
+    holds(async |stage| {
+        let late = stage.map().rebuilt(Epoch(1000));
+        stage.registry.restore(State::default());
+        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.until_whole().await?;
+        stage.put().await?;
+        stage.let_reports_pass().await;
+
+        stage.registry.restore(State::default());
+        let snapshot =
+            Snapshot { position: Position::founding(7, late.epoch()), map: late.encode() };
+        stage.registry.execute(Call::Found { replacing: None, snapshot }).expect("it is empty");
+        until("its log is ended", || stage.registry.has_amnesia()).await?;
+        assert!(stage.machines().iter().all(|machine| machine.archived() < late.epoch()));
+        Ok(())
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use cairn_map::Rule;
 use cairn_sim::cluster::{simulate, simulate_swarm, simulate_swarm_without, simulate_without};
-use cairn_sim::{Campaign, Counters, Run};
+use cairn_sim::{Campaign, Counters, Run, Simulation};
 
 use crate::stage::{breaks_a_promise, expect_broken_promise};
 
@@ -51,6 +51,9 @@ const ONCE_FAILED: &[u64] = &[
     16598947810464,
 ];
 
+/// The same for swarms.
+const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782];
+
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     let counters = Campaign::new(0, 600).run(simulate).expect_no_violation();
@@ -92,8 +95,12 @@ fn swarms_keep_every_promise_and_notice_at_once_if_behind_records_are_left_out()
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    let replay = |run: Run| simulate(Run::quiet(ONCE_FAILED[run.seed as usize]));
-    Campaign::new(0, ONCE_FAILED.len() as u64).run(replay).expect_no_violation();
+    let kinds: [(Simulation, _); 2] =
+        [(simulate, ONCE_FAILED), (simulate_swarm, SWARMS_THAT_ONCE_FAILED)];
+    for (simulation, seeds) in kinds {
+        let replay = |run: Run| simulation(Run::quiet(seeds[run.seed as usize]));
+        Campaign::new(0, seeds.len() as u64).run(replay).expect_no_violation();
+    }
 }
 
 #[test]
