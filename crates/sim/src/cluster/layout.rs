@@ -138,9 +138,12 @@ impl Layout {
     pub fn draw_cramped() -> Self {
         let mut layout = Self::draw();
         layout.geometry = Geometry::tiny(dice::one_of([36, 48]));
-        let Config { transfer_bytes, disk_queue_bytes, .. } = &mut layout.config;
-        for bytes in [transfer_bytes, disk_queue_bytes] {
-            *bytes = dice::one_of([16 * WINDOW_BYTES, *bytes, *bytes]);
+        if dice::chance(0.3) {
+            layout.config.transfer_bytes = 16 * WINDOW_BYTES;
+        }
+        if dice::chance(0.3) {
+            // Sixteen calls or so. It must hold those that one stream makes at once.
+            layout.config.disk_queue_bytes = 256 * 1024;
         }
         layout
     }

@@ -52,7 +52,7 @@ const ONCE_FAILED: &[u64] = &[
 ];
 
 /// The same for swarms.
-const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782];
+const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782, 180332452078584];
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
