@@ -9,6 +9,7 @@ mod control;
 mod faulty;
 mod file;
 mod paced;
+mod primer;
 mod queue;
 mod ring;
 mod threads;
@@ -27,7 +28,7 @@ pub use self::file::{OpenError, SECTOR_BYTES};
 use self::paced::Paced;
 use self::ring::Ring;
 use self::threads::Threads;
-use crate::{Command, Device, Io, Priority, Sink, Usage};
+use crate::{Command, Device, Io, Sink, Usage};
 
 /// How to open a disk.
 #[derive(Debug, Clone, Copy, Default)]
@@ -57,7 +58,7 @@ pub enum Profile {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Interface {
-    /// Threads for commits, and for the rest io_uring where it is allowed.
+    /// Threads for writes, and for reads io_uring where it is allowed.
     #[default]
     Auto,
     /// Plain blocking calls on a pool of threads. The fault layer always uses these.
@@ -121,7 +122,7 @@ fn drive(
     Ok((Arc::new(threads), "threads"))
 }
 
-/// Leaves commits to a plain thread, and all else to the ring.
+/// Leaves writes and flushes to plain threads, and all else to the ring.
 ///
 /// The kernel would hand a flush, and a write that allocates, to a thread of its own. A commit
 /// through the ring therefore wakes a thread five times, where a plain one is woken once at most.
@@ -132,11 +133,9 @@ struct Split {
 
 impl Driver for Split {
     fn submit(&self, io: Io, sink: &Sink) {
-        match (&io.command, io.priority) {
-            (Command::Flush | Command::Write { .. }, Priority::Foreground) => {
-                self.threads.submit(io, sink);
-            }
-            _ => self.ring.submit(io, sink),
+        match io.command {
+            Command::Write { .. } | Command::Flush => self.threads.submit(io, sink),
+            Command::Read { .. } | Command::Yield => self.ring.submit(io, sink),
         }
     }
 }

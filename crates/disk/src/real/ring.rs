@@ -1,4 +1,4 @@
-//! Drives a disk through io_uring, from one thread.
+//! Reads a disk through io_uring, from one thread.
 //!
 //! A single system call submits all that has gathered and waits for completions. Of the
 //! submitters that arrive during that wait only the first makes a call, to wake the thread.
@@ -9,8 +9,8 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, mpsc};
 
-use bytes::{Buf, Bytes};
-use io_uring::types::{Fd, FsyncFlags};
+use bytes::Bytes;
+use io_uring::types::Fd;
 use io_uring::{IoUring, Probe, opcode, squeue};
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
@@ -108,12 +108,6 @@ enum Step {
         offset: u64,
         buffer: Buffer,
     },
-    Write {
-        fd: Fd,
-        offset: u64,
-        data: Bytes,
-    },
-    Flush(Fd),
     /// Needs no I/O, but takes its turn.
     Answer(Result<Bytes, IoError>),
 }
@@ -125,7 +119,7 @@ impl Reactor {
             .setup_defer_taskrun()
             .build(RING_ENTRIES as u32)
             .or_else(|_before_linux_6_1| IoUring::new(RING_ENTRIES as u32))?;
-        // Probing came in the same release as plain reads and writes.
+        // Probing came in the same release as plain reads.
         ring.submitter().register_probe(&mut Probe::new())?;
         Ok(Self {
             ring,
@@ -180,10 +174,7 @@ impl Reactor {
             (_, Command::Read { offset, len }) => {
                 Step::Read { fd, offset, buffer: Buffer::with_capacity(len) }
             }
-            (_, Command::Write { offset, data }) => {
-                Step::Write { fd, offset, data: Buffer::aligned(&data) }
-            }
-            (_, Command::Flush) => Step::Flush(fd),
+            (_, Command::Write { .. } | Command::Flush) => unreachable!("these go to threads"),
             (_, Command::Yield) => Step::Answer(Ok(Bytes::new())),
         };
         let slot = self.free_slots.pop().expect("no more are admitted than there are slots");
@@ -249,11 +240,6 @@ impl Step {
                 let read = opcode::Read::new(*fd, spare.as_mut_ptr().cast(), len);
                 read.offset(*offset).ioprio(ioprio).build()
             }
-            Self::Write { fd, offset, data } => {
-                let len = data.len().min(MAX_STEP_BYTES) as u32;
-                opcode::Write::new(*fd, data.as_ptr(), len).offset(*offset).ioprio(ioprio).build()
-            }
-            Self::Flush(fd) => opcode::Fsync::new(*fd).flags(FsyncFlags::DATASYNC).build(),
             Self::Answer(_) => opcode::Nop::new().build(),
         }
     }
@@ -267,26 +253,17 @@ impl Step {
         let Ok(done) = usize::try_from(result) else {
             let error = io::Error::from_raw_os_error(-result);
             let retry = matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock);
-            // A flush is never tried again: the second try may succeed with the data gone.
-            let retry = retry && !matches!(self, Self::Flush(_));
             return if retry { self } else { Self::Answer(Err(error.into())) };
         };
-        let rest = match self {
-            Self::Read { fd, offset, mut buffer } => {
-                // SAFETY: the kernel has written that many bytes at the start of the spare room.
-                unsafe { buffer.assume_filled(done) };
-                if buffer.spare().is_empty() {
-                    return Self::Answer(Ok(buffer.freeze()));
-                }
-                Self::Read { fd, offset: offset + done as u64, buffer }
-            }
-            Self::Write { fd, offset, mut data } if done < data.len() => {
-                data.advance(done);
-                Self::Write { fd, offset: offset + done as u64, data }
-            }
-            Self::Write { .. } | Self::Flush(_) => return Self::Answer(Ok(Bytes::new())),
-            Self::Answer(_) => return self,
-        };
-        if done == 0 { Self::Answer(Err(IoError("the disk has shrunk".into()))) } else { rest }
+        let Self::Read { fd, offset, mut buffer } = self else { return self };
+        // SAFETY: the kernel has written that many bytes at the start of the spare room.
+        unsafe { buffer.assume_filled(done) };
+        if buffer.spare().is_empty() {
+            Self::Answer(Ok(buffer.freeze()))
+        } else if done == 0 {
+            Self::Answer(Err(IoError("the disk has shrunk".into())))
+        } else {
+            Self::Read { fd, offset: offset + done as u64, buffer }
+        }
     }
 }
