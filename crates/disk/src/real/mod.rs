@@ -5,7 +5,6 @@
 //!                           └─ Threads ─ [FaultyFile] ─┘
 //! ```
 
-mod aio;
 mod control;
 mod faulty;
 mod file;
@@ -115,11 +114,8 @@ fn drive(
     let blocking = file.clone();
     let threads = Threads::start(move |command| blocking.execute(command))?;
     if options.interface == Interface::Auto {
-        match Ring::start(file.clone()) {
-            Ok(ring) => {
-                let aio = aio::Aio::start(file, Arc::new(Split { ring, threads }))?;
-                return Ok((Arc::new(aio), "aio and io_uring"));
-            }
+        match Ring::start(file) {
+            Ok(ring) => return Ok((Arc::new(Split { ring, threads }), "io_uring")),
             Err(error) => tracing::info!(%error, "io_uring is unavailable; using threads"),
         }
     }
