@@ -173,12 +173,12 @@ impl Log {
         while self.sealed.pop_front_if(|batch| medium.scheduler.is_durable(*batch)).is_some() {}
     }
 
-    /// Group commit: seals the open batch if somebody waits for it, at most one is ahead of it, and
+    /// Group commit: seals the open batch if somebody waits for it, the last such is durable, and
     /// the disk is ready to write it.
     pub fn commit(&mut self, medium: &mut Medium) {
         let Some(open) = &self.open else { return };
         if medium.scheduler.is_wanted(open.dependency)
-            && (medium.scheduler.is_durable(self.committing) || self.sealed.len() < 2)
+            && medium.scheduler.is_durable(self.committing)
             && medium.scheduler.may_commit()
         {
             self.committing = open.dependency;
