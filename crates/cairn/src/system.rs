@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,6 +17,7 @@ use tracing_subscriber::EnvFilter;
 /// `s3s` logs every 404 as an error.
 const DEFAULT_LOG_FILTER: &str = "info,s3s=off";
 const BACKLOG: u32 = 4096;
+const EXPECTED_FILES: u64 = 16 * 1024;
 /// A process that was killed lets go of its files and ports a moment after the signal.
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
@@ -59,11 +61,16 @@ pub fn abort_on_panic() {
 }
 
 /// The usual soft limit of 1,024 is too low for a server, and for the load that measures one.
+///
+/// Room for them is made now too. Each time that the kernel doubles a table which threads share, it
+/// holds up whoever opens a socket for a grace period, just when a hiccup has clients opening many.
 pub fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         eprintln!("warning: cannot raise the limit on open files: {error}");
     }
+    let highest = maximum.unwrap_or(u64::MAX).min(EXPECTED_FILES) - 1;
+    let _else_it_grows_later = fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
 
 /// The allocator gives back what has long been free only when it is next busy. An idle node would
