@@ -49,6 +49,12 @@ pub trait Runtime: Send + Sync + 'static {
 
     /// A fresh random number. No two processes may give the same sequence.
     fn random(&self) -> u64;
+
+    /// Background work has just had a processor for `worked`. Says how long it should now leave
+    /// them all to clients. Where computing takes no time, it need not.
+    fn rest_after(&self, _worked: Duration) -> Option<Duration> {
+        None
+    }
 }
 
 impl dyn Runtime {

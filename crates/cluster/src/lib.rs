@@ -23,6 +23,7 @@ mod ratify;
 mod receipts;
 mod replica;
 mod route;
+mod spare_time;
 #[cfg(test)]
 mod tests;
 mod turns;

@@ -4,17 +4,23 @@ use std::time::{Duration, SystemTime};
 
 use cairn_cluster::{Instant, Runtime};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
+
+use super::slack::Slack;
 
 /// Usable from any thread: a store's events arrive on its device's.
 pub struct TokioRuntime {
     handle: Handle,
     origin: std::time::Instant,
+    slack: Mutex<Slack>,
 }
 
 impl TokioRuntime {
     pub fn current() -> Self {
-        Self { handle: Handle::current(), origin: std::time::Instant::now() }
+        let handle = Handle::current();
+        let slack = Mutex::new(Slack::new(handle.metrics().num_workers()));
+        Self { handle, origin: std::time::Instant::now(), slack }
     }
 }
 
@@ -38,5 +44,13 @@ impl Runtime for TokioRuntime {
 
     fn random(&self) -> u64 {
         rand::random()
+    }
+
+    fn rest_after(&self, worked: Duration) -> Option<Duration> {
+        let busy = || {
+            let metrics = self.handle.metrics();
+            (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
+        };
+        self.slack.lock().spend(worked, self.now(), busy)
     }
 }

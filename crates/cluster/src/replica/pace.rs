@@ -51,7 +51,7 @@ impl Replica {
     /// as well would not make those any quicker. So it is paced only for the sake of its node.
     pub(crate) async fn pace_copy(&self, node: &Node, way: Way, bytes: u64) {
         let strained = node.is_strained();
-        if !strained && self.store.stats().seeks {
+        if !strained && self.store.seeks() {
             return;
         }
         let wait = self.pace.spend(way, bytes, node.now(), strained, &node.config);

@@ -60,13 +60,24 @@ impl Question {
             // In a large cluster two disks share a partition or two. To compare those on the
             // connection that the probe made saves a second one to nearly every node.
             Self::Compare { roots, .. } => roots.len() > FEW_ROOTS,
-            _ => matches!(self, Self::List { .. } | Self::LookUp { .. }),
+            _ => self.is_listing(),
         }
+    }
+
+    fn is_listing(&self) -> bool {
+        matches!(self, Self::List { .. } | Self::LookUp { .. })
     }
 }
 
 impl Host {
     pub(crate) async fn answer(self: Arc<Self>, question: Question) -> Result<Answer, Refusal> {
+        match question.is_listing() {
+            true => self.node.env.runtime.in_spare_time(self.answer_now(question)).await,
+            false => self.answer_now(question).await,
+        }
+    }
+
+    async fn answer_now(&self, question: Question) -> Result<Answer, Refusal> {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
         match question {
             Question::Probe => Ok(Answer::Serving(self.serving.lock().keys().copied().collect())),

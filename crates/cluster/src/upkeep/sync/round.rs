@@ -185,7 +185,8 @@ impl Rounds<'_> {
             let pull = Pull { host: self.host, disk: self.disk, map, table, crew, source };
             async move {
                 let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
-                let shortfalls = pull.run(&partitions).await;
+                let shortfalls =
+                    self.host.node.env.runtime.in_spare_time(pull.run(&partitions)).await;
                 (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
             }
         };
