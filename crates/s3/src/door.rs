@@ -22,7 +22,7 @@ use crate::cors::Rules;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
-use crate::overload::{self, Turnstile};
+use crate::overload::{self, Gate};
 use crate::{Config, Handler, patience, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
@@ -30,7 +30,7 @@ const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 /// Takes requests through the guard to their operation, and names and counts them.
 pub struct Door {
     node: Arc<Node>,
-    turnstile: Turnstile,
+    gate: Gate,
     guard: Guard,
     operations: Operations,
     service: S3Service,
@@ -45,9 +45,8 @@ impl Handler for Door {
     async fn answer(&self, request: Request<Incoming>) -> HttpResponse {
         let began = Instant::now();
         let id = text::request_id(self.next_request_id.fetch_add(1, Ordering::Relaxed));
-        if !overload::admits(&self.node, request.method()) {
+        if !self.gate.admits(request.method()).await {
             self.metrics.turned_away.inc();
-            self.turnstile.pass().await;
             let mut response = overload::turn_away(request, &id).await;
             response.headers_mut().insert(REQUEST_ID, text::header_value(id));
             return response;
@@ -113,8 +112,8 @@ impl Door {
         };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
+            gate: Gate::new(node.clone()),
             node,
-            turnstile: Turnstile::new(),
             guard,
             operations,
             service,

@@ -1,7 +1,8 @@
 //! Turning requests away. At three times capacity that happens twice for each one that is served,
 //! so it comes before the signature is checked, and keeps the connection if it can.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use cairn_cluster::Node;
 use http_body_util::BodyExt;
@@ -16,27 +17,61 @@ use crate::text;
 const REFUSALS_AT_ONCE: usize = 8;
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
+/// How long a request that finds no room waits for the end of a stall.
+const LONGEST_STALL: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
 /// Up to this size, reading a body to discard it costs less than the client's next connection.
 const DISCARDED_BYTES: u64 = 1 << 20;
 const DISCARD_TIME: Duration = Duration::from_secs(1);
 
-pub fn admits(node: &Node, method: &Method) -> bool {
-    if method.is_safe() { node.admits_read() } else { node.admits_write() }
+/// Decides who gets in, and how soon the others are told.
+pub struct Gate {
+    node: Arc<Node>,
+    turnstile: Turnstile,
+}
+
+impl Gate {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { node, turnstile: Turnstile::new() }
+    }
+
+    /// Whether to begin a request.
+    pub async fn admits(&self, method: &Method) -> bool {
+        self.has_room(method) || Box::pin(self.admits_after_all(method)).await
+    }
+
+    fn has_room(&self, method: &Method) -> bool {
+        if method.is_safe() { self.node.admits_read() } else { self.node.admits_write() }
+    }
+
+    /// Told at once, a client would use up all its retries within one stall.
+    async fn admits_after_all(&self, method: &Method) -> bool {
+        let began = Instant::now();
+        while self.node.has_stalled() && began.elapsed() < LONGEST_STALL {
+            tokio::time::sleep(LOOK_EVERY).await;
+            if self.has_room(method) {
+                return true;
+            }
+        }
+        self.turnstile.pass().await;
+        false
+    }
 }
 
 /// Lets refusals use the processor time that admitted requests leave over.
 ///
-/// A refusal costs a sixth as much as a small request, so answering every one at once would starve
-/// the rest. Instead a few at a time go once round the scheduler's queue. That takes microseconds
-/// when disks are what is short, and holds clients back when processors are.
-pub struct Turnstile(Semaphore);
+/// A refusal costs a fifth as much as a small request, most of it in the kernel, so answering every
+/// one at once would starve the rest. Instead a few at a time go once round the scheduler's queue.
+/// That takes microseconds when disks are what is short, and holds clients back when processors are.
+struct Turnstile(Semaphore);
 
 impl Turnstile {
-    pub fn new() -> Self {
+    fn new() -> Self {
         Self(Semaphore::new(REFUSALS_AT_ONCE))
     }
 
-    pub async fn pass(&self) {
+    async fn pass(&self) {
         let _turn = tokio::time::timeout(LONGEST_HOLD, self.0.acquire()).await;
         tokio::task::yield_now().await;
     }
@@ -76,7 +111,6 @@ async fn discard(mut body: Incoming) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use super::*;

@@ -40,7 +40,7 @@ impl Node {
             writer: self.env.runtime.random(),
             step: 0,
         };
-        let mut attempts = Attempts::new(self, self.config.copy_timeout(size_bytes));
+        let mut attempts = Attempts::new(self, self.commit_timeout(size_bytes));
         loop {
             let calls = Calls::new(self, attempts.route(key, Access::Write).await?);
             let place = self.admission.commits.join(self.now());
@@ -59,8 +59,12 @@ impl Node {
                     return Ok(version);
                 }
                 Err(refusal) => {
-                    drop(place);
-                    attempts.recover(refusal).await?;
+                    place.failed(self.now());
+                    // The write may yet take effect, which clients do not expect of a `SlowDown`.
+                    attempts.recover(refusal).await.map_err(|error| match error {
+                        Error::Overloaded => Error::Unavailable,
+                        error => error,
+                    })?;
                 }
             }
         }

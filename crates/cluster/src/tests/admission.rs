@@ -112,3 +112,16 @@ async fn a_strained_node_does_not_hedge_reads_from_disks_that_it_has_yet_to_time
     join(join_all((0..100).map(client)), newcomer).await;
     assert_eq!(stage.calls("Open").await.iter().filter(|(node, _)| *node > 3).count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_in_a_long_line_outlasts_the_timeout_of_a_lone_one() {
+    let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+    let delay = Stage::config().quorum_timeout * 3 / 2;
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(delay))));
+    let put = async |nth: u64| {
+        sleep(Duration::from_millis(nth)).await;
+        stage.put(&nth.to_string(), &body(nth, 10)).await.map(drop)
+    };
+    let outcomes = join_all((0..100).map(put)).await;
+    assert_eq!((outcomes[0], outcomes[99]), (Err(Error::Unavailable), Ok(())));
+}

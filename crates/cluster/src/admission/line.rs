@@ -1,0 +1,142 @@
+//! Counting the requests that wait at one step, without a lock, and keeping to a limit on them.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::judge::{Judge, Step, TICK, Tick};
+use crate::Instant;
+
+/// A line this long makes background copies yield.
+const STRAINING: u64 = 64;
+
+/// A line that has had no answer for so long has stalled.
+const STALL: Duration = Duration::from_millis(350);
+/// And after so long, it is at a standstill.
+const STANDSTILL: Duration = Duration::from_secs(2);
+
+/// The requests that are at one step. The counts only steer, so races between them do no harm.
+#[derive(Default)]
+pub(crate) struct Line {
+    length: AtomicU64,
+    limit: AtomicU64,
+    limited_until_us: AtomicU64,
+    strained_until_us: AtomicU64,
+    /// Of the last tick in which it was strained.
+    mean_wait_us: AtomicU64,
+    /// These four are of the present tick.
+    served: AtomicU64,
+    refused: AtomicU64,
+    waited_us: AtomicU64,
+    tick_began_us: AtomicU64,
+    judge: Mutex<Judge>,
+}
+
+/// A place in a [`Line`], which is left when dropped.
+pub(crate) struct Place<'a> {
+    line: &'a Line,
+    joined: Instant,
+}
+
+impl Line {
+    pub(super) fn new(step: Step) -> Self {
+        Self { judge: Mutex::new(Judge::new(step)), ..Self::default() }
+    }
+
+    /// Join for one attempt at a time: a request that pauses between two is in nobody's way.
+    pub fn join(&self, now: Instant) -> Place<'_> {
+        self.length.fetch_add(1, Relaxed);
+        Place { line: self, joined: now }
+    }
+
+    pub(super) fn has_room(&self, now: impl FnOnce() -> Instant) -> bool {
+        let has_room =
+            self.length.load(Relaxed) < self.limit.load(Relaxed) || !self.is_limited(now());
+        if !has_room {
+            self.refused.fetch_add(1, Relaxed);
+        }
+        has_room
+    }
+
+    pub(super) fn has_stalled(&self, now: Instant) -> bool {
+        self.is_limited(now) && self.tick_age(now) > STALL
+    }
+
+    pub(super) fn is_long(&self) -> bool {
+        self.length.load(Relaxed) > STRAINING
+    }
+
+    pub(super) fn is_limited(&self, now: Instant) -> bool {
+        micros(now) < self.limited_until_us.load(Relaxed)
+    }
+
+    pub(super) fn is_strained(&self, now: Instant) -> bool {
+        micros(now) < self.strained_until_us.load(Relaxed)
+    }
+
+    /// The mean wait if it is strained, and otherwise nothing.
+    pub(super) fn queueing(&self, now: Instant) -> Duration {
+        let mean_wait_us = self.is_strained(now).then(|| self.mean_wait_us.load(Relaxed));
+        Duration::from_micros(mean_wait_us.unwrap_or_default())
+    }
+
+    /// Give or take a tick, how long ago the last answer came.
+    fn tick_age(&self, now: Instant) -> Duration {
+        now - Instant(Duration::from_micros(self.tick_began_us.load(Relaxed)))
+    }
+
+    fn end_tick_if_due(&self, now: Instant) {
+        let began_us = self.tick_began_us.load(Relaxed);
+        let length = now - Instant(Duration::from_micros(began_us));
+        if length < TICK
+            || self.tick_began_us.compare_exchange(began_us, micros(now), Relaxed, Relaxed).is_err()
+        {
+            return;
+        }
+        let tick = Tick {
+            ended: now,
+            length,
+            served: self.served.swap(0, Relaxed),
+            refused: self.refused.swap(0, Relaxed),
+            waited: Duration::from_micros(self.waited_us.swap(0, Relaxed)),
+            left_waiting: self.length.load(Relaxed),
+        };
+        if tick.mean_waiting() > STRAINING {
+            self.mean_wait_us.store(tick.mean_wait().as_micros() as u64, Relaxed);
+            self.strained_until_us.store(micros(now + 2 * TICK), Relaxed);
+        }
+        let mut judge = self.judge.lock();
+        if let Some(period) = judge.note(&tick) {
+            self.limited_until_us.fetch_max(micros(now + period), Relaxed);
+        }
+        self.limit.store(judge.fitting_length(), Relaxed);
+    }
+}
+
+impl Place<'_> {
+    /// The step has succeeded. One that fails says nothing about the pace of the rest.
+    pub fn served(self, now: Instant) {
+        self.line.served.fetch_add(1, Relaxed);
+        self.line.waited_us.fetch_add((now - self.joined).as_micros() as u64, Relaxed);
+        self.line.end_tick_if_due(now);
+    }
+
+    /// A commit has failed. If nobody else's has succeeded in a long time either, then its wait is
+    /// all that there is to go by.
+    pub fn failed(self, now: Instant) {
+        if self.line.tick_age(now).min(now - self.joined) > STANDSTILL {
+            self.served(now);
+        }
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.line.length.fetch_sub(1, Relaxed);
+    }
+}
+
+fn micros(instant: Instant) -> u64 {
+    instant.0.as_micros() as u64
+}
