@@ -22,6 +22,7 @@ use clap::builder::PossibleValuesParser;
 
 use crate::store::build_cairn;
 use rig::{Lane, Rig};
+use tails::{ARCHIVE, THUMBNAILS};
 use verdict::Verdict;
 
 type Scenario = (&'static str, fn(&Rig) -> Result<Vec<Verdict>>);
@@ -46,11 +47,16 @@ const FLASH: &[Scenario] = &[
     ("archive", ssd::archive),
     ("large-object", large_object::run),
     ("idle", ssd::idle),
-    ("killed-node", |rig| tails::on_flash(rig, tails::killed_node)),
-    ("paused-node", |rig| tails::on_flash(rig, tails::paused_node)),
-    ("slow-disk", |rig| tails::on_flash(rig, tails::slow_disk)),
-    ("rebuild", tails::rebuild),
+    ("killed-node", |rig| tails::on_flash(rig, THUMBNAILS, tails::killed_node)),
+    ("paused-node", |rig| tails::on_flash(rig, THUMBNAILS, tails::paused_node)),
+    ("slow-disk", |rig| tails::on_flash(rig, THUMBNAILS, tails::slow_disk)),
+    ("rebuild", |rig| tails::rebuild(rig, THUMBNAILS)),
+    ("killed-node-archive", |rig| tails::on_flash(rig, ARCHIVE, tails::killed_node)),
+    ("paused-node-archive", |rig| tails::on_flash(rig, ARCHIVE, tails::paused_node)),
+    ("slow-disk-archive", |rig| tails::on_flash(rig, ARCHIVE, tails::slow_disk)),
+    ("rebuild-archive", |rig| tails::rebuild(rig, ARCHIVE)),
     ("overload", overload::on_flash),
+    ("overload-archive", overload::of_archive_on_flash),
     ("hot-key", overload::hot_key),
 ];
 

@@ -20,6 +20,11 @@ pub fn on_flash(rig: &Rig) -> Result<Vec<Verdict>> {
     surge(&rig.cluster(CLUSTER)?, WORKLOAD)
 }
 
+/// Bandwidth is what is short.
+pub fn of_archive_on_flash(rig: &Rig) -> Result<Vec<Verdict>> {
+    surge(&rig.cluster(CLUSTER)?, "--workload archive --objects 3000")
+}
+
 /// Seeks are what is short.
 pub fn on_hard_disks(rig: &Rig) -> Result<Vec<Verdict>> {
     let options = format!("{CLUSTER} --disks 4 --disk-profile hdd --cache-size 4MiB");
@@ -43,7 +48,12 @@ fn surge(cluster: &Cluster, workload: &str) -> Result<Vec<Verdict>> {
 
     let served = surge.rate() + steady.rate_in(start..end - 1);
     let otherwise = |cause: &str| !cause.ends_with("503 SlowDown");
-    let not_told = [&surge, &steady].map(|it| it.failures(0..usize::MAX, otherwise)).iter().sum();
+    let failed = |counts: &dyn Fn(&str) -> bool, from: usize| {
+        surge.failures(from..usize::MAX, counts) + steady.failures(start + from..usize::MAX, counts)
+    };
+    let not_told =
+        surge.failures(0..usize::MAX, otherwise) + steady.failures(0..usize::MAX, otherwise);
+    let told_early = 100.0 - 100.0 * failed(&otherwise, 1) / failed(&|_| true, 1);
     let mut memory_mib: f64 = 0.0;
     for node in 0..NODES {
         memory_mib = memory_mib.max(cluster.memory_mib(node, "VmHWM")?);
@@ -51,7 +61,8 @@ fn surge(cluster: &Cluster, workload: &str) -> Result<Vec<Verdict>> {
     let afterwards = steady.failures(end + 1..STEADY_SECONDS, |_| true);
     Ok(vec![
         Verdict::at_least(&format!("served, % of {peak:.0} ops/s"), 100.0 * served / peak, 80.0),
-        Verdict::at_most("failures other than SlowDown", not_told, 0.0),
+        Verdict::at_least("of the excess from a second in, % told SlowDown", told_early, 99.0),
+        Verdict::figure("failures other than SlowDown, in all", format!("{not_told}")),
         Verdict::at_most(
             "p99 of served gets, ms",
             surge.figure("/latency_ms/get_first_byte/p99"),

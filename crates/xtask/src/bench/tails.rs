@@ -13,7 +13,9 @@ use super::rig::{Cluster, Rig};
 /// A fourth node gives a rebuild somewhere to go.
 const NODES: usize = 4;
 const VICTIM: usize = NODES - 1;
-const WORKLOAD: &str = "--workload thumbnails --objects 20000";
+
+pub const THUMBNAILS: &str = "--workload thumbnails --objects 20000";
+pub const ARCHIVE: &str = "--workload archive --objects 6000";
 
 /// The run is this long before the fault, and twice this with it and again after it.
 const CALM: Duration = Duration::from_secs(5);
@@ -43,8 +45,8 @@ pub fn slow_disk(cluster: &Cluster) -> Result<()> {
     Ok(std::fs::remove_file(control)?)
 }
 
-pub fn on_flash(rig: &Rig, fault: Fault) -> Result<Vec<Verdict>> {
-    through(&flash(rig, "--faults")?, fault)
+pub fn on_flash(rig: &Rig, workload: &str, fault: Fault) -> Result<Vec<Verdict>> {
+    through(&flash(rig, "--faults")?, workload, fault)
 }
 
 pub fn on_hard_disks(rig: &Rig, fault: Fault) -> Result<Vec<Verdict>> {
@@ -56,11 +58,14 @@ pub fn on_hard_disks(rig: &Rig, fault: Fault) -> Result<Vec<Verdict>> {
 }
 
 /// A node is lost for good, and its disks are rebuilt on the others.
-pub fn rebuild(rig: &Rig) -> Result<Vec<Verdict>> {
+pub fn rebuild(rig: &Rig, workload: &str) -> Result<Vec<Verdict>> {
     let cluster = flash(rig, "--set cluster.rebuild_after=2s")?;
-    cluster.measure("--workload archive --objects 6000 --warmup 0s --duration 1s")?;
+    // An archive's worth to rebuild, if the load does not bring one.
+    if workload != ARCHIVE {
+        cluster.measure(&format!("{ARCHIVE} --warmup 0s --duration 1s"))?;
+    }
     let mut seconds = 0.0;
-    let mut verdicts = through(&cluster, |cluster| {
+    let mut verdicts = through(&cluster, workload, |cluster| {
         cluster.signal(VICTIM, Signal::KILL)?;
         let killed = Instant::now();
         while seconds <= REBUILD_SECONDS && cluster.partitions_on(VICTIM)? > 0 {
@@ -77,10 +82,14 @@ fn flash<'a>(rig: &'a Rig, options: &str) -> Result<Cluster<'a>> {
     rig.cluster(&format!("--nodes {NODES} --disk-size 4GiB {options}"))
 }
 
-fn through(cluster: &Cluster, fault: impl FnOnce(&Cluster) -> Result<()>) -> Result<Vec<Verdict>> {
-    let rate = cluster.peak(WORKLOAD)? / 2.0;
+fn through(
+    cluster: &Cluster,
+    workload: &str,
+    fault: impl FnOnce(&Cluster) -> Result<()>,
+) -> Result<Vec<Verdict>> {
+    let rate = cluster.peak(workload)? / 2.0;
     let pace = format!("--rate {rate:.0} --connections 12288 --warmup 2s {}", duration());
-    let load = cluster.load(&format!("{WORKLOAD} --nodes n1,n2,n3 {pace}"))?;
+    let load = cluster.load(&format!("{workload} --nodes n1,n2,n3 {pace}"))?;
     sleep(CALM);
     fault(cluster)?;
     Ok(load.finish()?.through_a_fault())
