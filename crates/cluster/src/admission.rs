@@ -49,6 +49,11 @@ impl Node {
         inquiries.has_stalled(now) || commits.has_stalled(now)
     }
 
+    /// How many of its clients' requests this node has lately been getting through.
+    pub fn served_per_second(&self) -> u64 {
+        self.admission.inquiries.served_per_second()
+    }
+
     /// Sets memory aside for a body.
     ///
     /// Later windows are in no line, and wait behind all that is. So an overloaded cluster that went

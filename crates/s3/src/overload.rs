@@ -9,12 +9,17 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, CONTENT_TYPE, EXPECT, HeaderValue};
 use hyper::{Method, Request, StatusCode};
+use parking_lot::Mutex;
 use s3s::HttpResponse;
-use tokio::sync::Semaphore;
 
 use crate::text;
 
-const REFUSALS_AT_ONCE: usize = 8;
+/// So many refusals a second for each thread, or one for so many requests served if that is more,
+/// take less than a tenth of the processors.
+const REFUSALS_PER_THREAD: u64 = 1500;
+const SERVED_PER_REFUSAL: u64 = 3;
+/// The allowance of this much time may be used all at once.
+const BURST: Duration = Duration::from_millis(100);
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 /// How long a request that finds no room waits for the end of a stall.
@@ -33,7 +38,8 @@ pub struct Gate {
 
 impl Gate {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, turnstile: Turnstile::new() }
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        Self { node, turnstile: Turnstile::new(threads, Instant::now()) }
     }
 
     /// Whether to begin a request.
@@ -54,26 +60,36 @@ impl Gate {
                 return true;
             }
         }
-        self.turnstile.pass().await;
+        let hold = self.turnstile.hold(Instant::now(), self.node.served_per_second());
+        if !hold.is_zero() {
+            tokio::time::sleep(hold).await;
+        }
         false
     }
 }
 
-/// Lets refusals use the processor time that admitted requests leave over.
+/// Keeps refusals from taking the processors.
 ///
-/// A refusal costs a fifth as much as a small request, most of it in the kernel, so answering every
-/// one at once would starve the rest. Instead a few at a time go once round the scheduler's queue.
-/// That takes microseconds when disks are what is short, and holds clients back when processors are.
-struct Turnstile(Semaphore);
+/// A refusal costs a fifth as much as a small request, most of it in the kernel, so a node that is
+/// short of processors and answered every one at once would serve half of what it could. Those
+/// beyond an allowance are held back, which slows clients that have a limited number of connections.
+struct Turnstile {
+    least_per_second: u64,
+    spent_until: Mutex<Instant>,
+}
 
 impl Turnstile {
-    fn new() -> Self {
-        Self(Semaphore::new(REFUSALS_AT_ONCE))
+    fn new(threads: usize, now: Instant) -> Self {
+        Self { least_per_second: threads as u64 * REFUSALS_PER_THREAD, spent_until: now.into() }
     }
 
-    async fn pass(&self) {
-        let _turn = tokio::time::timeout(LONGEST_HOLD, self.0.acquire()).await;
-        tokio::task::yield_now().await;
+    /// How long the next refusal has to wait.
+    fn hold(&self, now: Instant, served_per_second: u64) -> Duration {
+        let per_second = self.least_per_second.max(served_per_second / SERVED_PER_REFUSAL);
+        let mut spent_until = self.spent_until.lock();
+        let next = now.max(*spent_until) + Duration::from_secs(1).div_f64(per_second as f64);
+        *spent_until = next.min(now + BURST + LONGEST_HOLD);
+        (*spent_until - now).saturating_sub(BURST)
     }
 }
 
@@ -111,23 +127,19 @@ async fn discard(mut body: Incoming) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
     use super::*;
 
-    #[tokio::test]
-    async fn admitted_work_does_not_wait_for_a_crowd_to_be_refused() {
-        let (turnstile, refused) = (Arc::new(Turnstile::new()), Arc::new(AtomicUsize::new(0)));
-        let mut crowd = tokio::task::JoinSet::new();
-        for _ in 0..2000 {
-            let (turnstile, refused) = (turnstile.clone(), refused.clone());
-            crowd.spawn(async move {
-                turnstile.pass().await;
-                refused.fetch_add(1, Relaxed);
-            });
-        }
-        let admitted = tokio::spawn(async move { refused.load(Relaxed) });
-        assert!(admitted.await.unwrap() < 1000);
-        assert_eq!(crowd.join_all().await.len(), 2000);
+    /// Of a second's refusals by a node of four threads.
+    fn longest_hold(refused: u32, served: u64) -> Duration {
+        let (began, gap) = (Instant::now(), Duration::from_secs(1) / refused);
+        let turnstile = Turnstile::new(4, began);
+        (0..refused).map(|nth| turnstile.hold(began + gap * nth, served)).max().unwrap()
+    }
+
+    #[test]
+    fn refusals_are_held_only_when_they_would_take_much_of_the_processors_and_never_for_long() {
+        assert_eq!(longest_hold(5000, 2500), Duration::ZERO);
+        assert_eq!(longest_hold(15_000, 50_000), Duration::ZERO);
+        assert_eq!(longest_hold(40_000, 20_000), LONGEST_HOLD);
     }
 }

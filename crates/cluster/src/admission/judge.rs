@@ -71,7 +71,7 @@ pub(super) struct Judge {
     step: Step,
     /// What a request waits in a short line: for distant peers, say. No limit can shorten that.
     unqueued_wait: Option<Duration>,
-    served_per_second: f64,
+    pub served_per_second: f64,
     served: u64,
     /// How many had come, at some moments of the last few seconds.
     marks: VecDeque<(Instant, u64)>,

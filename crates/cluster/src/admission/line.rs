@@ -25,6 +25,7 @@ pub(crate) struct Line {
     strained_until_us: AtomicU64,
     /// Of the last tick in which it was strained.
     mean_wait_us: AtomicU64,
+    served_per_second: AtomicU64,
     /// These four are of the present tick.
     served: AtomicU64,
     refused: AtomicU64,
@@ -61,6 +62,10 @@ impl Line {
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
         self.is_limited(now) && self.tick_age(now) > STALL
+    }
+
+    pub(super) fn served_per_second(&self) -> u64 {
+        self.served_per_second.load(Relaxed)
     }
 
     pub(super) fn is_long(&self) -> bool {
@@ -111,6 +116,7 @@ impl Line {
             self.limited_until_us.fetch_max(micros(now + period), Relaxed);
         }
         self.limit.store(judge.fitting_length(), Relaxed);
+        self.served_per_second.store(judge.served_per_second as u64, Relaxed);
     }
 }
 
