@@ -115,6 +115,45 @@ for seconds and then answer hundreds at once, so the line always seemed to be dr
 printed the ticks first. A line is now also limited after five seconds of a mean wait over half a second, or at its third stall in seven.
 **That check then held in one run of two.** In the other, all 6,000 puts were acknowledged after about a second each, and nobody was refused.
 
+## Printing the ticks
+
+The crowd's scenario still failed now and then, so I logged every tick of both lines and read six runs of it, from a very busy machine. There were three causes, and none was patience.
+
+- **Only requests that succeeded were counted.** A slow disk's commits mostly time out. One run had 602 in line for 58 s, of which 13 succeeded, so by Little's law the line
+  was empty. But a commit has just heard from a quorum, unlike an inquiry, so it is real work for disks. All commits now count, and the waits are still those of the served.
+- **Refusing could be too quick.** In a stall, the 344 clients without a place used up the last thousand puts in moments, so none of those was served. Real clients would use up their
+  retries likewise. A request now waits up to two seconds for a stall to end.
+- **A commit that timed out was told `SlowDown`, and then took effect.** It is now told `ServiceUnavailable`, and in a long line is waited for twice as long, since giving up saves nothing.
+  One run broke "a put that was turned away has no effect", which the audit judges by counts that leave no margin for such puts. I deleted its record before I had found the odd request,
+  so that this was the cause is inferred. The door refuses before anything is read.
+
+With these, the scenario held in four runs of four with disks in memory, and two of four on a device that eight others were loading. In those two, nodes did refuse, but a hundred times a flush had become
+more than ten seconds, so no put among the last thousand could be acknowledged. Admission cannot mend that.
+
+## A surge is not a stall
+
+Three rules had grown up for telling overload from a hiccup, all by the shape of the line, and each was a compromise between refusing late and refusing wrongly. The difference is in the *demand*.
+After a stall, no more requests have come than would have anyway; in a surge more have. So a surge is now refused after half a second, where it took one, and a node that has faltered gets three, where it got one.
+I first compared what was *served*, and a test showed the hole: from 90% of capacity a surge can hardly raise that, and the line grew to 129,000.
+
+Two more faults came from reading the old rule. A limit was kept in force by any refusal, so one hiccup of 25 ms in each half second could prolong it for ever. And with peers 60 ms away, a line of "25 ms of answers" would
+shrink to its floor and stay there. Refusals must now be steady, and the limit allows for what a short line waits. Both are tested against a model of a queue only.
+
+## Why not every refusal is early
+
+I meant to refuse straight from the socket's bytes, so I first measured a build that refuses everything. At 130,000 a second on loopback a refusal took 36 µs (a shared machine), and **two thirds of that was the kernel**: 45% in
+the one write, which also delivers the packet and wakes the client, and 9% in the read. All of Cairn, `hyper` and tokio together were a third. Keeping 80% with 2.2 refusals for each request of the peak needs 19 µs, and the kernel alone takes 24. So I did not build it.
+
+A quiet machine agreed, in one build with instruments, one run for each figure, while the host took one to six cores:
+
+| Refusals | Served, % of peak | Median get of the steady clients, ms |
+|---|--:|--:|
+| up to four for each request served, at once | 51, 50, 52 | 22 to 27 |
+| 8 at a time | 73 | 25 to 36 |
+
+So when small objects use up the processors, and clients share the machine, "early" and "80%" exclude each other, and I kept the second. The turnstile's "one trip through the scheduler's queue" depended on a setting of tokio's that was about to change, so it is
+now an allowance: about a tenth of the processors' time, by count. Over a real network the write should be cheaper, as the client's side is paid for elsewhere. I have not measured that.
+
 ## One hot key
 
 With half of all gets going to one key, throughput was 105% of 51,328 ops/s (quiet machine, one run). Nothing needed changing.

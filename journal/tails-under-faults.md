@@ -59,6 +59,42 @@ A wrong guess: small spikes came every four seconds, as checkpoints do, so I too
 took over 4 ms of processor time. Making the passes rest between slices, and pacing a round's listing (commit 9622c42), gave the last two rows, and was
 removed. With it, two simulator campaigns also did not end and one had a violation whose seed I failed to keep. I did not establish that it was the cause.
 
+## What bound the rebuild
+
+This time I instrumented a scratch build, and printed for each second the count, mean and maximum of every store step, device request, call, poll of a task and wait
+for a thread. With disks in memory on a shared machine, three runs had worst seconds of 63, 172 and 67 ms, always as a round began or as small objects were copied. A profiler also started in the worst of them.
+
+| Suspect | Seen in those seconds |
+|---|---|
+| The store's lock | No step took over 9 ms. |
+| The device | Reads and writes took under half a millisecond on average, as before the fault. |
+| Vows, new epochs, behind records | A few hundred in all, and none over 24 ms. |
+| One connection's task | At most 56% busy. |
+| **The node's threads** | Steps went from 80,000 a second to 210,000 or more, and copies from none to 30,000. A vote that took 0.1 ms to serve took 2 to 9 ms to come back. |
+
+So it was processors, although the machine had some to spare. Each node has a quarter of them, so with one dead, half of peak is two thirds of what is left,
+and joint quorums add a quarter to the votes. Then six disks began 24 listings at once, which nothing paced. Copies were paced by bytes, so when a round passed from
+large objects to small ones the same allowance bought thirty times as many. The refusals, I infer, followed from that: a backlog makes clients open thousands of
+connections, a node serves less with those than without, and a line that had stood for one second was taken for overload.
+
+Rounds now run *in spare time*. The time of each poll is charged to an account of the node's, and the task rests when that is overdrawn. The account gets what would
+fill the threads to 70%, going by the runtime's own count of their busy time, and never less than a twenty-fourth of them. That needs no threshold in milliseconds and no guess at what an
+object costs. I considered a second runtime at low priority, but its threads would hold the stores' locks while they waited for a processor. Slowing down
+when clients queue, as the allowance of bytes does, acts only once they have.
+
+On a quiet machine, one build with the rests on and off, in release without LTO and with the instruments in, at 27,000 to 29,000 ops/s:
+
+| Rests | Failed | Worst second's p99: get, put, ms | Whole run's p99 | Rebuilt in |
+|---|--:|--:|--:|--:|
+| on | 0 | 17, 58 | 10, 25 | 11 s |
+| off | 0 | 297, 395 | 93, 253 | over 12 s |
+| on, and a connection's task yields after 64 calls | 0 | 52, 130 | 13, 74 | 10 s |
+
+The host took three cores' worth of time in the second row's worst second, which flatters the difference; its other bad seconds were 72 and 54 ms. The third row's change
+showed no gain here or under overload, and was not kept. Its worst second was the device's, with a flush of 88 ms.
+
+A node also makes room for 16,384 sockets as it starts. From reading how the kernel grows that table, each doubling holds up whoever is opening one. I did not measure it.
+
 ## On hard disks
 
 Four nodes of three disks, `archive` at 71 ops/s a disk. In simulated time, p99s of gets/puts during the 10 s of the fault alone, two seeds each:
