@@ -28,6 +28,7 @@ On the `hdd` profile, 12 disks, `thumbnails` at 600 requests a second, latency o
 
 We expected a clear win, and with equal disks there is at most 3 ms at the median; the p99s are noise. What decides it is unequal
 disks: with the third disk taking 2 s an operation, a put takes under 50 ms and leaves no mark in the map (a test on a paused clock).
+Later the answer came to be [sent unasked](the-time-of-a-write.md#receipts-that-cost-no-packet), where that costs no packet.
 
 ## A laggard is given some time
 

@@ -90,7 +90,7 @@ free cache as they were written (56,722 without it, and 51,136 and 55,394 with i
 **Writing the next batch while the last is flushed** was meant to shorten a put, and lengthened it: the median went from 4.70, 4.05 and 4.19 ms
 to 5.31, 4.80 and 5.25, and the rate from 56,819, 66,081 and 64,277 to 55,497, 59,898 and 57,556. I take it that the smaller batches only
 queued for more flushes. The same runs also asked the coordinator's own replica for its receipt at once, so they say nothing of that alone.
-Neither was committed. The first is one condition in `Log::commit`: seal also while fewer than two batches are sealed.
+The first is eef298a, and was [measured again later](the-time-of-a-write.md#how-long-a-batch-waits).
 
 ## Old and new
 
@@ -126,3 +126,4 @@ for the rest: a commit into a sparse file is nearly three requests to it. With 5
 
 **Next**, by reasoning: write to blocks that were written before, so that a flush has no metadata to save; serve reads that miss the cache without
 the hop to the ring's thread and back; and allocate less, which is 8% of the time and has no single large source.
+The first two were [tried next](the-time-of-a-write.md).
