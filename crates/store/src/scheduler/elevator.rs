@@ -54,12 +54,13 @@ enum Class {
     Lazy,
 }
 
-/// For how long each class may be passed over, so that none starves.
+/// For how long each class may be passed over, so that none starves. A run that has waited so long
+/// overtakes first bytes that were told of no such wait, so for long runs it has to be rare.
 const PATIENCE: [(Class, Duration); 5] = [
     (Class::Commit, Duration::from_millis(10)),
-    (Class::Lazy, Duration::from_millis(250)),
+    (Class::Lazy, Duration::from_millis(800)),
     (Class::Background, Duration::from_millis(250)),
-    (Class::Sweep, Duration::from_millis(250)),
+    (Class::Sweep, Duration::from_millis(600)),
     (Class::Bulk, Duration::from_millis(300)),
 ];
 

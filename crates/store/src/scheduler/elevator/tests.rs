@@ -144,10 +144,11 @@ fn first_bytes_without_end_starve_nobody() {
     let mut others = vec![
         bench.write(10 * MIB, Priority::Background),
         bench.read(20 * MIB, Priority::Background),
+        bench.sweep(24 * MIB),
         bench.read(30 * MIB, Priority::Bulk),
         bench.write(40 * MIB, Priority::Foreground),
     ];
-    for nth in 0..50 {
+    for nth in 0..150 {
         bench.read((100 + 10 * nth) * MIB, Priority::Foreground);
         let served = bench.serve()[0].id;
         others.retain(|&id| id != served);
