@@ -1,6 +1,6 @@
 //! Answering calls.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -134,6 +134,9 @@ impl<H: Handler> Service<H> {
         // The client should be the one to close: only it knows that no request is on its way.
         let mut pulse = Pulse::new(Timing { idle: 2 * self.timing.idle, ..self.timing });
         let (mut answers, mut frames) = (FuturesUnordered::new(), Vec::new());
+        // Having polled all its futures, the set asks to be polled again, and tokio then wakes
+        // another thread. With this one in it, it has never polled all.
+        answers.push(pending().left_future());
         let (mut owed_bytes, mut has_replied) = (0, false);
         let ended = 'open: loop {
             tokio::select! {
@@ -166,13 +169,14 @@ impl<H: Handler> Service<H> {
                             break 'open Err(violation("more than requests within the window"));
                         }
                         let reply = self.handler.handle(message);
-                        answers.push(reply.map(move |reply| (ending(call, reply), window_bytes)));
+                        let answer = reply.map(move |reply| (ending(call, reply), window_bytes));
+                        answers.push(answer.right_future());
                     }
                 }
             }
         };
-        if !answers.is_empty() {
-            tokio::spawn(answers.count());
+        if let unanswered @ 1.. = answers.len() - 1 {
+            tokio::spawn(answers.take(unanswered).count());
         }
         ended
     }
