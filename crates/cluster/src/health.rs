@@ -32,11 +32,17 @@ pub(crate) struct Health {
     /// For all the disks that have not answered often enough to go by. Among thousands it takes a
     /// node minutes to hear that much of each, and until then every read would seem late.
     strangers: [Gauge; 3],
+    /// Nobody acts on times below this.
+    negligible: Duration,
 }
 
 impl Health {
-    pub fn new() -> Self {
-        Self { pages: [const { OnceLock::new() }; PAGES], strangers: Default::default() }
+    pub fn new(negligible: Duration) -> Self {
+        Self {
+            pages: [const { OnceLock::new() }; PAGES],
+            strangers: Default::default(),
+            negligible,
+        }
     }
 
     pub fn of(&self, disk: DiskId, cost: Cost) -> &Gauge {
@@ -48,6 +54,10 @@ impl Health {
 
     pub fn answered(&self, disk: DiskId, cost: Cost, latency: Duration) {
         let gauge = self.of(disk, cost);
+        // All threads read a gauge for every request, and each write takes their copies away.
+        if !gauge.is_stranger() && latency.max(gauge.usual_limit()) < self.negligible {
+            return gauge.recovered();
+        }
         gauge.answered(latency);
         if gauge.is_stranger() {
             gauge.answers.fetch_add(1, Relaxed);
@@ -160,12 +170,25 @@ mod tests {
 
     #[test]
     fn a_disk_that_has_seldom_been_asked_is_taken_to_be_like_the_others() {
-        let (health, seek) = (Health::new(), Duration::from_millis(12));
+        let (health, seek) = (Health::new(Duration::ZERO), Duration::from_millis(12));
         (0..50).for_each(|disk| health.answered(DiskId(disk), Cost::Disk, seek));
         let quick = DiskId(100);
         assert!(health.usual_limit(quick, Cost::Disk) > seek);
         (0..ANSWERS_TO_GO_BY).for_each(|_| health.answered(quick, Cost::Disk, seek / 100));
         assert!(health.usual_limit(quick, Cost::Disk) < seek / 10);
+    }
+
+    #[test]
+    fn a_quick_disk_is_timed_again_once_it_slows_and_until_it_is_quick_again() {
+        let (negligible, disk) = (Duration::from_millis(5), DiskId(1));
+        let health = Health::new(negligible);
+        let limit_after = |latency| {
+            (0..200).for_each(|_| health.answered(disk, Cost::Disk, latency));
+            health.usual_limit(disk, Cost::Disk)
+        };
+        assert_eq!(limit_after(negligible / 50), limit_after(negligible / 5));
+        assert!(limit_after(negligible * 4) >= negligible * 3);
+        assert!(limit_after(negligible / 50) < negligible);
     }
 
     #[test]

@@ -61,7 +61,7 @@ impl Node {
         Arc::new(Self {
             id,
             cache: Cache::new(config.cache_bytes, config.window_bytes),
-            health: Health::new(),
+            health: Health::new(config.min_hedge / 2),
             counters: Counters::default(),
             transfers: Budget::new(config.transfer_bytes),
             lead: Budget::new(config.lead_bytes),

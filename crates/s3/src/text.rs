@@ -72,7 +72,12 @@ pub fn etag(attributes: &Attributes) -> ETag {
 
 /// The same as a header's value.
 pub fn etag_header(attributes: &Attributes) -> HeaderValue {
-    header_value(["\"", etag(attributes).value(), "\""].concat())
+    if attributes.parts > 0 {
+        return header_value(["\"", etag(attributes).value(), "\""].concat());
+    }
+    let mut text = [b'"'; 34];
+    let _ = hex_simd::encode(&attributes.etag, text[1..33].as_out(), AsciiCase::Lower);
+    HeaderValue::from_bytes(&text).expect("digits and quotes")
 }
 
 /// A stored time, cut to the whole seconds that HTTP dates have, so that listings, heads and
