@@ -1,29 +1,24 @@
 //! The calling end of one lane to one peer: its queue, and the task that dials and drives it.
 
-use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
-use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::net::TcpSocket;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::conversation::{Conversation, Waiter, silence};
+use crate::frame::{CallId, Frame, Kind, violation};
 use crate::link::Link;
+use crate::timing::{Pulse, SILENT_BEATS, Tick};
 use crate::{CallError, Message, Timing, WINDOW_BYTES};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-
-/// A longer request is left to the connection's task, so that its copies for several peers are
-/// encrypted side by side.
-const SHORT_REQUEST_BYTES: usize = 64 << 10;
 
 pub(crate) struct Dialer {
     pub(crate) tls: Arc<rustls::ClientConfig>,
@@ -56,13 +51,15 @@ impl Dialer {
     }
 }
 
+fn silence() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "it is silent")
+}
+
 pub(crate) struct Caller {
     address: SocketAddr,
     dialer: Arc<Dialer>,
     window: Arc<Semaphore>,
     state: Mutex<State>,
-    /// While there is a connection. Locked before `state`, if both are.
-    conversation: Mutex<Option<Conversation>>,
     queued: Notify,
 }
 
@@ -75,17 +72,23 @@ enum State {
     Down { reason: Arc<str>, last_wanted: Instant },
 }
 
+/// Where a call's outcome goes. It holds the call's share of the window even when the caller has
+/// given up, because the server is still at work.
+struct Waiter {
+    outcome: oneshot::Sender<Result<Message, CallError>>,
+    _window: OwnedSemaphorePermit,
+}
+
+impl Waiter {
+    fn finish(self, outcome: Result<Message, CallError>) {
+        let _ = self.outcome.send(outcome);
+    }
+}
+
 impl Caller {
     pub(crate) fn new(address: SocketAddr, dialer: Arc<Dialer>) -> Self {
         let window = Arc::new(Semaphore::new(WINDOW_BYTES));
-        Self {
-            address,
-            dialer,
-            window,
-            state: Mutex::new(State::Unused),
-            conversation: Mutex::new(None),
-            queued: Notify::new(),
-        }
+        Self { address, dialer, window, state: Mutex::new(State::Unused), queued: Notify::new() }
     }
 
     pub(crate) fn is_down(&self) -> bool {
@@ -118,12 +121,9 @@ impl Caller {
                 self.dialer.runtime.spawn(self.clone().run());
             }
             State::Open(queue) => {
-                let is_short = request.size_bytes() <= SHORT_REQUEST_BYTES;
                 queue.push((request, waiter));
-                // Otherwise whoever queued the first sees to this one too.
-                let is_first = queue.len() == 1;
-                drop(state);
-                if is_first && !(is_short && self.send_at_once()) {
+                if queue.len() == 1 {
+                    drop(state);
                     self.queued.notify_one();
                 }
             }
@@ -133,25 +133,6 @@ impl Caller {
             }
         }
         Ok(())
-    }
-
-    /// Writes to a quiet connection from the calling task, and says whether that sent everything.
-    /// Waking another task would often wake another thread, which costs more than the write.
-    fn send_at_once(&self) -> bool {
-        let mut conversation = self.conversation.try_lock();
-        let quiet = conversation.as_mut().and_then(|it| it.as_mut()).filter(|it| !it.is_busy());
-        quiet.is_some_and(|conversation| {
-            self.hand_queue_to(conversation);
-            conversation.flush()
-        })
-    }
-
-    fn hand_queue_to(&self, conversation: &mut Conversation) {
-        let requests = match &mut *self.state.lock() {
-            State::Open(queue) => mem::replace(queue, Vec::with_capacity(queue.len())),
-            _ => Vec::new(),
-        };
-        requests.into_iter().for_each(|(request, waiter)| conversation.push(request, waiter));
     }
 
     /// Keeps a connection for as long as there is a use for one.
@@ -176,50 +157,62 @@ impl Caller {
         }
     }
 
-    /// Sends requests and hands out replies until the connection is idle or fails.
     async fn use_connection(&self, link: Link) {
-        *self.conversation.lock() = Some(Conversation::new(link, self.dialer.timing));
+        let mut sent = FxHashMap::default();
+        let Err(error) = self.converse(link, &mut sent).await else { return };
+        // After a reset the peer may well be back, and one dial will tell. After silence that dial
+        // would keep the next calls waiting just as long again.
+        if error.kind() == ErrorKind::TimedOut {
+            self.mark_down(&error);
+        }
+        let broken = CallError::Broken(self.describe(error));
+        sent.into_values().for_each(|waiter| waiter.finish(Err(broken.clone())));
+    }
+
+    /// Sends requests and hands out replies until the connection is idle or fails.
+    async fn converse(
+        &self,
+        mut link: Link,
+        sent: &mut FxHashMap<CallId, Waiter>,
+    ) -> io::Result<()> {
+        let mut pulse = Pulse::new(self.dialer.timing);
+        let (mut batch, mut frames) = (Vec::new(), Vec::new());
+        let (mut call, mut silent_beats) = (CallId::default(), 0);
         self.queued.notify_one();
         loop {
             tokio::select! {
                 biased;
-                () = self.queued.notified() => self.gather().await,
-                turn = poll_fn(|cx| self.poll_turn(cx)) => {
-                    if turn.is_break() {
-                        return;
+                () = self.queued.notified() => {
+                    // On a busy connection, the tasks that are ready add their calls first.
+                    if !sent.is_empty() {
+                        tokio::task::yield_now().await;
                     }
+                    if let State::Open(queue) = &mut *self.state.lock() {
+                        mem::swap(queue, &mut batch);
+                    }
+                    for (message, waiter) in batch.drain(..) {
+                        call.0 += 1;
+                        sent.insert(call, waiter);
+                        link.push(Frame { kind: Kind::Request, call, message });
+                    }
+                    pulse.stir();
+                }
+                tick = pulse.tick() => match tick {
+                    Tick::Idle => return Ok(()),
+                    Tick::Beat if sent.is_empty() => {}
+                    Tick::Beat if silent_beats == SILENT_BEATS => return Err(silence()),
+                    Tick::Beat => {
+                        silent_beats += 1;
+                        pulse.stir();
+                    }
+                },
+                result = link.exchange(&mut frames, usize::MAX) => {
+                    silent_beats = 0;
+                    frames.drain(..).try_for_each(|frame| deliver(frame, sent))?;
+                    result?;
                 }
             }
         }
-    }
-
-    async fn gather(&self) {
-        // On a busy connection, the tasks that are ready add their calls first.
-        if self.conversation.lock().as_ref().is_some_and(Conversation::is_busy) {
-            tokio::task::yield_now().await;
-        }
-        if let Some(conversation) = &mut *self.conversation.lock() {
-            self.hand_queue_to(conversation);
-        }
-    }
-
-    /// A conversation that ends is taken away in the same step, so that no call joins it afterwards.
-    fn poll_turn(&self, cx: &mut Context<'_>) -> Poll<ControlFlow<()>> {
-        let mut slot = self.conversation.lock();
-        let turn = ready!(slot.as_mut().expect("only this ends it").poll_turn(cx));
-        let Some(ended) = slot.take_if(|_| !matches!(turn, Ok(ControlFlow::Continue(())))) else {
-            return Poll::Ready(ControlFlow::Continue(()));
-        };
-        drop(slot);
-        if let Err(error) = turn {
-            // After a reset the peer may well be back, and one dial will tell. After silence that
-            // dial would keep the next calls waiting just as long again.
-            if error.kind() == ErrorKind::TimedOut {
-                self.mark_down(&error);
-            }
-            ended.fail(&CallError::Broken(self.describe(error)));
-        }
-        Poll::Ready(ControlFlow::Break(()))
     }
 
     fn mark_up(&self) {
@@ -265,4 +258,15 @@ impl Caller {
     fn describe(&self, what: impl std::fmt::Display) -> Arc<str> {
         format!("{}: {what}", self.address).into()
     }
+}
+
+fn deliver(frame: Frame, sent: &mut FxHashMap<CallId, Waiter>) -> io::Result<()> {
+    let outcome = match frame.kind {
+        Kind::Reply => Ok(frame.message),
+        Kind::Unanswered => Err(CallError::Unanswered),
+        Kind::Heartbeat => return Ok(()),
+        Kind::Request => return Err(violation("a request to a client")),
+    };
+    sent.remove(&frame.call).ok_or_else(|| violation("a reply to no call"))?.finish(outcome);
+    Ok(())
 }

@@ -10,7 +10,6 @@
 
 mod caller;
 mod client;
-mod conversation;
 mod credentials;
 mod frame;
 mod link;

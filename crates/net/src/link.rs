@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 use std::pin::Pin;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -63,30 +63,17 @@ impl Link {
         frames: &mut Vec<Frame>,
         max_backlog_bytes: usize,
     ) -> io::Result<()> {
-        poll_fn(|cx| self.poll_exchange(cx, frames, max_backlog_bytes)).await
-    }
-
-    pub(crate) fn poll_exchange(
-        &mut self,
-        cx: &mut Context<'_>,
-        frames: &mut Vec<Frame>,
-        max_backlog_bytes: usize,
-    ) -> Poll<io::Result<()>> {
-        if self.poll_send(cx)?.is_ready() && self.can_encrypt() {
-            // The rest waits for another turn, so that sending cannot starve receiving.
-            cx.waker().wake_by_ref();
-        }
-        if self.backlog_bytes() > max_backlog_bytes {
-            return Poll::Pending;
-        }
-        self.poll_receive(cx, frames)
-    }
-
-    /// Sends what it can at once, and says whether that was all. If not, nobody will be woken for
-    /// the rest, nor told of an error, until the next [`exchange`](Self::exchange).
-    pub(crate) fn flush(&mut self) -> bool {
-        let sent = self.poll_send(&mut Context::from_waker(Waker::noop()));
-        matches!(sent, Poll::Ready(Ok(()))) && self.backlog_bytes() == 0
+        poll_fn(|cx| {
+            if self.poll_send(cx)?.is_ready() && self.can_encrypt() {
+                // The rest waits for another turn, so that sending cannot starve receiving.
+                cx.waker().wake_by_ref();
+            }
+            if self.backlog_bytes() > max_backlog_bytes {
+                return Poll::Pending;
+            }
+            self.poll_receive(cx, frames)
+        })
+        .await
     }
 
     fn can_encrypt(&self) -> bool {
@@ -157,13 +144,7 @@ impl Write for SocketWriter<'_, '_> {
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        let socket = Pin::new(&mut *self.socket);
-        // A plain write goes straight to the socket, and a vectored one through the file layer.
-        let written = match slices {
-            [bytes] => socket.poll_write(self.cx, bytes),
-            _ => socket.poll_write_vectored(self.cx, slices),
-        };
-        match written {
+        match Pin::new(&mut *self.socket).poll_write_vectored(self.cx, slices) {
             Poll::Ready(result) => result,
             Poll::Pending => Err(ErrorKind::WouldBlock.into()),
         }

@@ -1,6 +1,6 @@
 //! Answering calls.
 
-use std::future::{pending, poll_fn};
+use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -146,7 +146,7 @@ impl<H: Handler> Service<H> {
                     link.push(frame);
                     has_replied = true;
                 }
-                tick = poll_fn(|cx| pulse.poll_tick(cx)) => {
+                tick = pulse.tick() => {
                     let Tick::Beat = tick else { break Ok(()) };
                     if owed_bytes > 0 || link.backlog_bytes() > 0 {
                         pulse.stir();

@@ -1,7 +1,6 @@
 //! How long connections wait, and the timer that each of them runs.
 
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep};
@@ -68,20 +67,20 @@ impl Pulse {
         self.state = Activity::Stirred;
     }
 
-    pub(crate) fn poll_tick(&mut self, cx: &mut Context<'_>) -> Poll<Tick> {
+    pub(crate) async fn tick(&mut self) -> Tick {
         loop {
-            ready!(self.timer.as_mut().poll(cx));
+            self.timer.as_mut().await;
             match self.state {
                 Activity::Stirred => {
                     self.state = Activity::Calm;
                     self.wake_after(self.beat);
-                    return Poll::Ready(Tick::Beat);
+                    return Tick::Beat;
                 }
                 Activity::Calm => {
                     self.state = Activity::Dozing;
                     self.wake_after(self.idle);
                 }
-                Activity::Dozing => return Poll::Ready(Tick::Idle),
+                Activity::Dozing => return Tick::Idle,
             }
         }
     }

@@ -211,29 +211,6 @@ async fn calls_that_queue_up_share_tls_records_and_cannot_be_read_on_the_wire() 
 }
 
 #[tokio::test]
-async fn a_short_call_on_a_quiet_connection_leaves_with_no_other_task_running() {
-    let cluster = Cluster::new();
-    let (arrivals, arrived) = std::sync::mpsc::channel();
-    let handler = move |request: Message| {
-        arrivals.send(()).unwrap();
-        echo(request)
-    };
-    let elsewhere = tokio::runtime::Runtime::new().unwrap();
-    let bind = Server::bind(any_port(), cluster.credentials.clone(), cluster.timing, handler);
-    let server = elsewhere.spawn(bind).await.unwrap().unwrap();
-    let peer = cluster.peer(server.local_addr());
-    peer.call(Lane::Small, hello()).await.unwrap();
-    arrived.recv().unwrap();
-
-    let mut call = Box::pin(peer.call(Lane::Small, hello()));
-    assert!(futures::poll!(&mut call).is_pending());
-    // This blocks the only thread that the connection's task could run on.
-    let arrival = arrived.recv_timeout(PATIENCE);
-    elsewhere.shutdown_background();
-    arrival.unwrap();
-}
-
-#[tokio::test]
 async fn the_largest_message_passes_and_a_larger_one_fails_only_its_own_call() {
     let cluster = Cluster::new();
     let grow = async |request: Message| match request.header.is_empty() {
