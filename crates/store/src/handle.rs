@@ -21,7 +21,7 @@ use crate::entry::{Chunks, Entry, Object};
 use crate::glance::Glances;
 use crate::probe::Probe;
 use crate::published::Published;
-use crate::store::{Answer, HoldId, Outcome, Output, Store};
+use crate::store::{Answer, HoldId, Outcome, Output, Store, replaced};
 use crate::{
     Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Pending,
     Piece, ReadWait, Sight, Span, Start, Stat, Stats, Version, Written, recovery,
@@ -199,6 +199,11 @@ impl Handle {
     /// Whether the device behaves like a hard disk.
     pub fn seeks(&self) -> bool {
         self.0.published.seeks.load(Relaxed)
+    }
+
+    /// Whether a write now takes so long that readers are shown [`Sight::Past`] meanwhile.
+    pub fn commits_slowly(&self) -> bool {
+        replaced::is_slow(self.seeks(), self.queued_bytes())
     }
 
     /// What a get of `bytes` would cost, if the disk seeks.

@@ -110,14 +110,14 @@ impl Visit<'_> {
 
     /// Frees the room of what a write replaces, and offers the new value to the cache.
     ///
-    /// On a hard disk that waits for the flush, until which gets are answered with the old value.
+    /// On a slow disk that waits for the flush, until which gets are answered with the old value.
     fn refresh_cache(&self, key: &Key, version: Version, content: &Content) {
         let (node, Replica { store, disk, .. }) = (self.node, &**self.replica);
         let streamed = match content {
             Content::Object { body: Source::Streamed(lease), .. } => self.take_kept(*lease),
             _ => None,
         };
-        if !store.seeks() {
+        if !store.commits_slowly() {
             return node.cache_write(*disk, key, version, content, streamed);
         }
         let (node, store, disk, key, content) =

@@ -18,7 +18,7 @@ mod peak;
 mod picture;
 mod read;
 mod reclaim;
-mod replaced;
+pub mod replaced;
 mod scrub;
 mod space;
 mod survey;

@@ -1,8 +1,9 @@
 //! Entries that have been replaced in memory, and are still what the disk has.
 //!
-//! On a hard disk a write waits tens of milliseconds for its turn. A busy key is being overwritten
-//! for much of the time, and its readers would all wait too. So until the write is durable, they
-//! may be shown the entry before it, which is kept readable as for any other reader.
+//! On a hard disk a write waits tens of milliseconds for its turn, and on flash it may wait as
+//! long behind large objects. A busy key is being overwritten for much of the time, and its readers
+//! would all wait too. So until the write is durable, they may be shown the entry before it, which
+//! is kept readable as for any other reader.
 
 use std::collections::VecDeque;
 
@@ -10,6 +11,14 @@ use super::{HoldId, Store};
 use crate::index::Found;
 use crate::scheduler::Dependency;
 use crate::{Edge, Key, Stat, Version};
+
+/// A commit on flash is over too soon to be worth looking past, unless so much is ahead of it.
+const SLOW_QUEUE_BYTES: u64 = 1 << 20;
+
+/// Whether what a write replaces is kept, on a disk in this state.
+pub fn is_slow(seeks: bool, queued_bytes: u64) -> bool {
+    seeks || queued_bytes >= SLOW_QUEUE_BYTES
+}
 
 pub struct Replaced {
     reader: HoldId,
@@ -32,7 +41,7 @@ impl Store {
         update: impl FnOnce(&mut Self) -> Dependency,
     ) -> Dependency {
         let (true, Some(old), Some(successor)) =
-            (self.medium.scheduler.seeks(), &found.entry, successor)
+            (is_slow(self.seeks(), self.queued_bytes()), &found.entry, successor)
         else {
             return update(self);
         };
