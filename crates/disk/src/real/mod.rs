@@ -8,6 +8,7 @@
 mod control;
 mod faulty;
 mod file;
+mod holes;
 mod paced;
 mod primer;
 mod queue;
