@@ -97,7 +97,7 @@ impl Workload {
         Ok(best)
     }
 
-    /// Tries for the `wanted` rate, if that is near the peak.
+    /// The `wanted` rate is among those offered, unless it is far beyond the peak.
     fn as_defined(
         &self,
         rig: &Rig,
@@ -105,8 +105,12 @@ impl Workload {
         verdicts: &mut Vec<Verdict>,
     ) -> Result<Option<Report>> {
         let load = self.load(self.objects, "--warmup 2s");
-        let offers =
-            |peak: f64| vec![(1.02 * wanted).clamp(0.9 * peak, peak), 0.8 * peak, 0.65 * peak];
+        let offers = |peak: f64| {
+            let mut rates = vec![0.9 * peak, 0.8 * peak, 0.65 * peak];
+            rates.extend([1.02 * wanted].into_iter().filter(|&rate| rate < 1.1 * peak));
+            rates.sort_by(|a, b| b.total_cmp(a));
+            rates
+        };
         Case { name: "as defined", cluster: "", load }.run(rig, offers, verdicts)
     }
 
