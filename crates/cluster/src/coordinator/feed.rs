@@ -22,6 +22,10 @@ use crate::{Error, Instant, Node, key};
 /// How many windows a member may lack before the client has to wait, if the node has the memory.
 const MOST_LEAD: usize = 3;
 
+/// How many windows may be on their way to a member that answers promptly. With one, its
+/// processors and the network between take turns.
+const MOST_IN_FLIGHT: usize = 2;
+
 /// A client that takes longer over a window gains little by a lead, and would keep it from others.
 const BRISK_WINDOW: Duration = Duration::from_millis(100);
 
@@ -44,8 +48,8 @@ pub(super) struct Feed {
     pushed_bytes: u64,
     /// How many windows each seat has taken; `None` once it is out.
     taken: [Option<u64>; MAX_SEATS],
-    /// When each was last sent one.
-    sent_at: [Instant; MAX_SEATS],
+    /// When each was sent those that it has not answered for.
+    sent_at: [VecDeque<Instant>; MAX_SEATS],
     /// The members that have lately been left behind by another write.
     lagging: [bool; MAX_SEATS],
     verdict: Verdict,
@@ -81,7 +85,7 @@ impl Feed {
             pushed: 0,
             pushed_bytes: 0,
             taken,
-            sent_at: [node.now(); MAX_SEATS],
+            sent_at: Default::default(),
             lagging,
             verdict: Verdict::default(),
             began: node.now(),
@@ -183,30 +187,39 @@ impl Feed {
             .min(at_once * 2 + usual * 4)
     }
 
-    /// Gives each idle member its next window, and lets go of those that all have.
+    /// Gives each member the windows that it is ready for, and lets go of those that all have.
     fn send(&mut self) {
         let slowest = self.taken.iter().flatten().min().map_or(self.pushed, |taken| *taken);
         self.windows.drain(..self.windows.len() - (self.pushed - slowest) as usize);
         for seat in 0..MAX_SEATS {
-            if let Some(taken) = self.taken[seat]
-                && let Some((offset, blocks)) = self.windows.get((taken - slowest) as usize)
-                && !self.calls.owes(seat, Purpose::Append)
+            while let Some(taken) = self.taken[seat]
+                && let in_flight = self.sent_at[seat].len()
+                && let Some((offset, blocks)) =
+                    self.windows.get((taken - slowest) as usize + in_flight)
+                && (in_flight == 0
+                    || taken > 0 && in_flight < MOST_IN_FLIGHT && self.is_prompt(seat))
             {
                 let (lease, size_bytes) = (self.lease, self.size_bytes);
                 let home = self.home == Some(seat);
                 let (offset, blocks) = (*offset, blocks.clone());
                 let append = Op::Append { lease, size_bytes, offset, home, blocks };
                 self.calls.send(seat, Purpose::Append, append);
-                self.sent_at[seat] = self.calls.node.now();
+                self.sent_at[seat].push_back(self.calls.node.now());
             }
         }
+    }
+
+    /// A window for a disk that has a queue would only wait there.
+    fn is_prompt(&self, seat: Seat) -> bool {
+        self.calls.gauge(seat, Cost::Stream).usual_limit() < self.calls.node.config.min_hedge
     }
 
     fn record(&mut self, news: News) {
         match news {
             News::Answer(seat, _, Ok(_)) => {
-                let took = self.calls.node.now() - self.sent_at[seat];
-                self.calls.gauge(seat, Cost::Stream).sample(took);
+                if let Some(sent_at) = self.sent_at[seat].pop_front() {
+                    self.calls.gauge(seat, Cost::Stream).sample(self.calls.node.now() - sent_at);
+                }
                 self.taken[seat] = self.taken[seat].map(|taken| taken + 1);
             }
             News::Answer(seat, _, Err(refusal)) => {

@@ -8,6 +8,7 @@ use cairn_store::{
     Block, Handle, Header, Key, ObjectStat, Pending, Stat, Upload, Version, Written,
 };
 use futures::StreamExt;
+use tokio::sync::{Mutex, MutexGuard, Notify};
 
 use super::{Replica, Visit, Way, holds};
 use crate::budget::Share;
@@ -20,11 +21,19 @@ use crate::{Node, key};
 /// How many missing parts of one link are fetched at once.
 const PARTS_AT_ONCE: usize = 4;
 
-/// A streamed put. The lock is held through each append, so a duplicate waits for its original.
-pub(super) type Incoming = Arc<tokio::sync::Mutex<Progress>>;
+/// A streamed put.
+pub(super) type Incoming = Arc<Stream>;
 
 #[derive(Default)]
-pub(super) struct Progress {
+pub(super) struct Stream {
+    /// Locked through each append, so a duplicate waits for its original.
+    progress: Mutex<Progress>,
+    /// Rings after each append, for a window that has overtaken the one before it.
+    appended: Notify,
+}
+
+#[derive(Default)]
+struct Progress {
     /// `None` before the first append, and after one has failed.
     upload: Option<Upload>,
     received_bytes: u64,
@@ -34,6 +43,23 @@ pub(super) struct Progress {
 }
 
 type Kept = (Vec<Block>, Share);
+
+impl Stream {
+    /// Waits until all before `offset` has been appended, or never will be.
+    async fn turn_of(&self, offset: u64, node: &Node) -> MutexGuard<'_, Progress> {
+        let mut is_hopeful = true;
+        loop {
+            let progress = self.progress.lock().await;
+            if offset <= progress.received_bytes || progress.upload.is_none() || !is_hopeful {
+                return progress;
+            }
+            let appended = self.appended.notified();
+            drop(progress);
+            is_hopeful =
+                node.env.runtime.within(node.config.quorum_timeout, appended).await.is_some();
+        }
+    }
+}
 
 impl Visit<'_> {
     /// Appends make nothing visible, so they are not fenced and outlast changes of epoch.
@@ -50,7 +76,7 @@ impl Visit<'_> {
             0 => uploads.grant(lease, Incoming::default(), now)?,
             _ => uploads.renew(lease, now)?,
         };
-        let mut progress = incoming.lock().await;
+        let mut progress = incoming.turn_of(offset, self.node).await;
         if offset < progress.received_bytes && progress.upload.is_some() {
             return Ok(Reply::Done);
         }
@@ -74,7 +100,9 @@ impl Visit<'_> {
             *progress = Progress { upload: Some(upload), received_bytes, size_bytes, kept };
             Ok(Reply::Done)
         };
-        appended.await.inspect_err(|_| drop(uploads.release(lease)))
+        let response = appended.await;
+        incoming.appended.notify_waiters();
+        response.inspect_err(|_| drop(uploads.release(lease)))
     }
 
     pub(super) async fn commit(&self, key: Key, version: Version, content: Content) -> Response {
@@ -143,12 +171,12 @@ impl Visit<'_> {
     }
 
     fn take_upload(&self, lease: LeaseId) -> Option<Upload> {
-        self.replica.uploads.release(lease)?.try_lock().ok()?.upload.take()
+        self.replica.uploads.release(lease)?.progress.try_lock().ok()?.upload.take()
     }
 
     fn take_kept(&self, lease: LeaseId) -> Option<Kept> {
         let incoming = self.replica.uploads.renew(lease, self.node.now()).ok()?;
-        let mut progress = incoming.try_lock().ok()?;
+        let mut progress = incoming.progress.try_lock().ok()?;
         // A member that the stream left behind is sent the commit too.
         let is_whole = progress.received_bytes == progress.size_bytes;
         progress.kept.take_if(|_| is_whole)
