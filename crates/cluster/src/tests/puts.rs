@@ -3,12 +3,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_map::{Change, DiskId, PartitionId};
-use cairn_store::Version;
+use cairn_store::{Block, Version};
 use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, timed};
-use super::world::Fate;
-use crate::message::Op;
+use super::world::{Fate, HOP};
+use crate::message::{LeaseId, Op};
 use crate::{Config, Error, key};
 
 const SIZES: [usize; 7] = [0, 1, WINDOW - 1, WINDOW, WINDOW + 1, 2 * WINDOW, 9 * WINDOW + 7];
@@ -185,6 +185,35 @@ async fn a_client_is_held_back_while_the_quorum_is_slow() {
     let stage = Stage::new().await;
     stage.obstruct(&[(1, "Append", Fate::Ignored), (2, "Append", Fate::Ignored)]);
     assert_eq!(windows_taken(&stage).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prompt_member_is_sent_two_windows_at_a_time_and_a_slow_one_is_not() {
+    for (trip, trips) in [(4 * HOP, 20.0..26.0), (100 * HOP, 38.0..42.0)] {
+        let (stage, bytes) = (Stage::new().await, body(1, 40 * WINDOW));
+        stage.obstruct(&[1, 2, 3].map(|node| (node, "Append", Fate::Delayed(trip))));
+        let (outcome, took) = timed(stage.put("k", &bytes)).await;
+        assert!(outcome.is_ok() && trips.contains(&took.div_duration_f64(trip)), "{took:?}");
+        assert_eq!(stage.get("k").await, Ok(bytes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_waits_for_the_one_that_it_overtook_and_never_leaves_a_gap() {
+    let stage = Stage::new().await;
+    let route = stage.client.route(&key::object(&stage.bucket, "k").unwrap()).unwrap();
+    let append = async |nth: u64, after| {
+        sleep(after).await;
+        let (size_bytes, offset) = (9 * WINDOW as u64, nth * WINDOW as u64);
+        let blocks = vec![Block::new(body(nth, WINDOW))];
+        let op = Op::Append { lease: LeaseId(1), size_bytes, offset, home: false, blocks };
+        stage.client.ask_once(&route, 0, op).await.is_ok()
+    };
+    assert!(append(0, HOP).await);
+    let ((overtaker, took), overtaken) = tokio::join!(timed(append(2, HOP)), append(1, 50 * HOP));
+    assert!(overtaker && overtaken && took > 50 * HOP && took < 100 * HOP);
+    assert!(!append(4, HOP).await);
+    assert!(!append(3, 50 * HOP).await);
 }
 
 #[tokio::test(start_paused = true)]

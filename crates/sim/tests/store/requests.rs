@@ -160,6 +160,24 @@ fn on_a_hard_disk_a_reader_may_pass_writes_of_its_epoch_until_one_is_durable() {
 }
 
 #[test]
+fn on_flash_a_reader_passes_only_a_write_that_is_queued_behind_much() {
+    let disk = real_sized();
+    disk.put("k", 1, &body(1, 100)).unwrap();
+    let glance = || disk.store.stat_with(key("k"), Sight::Past { epoch: 0 }).now_or_never();
+    let prompt = disk.store.put(header("k", 2), blocks(&body(2, 100)));
+    assert!(glance().is_none());
+    disk.wait(prompt).unwrap();
+
+    let long =
+        ["a", "b", "c"].map(|name| disk.store.put(header(name, 1), blocks(&body(0, 1 << 20))));
+    let queued = disk.store.put(header("k", 3), blocks(&body(3, 100)));
+    assert_eq!(glance().expect("it need not wait").unwrap().unwrap().version, version(2));
+    disk.wait(futures::future::try_join_all(long.into_iter().chain([queued]))).unwrap();
+    assert_eq!(glance().unwrap().unwrap().unwrap().version, version(3));
+    disk.audit();
+}
+
+#[test]
 fn a_version_that_is_asked_for_again_and_again_follows_every_write() {
     let disk = real_sized();
     let asked_twice = || [(); 2].map(|()| disk.stat("k").unwrap().map(|stat| stat.version));
