@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
-use super::holes::Holes;
 use super::primer::Primer;
 use crate::{Buffer, Command, IoError};
 
@@ -51,7 +50,6 @@ pub(super) struct DiskFile {
     size_bytes: u64,
     direct: bool,
     primer: Primer,
-    holes: Option<Holes>,
 }
 
 impl DiskFile {
@@ -95,7 +93,6 @@ impl DiskFile {
         let len = file.seek(SeekFrom::End(0))?;
         let direct = bypass_page_cache(&file)?;
         Ok(Self {
-            holes: Holes::of(&file).filter(|_| direct),
             file,
             size_bytes: len - len % SECTOR_BYTES as u64,
             direct,
@@ -134,9 +131,6 @@ impl DiskFile {
     }
 
     pub fn write(&self, offset: u64, data: &Bytes) -> io::Result<()> {
-        if let Some(holes) = &self.holes {
-            holes.fill(&self.file, self.size_bytes, offset, data.len());
-        }
         self.primer.write(&self.file, offset, &Buffer::aligned(data))
     }
 

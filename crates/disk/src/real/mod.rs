@@ -8,7 +8,6 @@
 mod control;
 mod faulty;
 mod file;
-mod holes;
 mod paced;
 mod primer;
 mod queue;
