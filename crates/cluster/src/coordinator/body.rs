@@ -268,7 +268,7 @@ impl Body {
     async fn prefer_own_disk(&mut self) {
         let node = &self.node;
         let Config { cache_bytes, window_bytes, min_hedge, .. } = node.config;
-        if self.unread.end - self.unread.start < (cache_bytes / 4).max(LONG_WINDOWS * window_bytes)
+        if self.unread.end - self.unread.start < (cache_bytes / 2).max(LONG_WINDOWS * window_bytes)
         {
             return;
         }
