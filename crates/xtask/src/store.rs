@@ -25,8 +25,10 @@ pub enum Store {
 /// Stops the store when dropped.
 pub struct Started {
     pub cluster_file: PathBuf,
+    pub folder: PathBuf,
+    /// Whether the folder outlasts it.
+    kept: bool,
     store: Store,
-    folder: PathBuf,
     dev: Option<Child>,
 }
 
@@ -78,9 +80,7 @@ impl Store {
     /// Starts it with no data in `folder`, which must not exist.
     pub fn start(&self, folder: &Path, cores: &str) -> Result<Started> {
         ensure!(!folder.exists(), "{} is in the way; remove it", folder.display());
-        let cluster_file = folder.join("cluster.json");
-        let mut started =
-            Started { cluster_file, store: self.clone(), folder: folder.into(), dev: None };
+        let mut started = self.in_folder(folder, false);
         match self {
             Self::Running(file) => started.cluster_file.clone_from(file),
             Self::Script(script) => {
@@ -89,6 +89,18 @@ impl Store {
             Self::Cairn { .. } => started.start_dev("", cores)?,
         }
         Ok(started)
+    }
+
+    /// Starts Cairn on whatever is in `folder`, and leaves that there afterwards.
+    pub fn resume(&self, folder: &Path, cores: &str) -> Result<Started> {
+        std::fs::create_dir_all(folder)?;
+        let mut started = self.in_folder(folder, true);
+        started.restart_dev("", cores).map(|()| started)
+    }
+
+    fn in_folder(&self, folder: &Path, kept: bool) -> Started {
+        let cluster_file = folder.join("cluster.json");
+        Started { cluster_file, folder: folder.into(), kept, store: self.clone(), dev: None }
     }
 }
 
@@ -137,7 +149,7 @@ impl Started {
         if let Store::Script(script) = &self.store {
             run(Command::new("sh").args(script_call(script, "down", &self.folder)))?;
         }
-        if self.folder.exists() {
+        if self.folder.exists() && !self.kept {
             std::fs::remove_dir_all(&self.folder)?;
         }
         // The next store should not pay for this one's dirty pages.

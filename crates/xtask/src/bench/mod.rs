@@ -3,6 +3,7 @@
 mod fio;
 mod hard_disks;
 mod large_object;
+mod many_objects;
 mod overload;
 mod report;
 mod rig;
@@ -60,13 +61,16 @@ const FLASH: &[Scenario] = &[
     ("hot-key", overload::hot_key),
 ];
 
+/// These take longer than all the others together, and run only if they are named.
+const ON_REQUEST: &[Scenario] = &[("many-objects", many_objects::run)];
+
 fn names() -> impl Iterator<Item = &'static str> {
-    [AGED, HARD_DISKS, FLASH].into_iter().flatten().map(|(name, _)| *name)
+    [AGED, HARD_DISKS, FLASH, ON_REQUEST].into_iter().flatten().map(|(name, _)| *name)
 }
 
 #[derive(clap::Args)]
 pub struct Bench {
-    /// The scenarios to run [default: all].
+    /// The scenarios to run [default: all but many-objects].
     #[arg(value_parser = PossibleValuesParser::new(names()))]
     scenarios: Vec<String>,
     /// Measure this build of Cairn, and do not make one.
@@ -82,6 +86,12 @@ pub struct Bench {
     /// Holds the 48 GiB of `hdd-full`, which age fastest in memory.
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     aged_dir: PathBuf,
+    /// How many objects `many-objects` puts. Each takes about 900 bytes of disk and 300 of memory.
+    #[arg(long, value_name = "N", default_value = "50000000")]
+    objects: u64,
+    /// Keep the clusters of `many-objects` here, and go on with those that are there already.
+    #[arg(long, value_name = "DIR")]
+    populations: Option<PathBuf>,
     /// The first of the six ports that the nodes use.
     #[arg(long, default_value = "9000")]
     port: u16,
@@ -104,6 +114,9 @@ impl Bench {
             broken
         });
         broken.extend(sitting.run(FLASH, Lane::Alone));
+        if !sitting.options.scenarios.is_empty() {
+            broken.extend(sitting.run(ON_REQUEST, Lane::Alone));
+        }
         let dir = sitting.options.dir.display();
         ensure!(broken.is_empty(), "{} broke; the logs are in {dir}", broken.join(", "));
         Ok(())

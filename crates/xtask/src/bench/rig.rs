@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Lines, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -30,7 +30,9 @@ pub enum Lane {
 pub struct Rig {
     cairn: PathBuf,
     pub peers: Vec<Store>,
+    pub objects: u64,
     dir: PathBuf,
+    populations: Option<PathBuf>,
     /// Where a cluster keeps its disks.
     data: PathBuf,
     port: u16,
@@ -70,7 +72,9 @@ impl Rig {
         Ok(Self {
             cairn: sitting.cairn.clone(),
             peers: options.peers.iter().map(|peer| Store::other(peer)).collect(),
+            objects: options.objects,
             dir,
+            populations: options.populations.as_ref().map(std::path::absolute).transpose()?,
             data,
             port,
             server_cores: cores(servers)?,
@@ -86,9 +90,22 @@ impl Rig {
         self.start(&Store::Cairn { name: "Cairn".into(), binary: self.cairn.clone(), options })
     }
 
+    /// The same for the `nth` of two that run at once. It is kept, if the user has said where.
+    pub fn populous(&self, name: &str, nth: u16, options: &str) -> Result<Cluster<'_>> {
+        let options = format!("--port {} {options}", self.port + 3 * nth);
+        let store = Store::Cairn { name: name.into(), binary: self.cairn.clone(), options };
+        self.around(match &self.populations {
+            Some(dir) => store.resume(&dir.join(name), &self.server_cores)?,
+            None => store.start(&self.dir.join(name), &self.server_cores)?,
+        })
+    }
+
     /// Runs any store until the result is dropped.
     pub fn start(&self, store: &Store) -> Result<Cluster<'_>> {
-        let started = store.start(&self.data, &self.server_cores)?;
+        self.around(store.start(&self.data, &self.server_cores)?)
+    }
+
+    fn around(&self, started: Started) -> Result<Cluster<'_>> {
         let manifest = serde_json::from_slice(&std::fs::read(&started.cluster_file)?)?;
         Ok(Cluster { rig: self, started, manifest })
     }
@@ -147,9 +164,35 @@ impl Cluster<'_> {
 
     /// A node's metrics, as it gives them.
     pub fn metrics(&self, node: usize) -> Result<String> {
+        self.fetch(node, "/metrics")
+    }
+
+    /// Whether a node finds every partition with three synced replicas.
+    pub fn is_whole(&self, node: usize) -> Result<bool> {
+        Ok(self.fetch(node, "/health/whole")?.split(' ').nth(1) == Some("200"))
+    }
+
+    /// How long a node takes over a full page of the benchmark's bucket, from `after` on.
+    pub fn time_a_page(&self, node: usize, after: &str) -> Result<Duration> {
+        let text = |pointer: &str| self.manifest.pointer(pointer)?.as_str();
+        let field = |pointer: &str| text(pointer).with_context(|| format!("no {pointer}"));
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--fail", "--noproxy", "*", "--write-out", "\n%{time_total}"]);
+        curl.args(["--aws-sigv4", &format!("aws:amz:{}:s3", field("/region")?)]);
+        curl.args(["--user", &format!("{}:{}", field("/access_key")?, field("/secret_key")?)]);
+        curl.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
+        let endpoint = field(&format!("/nodes/{node}/s3"))?;
+        curl.arg(format!("{endpoint}/bench?list-type=2&start-after={after}"));
+        let output = String::from_utf8(curl.output().context("this needs curl")?.stdout)?;
+        let (page, seconds) = output.rsplit_once('\n').context("curl gave no time")?;
+        ensure!(page.matches("<Key>").count() == 1000, "no full page came after {after}");
+        Ok(Duration::try_from_secs_f64(seconds.parse()?)?)
+    }
+
+    fn fetch(&self, node: usize, path: &str) -> Result<String> {
         let admin = self.manifest["nodes"][node]["admin"].as_str().context("no such node")?;
         let mut stream = TcpStream::connect(admin.trim_start_matches("http://"))?;
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
         Ok(std::io::read_to_string(stream)?)
     }
 
@@ -187,6 +230,19 @@ impl Cluster<'_> {
         let line = status.lines().find(|line| line.starts_with(field));
         let kib = line.and_then(|line| line.split_whitespace().nth(1)).context("no such field")?;
         Ok(kib.parse::<f64>()? / 1024.0)
+    }
+
+    /// A node's user and system time, which Linux gives in hundredths of a second.
+    pub fn cpu_time(&self, node: usize) -> Result<Duration> {
+        let pid = self.pid(node)?.as_raw_nonzero();
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let fields = stat.rsplit_once(')').context("no name")?.1.split_whitespace();
+        let ticks: u64 = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
+        Ok(Duration::from_millis(10 * ticks))
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.started.folder
     }
 
     pub fn pid(&self, node: usize) -> Result<Pid> {

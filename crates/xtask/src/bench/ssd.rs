@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use super::Verdict;
 use super::hard_disks::PUT_BYTES_PER_OPERATION;
 use super::report::Report;
-use super::rig::{Cluster, Rig};
+use super::rig::Rig;
 
 /// All of them go to the one device of this machine.
 pub const COPIES: f64 = 3.0;
@@ -178,19 +178,11 @@ fn rates(report: &Report) -> Verdict {
 pub fn idle(rig: &Rig) -> Result<Vec<Verdict>> {
     const WATCHED: Duration = Duration::from_secs(10);
     let cluster = rig.cluster("--disks 12")?;
-    let before = cpu_time(&cluster)?;
+    let before = cluster.cpu_time(0)?;
     std::thread::sleep(WATCHED);
-    let share = cpu_time(&cluster)?.saturating_sub(before).div_duration_f64(WATCHED);
+    let share = cluster.cpu_time(0)?.saturating_sub(before).div_duration_f64(WATCHED);
     Ok(vec![
         Verdict::at_most("a node's memory, MiB", cluster.memory_mib(0, "VmRSS")?, 100.0),
         Verdict::at_most("thousandths of a core", 1000.0 * share, 10.0),
     ])
-}
-
-/// The user and system time of the first node, which Linux gives in hundredths of a second.
-fn cpu_time(cluster: &Cluster) -> Result<Duration> {
-    let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(0)?.as_raw_nonzero()))?;
-    let fields = stat.rsplit_once(')').context("no name")?.1.split_whitespace();
-    let ticks: u64 = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
-    Ok(Duration::from_millis(10 * ticks))
 }
