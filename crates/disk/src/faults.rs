@@ -48,7 +48,7 @@ impl Faults {
         sector_bytes: usize,
     ) -> Option<Fault> {
         match command {
-            Command::Yield => None,
+            Command::Yield(_) => None,
             _ if self.failed => Some(Fault::Refused),
             Command::Read { .. } if strikes(rng, self.read_error) => Some(Fault::Refused),
             Command::Read { len, .. } if strikes(rng, self.read_flip) => flip(rng, *len),

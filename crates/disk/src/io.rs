@@ -29,9 +29,9 @@ pub enum Command {
     },
     /// Makes durable every write that completed before this was submitted.
     Flush,
-    /// Does nothing, takes no disk time, and completes soon. A store that has no thread of its
-    /// own uses it to come back to long work after letting others in.
-    Yield,
+    /// Does nothing, takes no disk time, and completes after about so long. A store that has no
+    /// thread of its own uses it to come back to long work after letting others in.
+    Yield(Duration),
 }
 
 impl Command {
@@ -40,7 +40,7 @@ impl Command {
         let (offset, len) = match self {
             Self::Read { offset, len } => (*offset, *len),
             Self::Write { offset, data } => (*offset, data.len()),
-            Self::Flush | Self::Yield => return None,
+            Self::Flush | Self::Yield(_) => return None,
         };
         Some(offset..offset.saturating_add(len as u64))
     }

@@ -141,7 +141,7 @@ impl SimDisk {
             Command::Read { offset, len } => result = self.read(offset, len, fault),
             Command::Write { offset, data } => self.write(offset, &data, fault),
             Command::Flush => self.flush(request.submitted_at, fault),
-            Command::Yield => {}
+            Command::Yield(_) => {}
         }
         let result = fault.and_then(Fault::error).map_or(result, Err);
         self.counters.errors += u64::from(result.is_err());

@@ -98,7 +98,9 @@ fn more_requests_than_fit_in_flight_each_complete_once_with_the_right_bytes() {
         let expected: Vec<_> = (0..count).map(filled).collect();
         assert_eq!(scratch.run_all((0..count).map(|at| write(at, at))).len(), count);
         assert_eq!(scratch.run_all((0..count).map(read)), expected, "{options:?}");
-        scratch.run_all([Command::Yield, Command::Flush]);
+        let (began, rest) = (Instant::now(), Duration::from_millis(5));
+        scratch.run_all([Command::Yield(Duration::ZERO), Command::Yield(rest), Command::Flush]);
+        assert!(began.elapsed() >= rest, "{options:?}");
         assert!(scratch.file_start(count) == expected.concat(), "{options:?}");
     }
 }

@@ -320,9 +320,9 @@ impl<A, R> Scheduler<A, R> {
         self.add(Action::Answer(answer), &[after]);
     }
 
-    /// Asks for a [`Notice::Resumed`] after others have had a turn.
-    pub fn yield_now(&mut self) {
-        self.issue(Command::Yield, Priority::Background, InFlight::Yield);
+    /// Asks for a [`Notice::Resumed`] after others have had a turn, and a `rest`.
+    pub fn yield_for(&mut self, rest: Duration) {
+        self.issue(Command::Yield(rest), Priority::Background, InFlight::Yield);
     }
 
     /// Sees to it that `dependency` becomes durable, flushing as needed.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::{Command, Completion, Device, Io, SECTOR_BYTES, Sink};
@@ -30,7 +31,7 @@ impl Device for Overlay {
                 let sectors = data.chunks(SECTOR_BYTES).map(|sector| data.slice_ref(sector));
                 self.sectors.lock().extend((*offset..).step_by(SECTOR_BYTES).zip(sectors));
             }
-            return self.device.submit(Io { command: Command::Yield, ..io }, sink);
+            return self.device.submit(Io { command: Command::Yield(Duration::ZERO), ..io }, sink);
         };
         let (sectors, sink) = (self.sectors.clone(), sink.clone());
         let patching: Sink = Arc::new(move |Completion { id, result }| {

@@ -62,7 +62,7 @@ impl FaultyFile {
         let size_bytes = self.file.size_bytes();
         let fault = control.faults.draw(&mut rand::rng(), command, size_bytes, SECTOR_BYTES);
         let result = match command {
-            Command::Yield => return Ok(Bytes::new()),
+            Command::Yield(_) => return self.file.execute(command),
             _ if fault == Some(Fault::Refused) => Ok(Bytes::new()),
             Command::Read { offset, len } => self.read(*offset, *len, fault),
             Command::Write { offset, data } => {

@@ -118,7 +118,7 @@ impl DiskFile {
             Command::Read { offset, len } => return Ok(self.read(*offset, *len)?.freeze()),
             Command::Write { offset, data } => self.write(*offset, data)?,
             Command::Flush => self.flush()?,
-            Command::Yield => {}
+            Command::Yield(rest) => std::thread::sleep(*rest),
         }
         Ok(Bytes::new())
     }

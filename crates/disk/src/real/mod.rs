@@ -135,7 +135,7 @@ impl Driver for Split {
     fn submit(&self, io: Io, sink: &Sink) {
         match io.command {
             Command::Write { .. } | Command::Flush => self.threads.submit(io, sink),
-            Command::Read { .. } | Command::Yield => self.ring.submit(io, sink),
+            Command::Read { .. } | Command::Yield(_) => self.ring.submit(io, sink),
         }
     }
 }

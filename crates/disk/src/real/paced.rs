@@ -47,7 +47,7 @@ impl Paced {
 
 impl Driver for Paced {
     fn submit(&self, io: Io, sink: &Sink) {
-        if matches!(io.command, Command::Yield) {
+        if matches!(io.command, Command::Yield(_)) {
             return self.0.driver.submit(io, sink);
         }
         self.0.state.lock().hdd.push(io, (Instant::now(), sink.clone()));

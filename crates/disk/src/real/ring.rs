@@ -8,9 +8,10 @@
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
-use io_uring::types::Fd;
+use io_uring::types::{Fd, Timespec};
 use io_uring::{IoUring, Probe, opcode, squeue};
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
@@ -108,6 +109,7 @@ enum Step {
         offset: u64,
         buffer: Buffer,
     },
+    Rest(Box<Timespec>),
     /// Needs no I/O, but takes its turn.
     Answer(Result<Bytes, IoError>),
 }
@@ -175,7 +177,8 @@ impl Reactor {
                 Step::Read { fd, offset, buffer: Buffer::with_capacity(len) }
             }
             (_, Command::Write { .. } | Command::Flush) => unreachable!("these go to threads"),
-            (_, Command::Yield) => Step::Answer(Ok(Bytes::new())),
+            (_, Command::Yield(Duration::ZERO)) => Step::Answer(Ok(Bytes::new())),
+            (_, Command::Yield(rest)) => Step::Rest(Box::new(rest.into())),
         };
         let slot = self.free_slots.pop().expect("no more are admitted than there are slots");
         self.submitters[slot] = Some(Submitter { id: io.id, priority: io.priority, sink });
@@ -240,6 +243,7 @@ impl Step {
                 let read = opcode::Read::new(*fd, spare.as_mut_ptr().cast(), len);
                 read.offset(*offset).ioprio(ioprio).build()
             }
+            Self::Rest(duration) => opcode::Timeout::new(&raw const **duration).build(),
             Self::Answer(_) => opcode::Nop::new().build(),
         }
     }
@@ -250,6 +254,10 @@ impl Step {
     ///
     /// `result` must be what the kernel reported for this step's entry.
     unsafe fn advance(self, result: i32) -> Self {
+        // The kernel reports the end of a rest as an error.
+        if matches!(self, Self::Rest(_)) {
+            return Self::Answer(Ok(Bytes::new()));
+        }
         let Ok(done) = usize::try_from(result) else {
             let error = io::Error::from_raw_os_error(-result);
             let retry = matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock);

@@ -119,7 +119,7 @@ impl Device for SimulatedDisk {
         let mut state = self.0.lock();
         state.disk.submit(io.clone());
         match io.command {
-            Command::Yield => state.yields.push_back((io.id, sink.clone())),
+            Command::Yield(_) => state.yields.push_back((io.id, sink.clone())),
             _ if state.profile == Profile::Hdd => state.hdd.push(io, sink.clone()),
             _ => state.flash.push_back((io, sink.clone())),
         }

@@ -153,7 +153,7 @@ impl Elevator {
             self.dispatch();
         }
         let io = self.leaving.pop_front()?;
-        if !matches!(io.command, Command::Yield) {
+        if !matches!(io.command, Command::Yield(_)) {
             let span = io.command.span();
             let follows = span.as_ref().is_some_and(|span| span.start == self.head);
             self.head = span.as_ref().map_or(self.head, |span| span.end);
@@ -250,7 +250,8 @@ impl Elevator {
     }
 
     fn is_free(&self) -> bool {
-        self.gauge.is_idle() && self.leaving.iter().all(|io| matches!(io.command, Command::Yield))
+        self.gauge.is_idle()
+            && self.leaving.iter().all(|io| matches!(io.command, Command::Yield(_)))
     }
 
     fn queue(&self, class: Class) -> &Queue {

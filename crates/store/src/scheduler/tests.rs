@@ -20,7 +20,7 @@ impl Bench {
             Command::Read { .. } => ('r', io.id),
             Command::Write { .. } => ('w', io.id),
             Command::Flush => ('f', io.id),
-            Command::Yield => ('y', io.id),
+            Command::Yield(_) => ('y', io.id),
         };
         std::iter::from_fn(|| self.scheduler.poll_io()).map(letter).unzip()
     }

@@ -215,7 +215,9 @@ impl Store {
         let Some(Checkpoint { builder, replies, .. }) = done else { return false };
         let grew = !builder.run.leaves.is_empty();
         self.index.install(builder.run, &[]);
-        self.index.frozen = None;
+        // Freeing it takes milliseconds, so that is left until the store is unlocked.
+        let written = self.index.frozen.take();
+        self.outputs.push_back(Output::Answer(Box::new(|| drop(written))));
         self.checkpoints.completed += 1;
         self.stats.checkpoints += 1;
         self.review_index(grew);

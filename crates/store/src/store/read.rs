@@ -64,6 +64,7 @@ impl Store {
     /// A new reader, and what it has to read.
     pub fn open(&mut self, key: Key, sight: Sight) -> (HoldId, Outcome<Option<Stat>>) {
         let reader = self.holds.new_reader();
+        self.walks.make_way();
         let outcome = self.request(Kind::Read, move |store, pocket| {
             let found = store.index.get(&key, pocket)?;
             if let Some((keeper, stat)) = store.look_past(&key, &found, sight) {

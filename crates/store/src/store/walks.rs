@@ -1,10 +1,13 @@
 //! Background work that goes through the index, a slice at a time.
 //!
 //! Between slices the store yields, so a pass over millions of entries delays no request by more
-//! than one slice.
+//! than one slice. That is enough for writers, who leave their requests and go. A reader waits for
+//! the store several times, and holds up its thread meanwhile, so with readers about the slices are
+//! short, and the store rests between them.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use super::audit::Audit;
 use super::operation::Reply;
@@ -14,6 +17,12 @@ use crate::entry::Entry;
 use crate::index::{Layers, Load, Pocket, Stop};
 use crate::scheduler::Dependency;
 use crate::{Geometry, Observer};
+
+/// For so many slices after a reader came, each is one part in so many of the usual, and is
+/// followed by a rest about twice as long as itself.
+const GENTLE_SLICES: u32 = 8;
+const GENTLE_SHARE: usize = 8;
+const REST: Duration = Duration::from_micros(80);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WalkId(u64);
@@ -46,6 +55,7 @@ pub struct Walks {
     walks: BTreeMap<WalkId, Walk>,
     next_id: u64,
     yielding: bool,
+    gentle_slices: u32,
     /// The observer, once it has seen the whole index.
     observer: Option<Box<dyn Observer>>,
 }
@@ -60,6 +70,11 @@ impl Walks {
 
     pub fn any(&self) -> bool {
         !self.walks.is_empty()
+    }
+
+    /// A reader has come, and others are likely to follow.
+    pub fn make_way(&mut self) {
+        self.gentle_slices = GENTLE_SLICES;
     }
 
     pub fn cancel(&mut self, id: WalkId) {
@@ -116,7 +131,8 @@ impl Store {
     pub fn observe(&mut self, observer: Box<dyn Observer>) -> Outcome<()> {
         self.when_running(|store, reply| {
             store.walks.observer = None;
-            store.walks.walks.retain(|_, walk| !matches!(walk.job, Job::Observe(..)));
+            // This walk fills the cache too, and two would each load every leaf.
+            store.walks.walks.retain(|_, walk| !matches!(walk.job, Job::Observe(..) | Job::Warm));
             store.walks.start(Job::Observe(observer, reply));
         })
     }
@@ -128,9 +144,11 @@ impl Store {
     }
 
     pub(super) fn schedule_walks(&mut self) {
-        if !self.walks.yielding && self.walks.walks.values().any(|walk| !walk.loading) {
-            self.walks.yielding = true;
-            self.medium.scheduler.yield_now();
+        let Walks { walks, yielding, gentle_slices, .. } = &mut self.walks;
+        let ready = walks.values().filter(|walk| !walk.loading).count() as u32;
+        if ready > 0 && !std::mem::replace(yielding, true) {
+            let rest = if *gentle_slices > 0 { REST * ready } else { Duration::ZERO };
+            self.medium.scheduler.yield_for(rest);
         }
     }
 
@@ -151,13 +169,15 @@ impl Store {
                 }
             }
         }
+        self.walks.gentle_slices = self.walks.gentle_slices.saturating_sub(1);
     }
 
     fn walk_slice(&mut self, id: WalkId, Walk { job, from, pocket, .. }: &mut Walk) -> Stop {
+        let share = if self.walks.gentle_slices > 0 { GENTLE_SHARE } else { 1 };
         let Self { index, config, medium, .. } = self;
         let geometry = &medium.geometry;
         let mut slice = |layers: Layers, visit: &mut dyn FnMut(&[u8], &[u8])| {
-            let mut left = config.slice_entries;
+            let mut left = config.slice_entries.div_ceil(share);
             index.walk(layers, from, pocket, |key, value, _| {
                 visit(key, value);
                 left -= 1;

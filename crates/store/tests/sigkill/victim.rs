@@ -154,7 +154,7 @@ impl Trap {
     fn submit(self: &Arc<Self>, io: Io, sink: &Sink) {
         let mut state = self.state.lock();
         let writes = match (&io.command, &mut state.stalled) {
-            (Command::Read { .. } | Command::Yield, _) => return self.disk.submit(io, sink),
+            (Command::Read { .. } | Command::Yield(_), _) => return self.disk.submit(io, sink),
             (Command::Write { .. }, _) => 1,
             (Command::Flush, Some(stalled)) => return stalled.push((io, sink.clone())),
             (Command::Flush, None) => {

@@ -87,6 +87,8 @@ impl Host {
                 continue;
             }
             drop(map);
+            // While it works out its digests the disk is slow, and had better stay on record as behind.
+            self.table(disk).await.ok();
             let map = rounds.await_calm().await;
             if rounds.run(&map).await.is_some() {
                 backoff = self.upkeep.backoff();

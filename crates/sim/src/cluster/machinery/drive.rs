@@ -134,7 +134,7 @@ impl Device for Cable {
         state.disk.submit(io.clone());
         let cable = self.clone();
         let price = match (&io.command, state.timing) {
-            (Command::Yield, _) => Duration::from_micros(1),
+            (Command::Yield(rest), _) => Duration::from_micros(1) + *rest,
             (_, Timing::Random(longest)) => dice::up_to(longest),
             (_, Timing::Hdd) => {
                 let mut queue = self.queue.lock();
