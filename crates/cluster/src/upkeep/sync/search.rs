@@ -83,12 +83,19 @@ impl Pull<'_> {
                 self.narrow(left, &surplus, COMPARISONS).await?;
             }
         }
+        let (me, source, Haul { listed, lacking, .. }) = (self.disk.id(), self.source, haul);
+        let differing = count(left);
+        tracing::debug!(depth, listed, lacking, differing, "{me} has the latest of {source}");
         Some(())
     }
 
     /// One pass over the source's index, which ends early if the digests come to agree.
     async fn take_all(&self, mut left: Selection) -> Option<Shortfalls> {
         let (mut haul, mut next) = (Haul::default(), Some(Listing::All(Key::new())));
+        if !left.is_empty() {
+            let (me, differing) = (self.disk.id(), count(&left));
+            tracing::debug!(differing, "{me} goes through the whole index of {}", self.source);
+        }
         while let Some(listing) = next.filter(|_| !left.is_empty()) {
             let lacking = haul.lacking;
             next = self.take_stretch(&left, listing, &mut haul).await?;
