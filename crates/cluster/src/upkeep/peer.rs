@@ -25,6 +25,8 @@ pub(crate) enum Question {
     List { disk: DiskId, partition_count: u32, slices: Selection, listing: Listing },
     /// What the disk has under each of these keys. Gives [`Answer::Stats`].
     LookUp { disk: DiskId, keys: Vec<Key> },
+    /// Copy soon whatever the disk `from` has that is newer. Gives [`Answer::Done`].
+    Gather { disk: DiskId, from: DiskId },
     /// Gives [`Answer::Report`].
     Report,
     /// Scrub every disk now. Gives [`Answer::Done`].
@@ -90,7 +92,11 @@ impl Host {
                 self.list(&disk, partition_count, &slices, listing).await.map(Answer::Entries)
             }
             Question::LookUp { disk, keys } => {
-                self.look_up(&*serving(disk)?, keys).await.map(Answer::Stats)
+                serving(disk)?.look_up(&keys).await.map(Answer::Stats)
+            }
+            Question::Gather { disk, from } => {
+                serving(disk)?.strays.expect_at(from);
+                Ok(Answer::Done)
             }
             Question::Report => Ok(Answer::Report(self.report())),
             Question::Scrub => {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cairn_map::NodeId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::trace;
-use cairn_sim::cluster::{Crash, until};
+use cairn_sim::cluster::{Crash, ms, until};
 
 use crate::stage::{A, B, C, PARTITION, Played, Stage, WRITER, holds};
 
@@ -104,6 +104,25 @@ fn a_source_that_lacks_writes_costs_no_pass_over_its_index() {
         assert!(stage.disk(B).behind.contains(PARTITION));
         assert_eq!([pages, copies], [0, 0]);
         assert!(lookups <= LOOKUPS_PER_DIFFERENCE * 5, "{lookups} lookups");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_reached_only_the_disk_that_crashed_is_passed_on_while_it_is_new() {
+    holds(async |stage| {
+        fill(&stage).await?;
+        let entries = |node| stage.machine(node).replicas()[0].store.stats().entries;
+        let before = entries(A);
+        let _never_sent = stage.hold(WRITER, [A, B], "Commit");
+        stage.client(WRITER).hanging_up_after(ms(200)).put("stray", 20).await.ok();
+        stage.machine(WRITER).crash(Crash::Power);
+        assert_eq!([A, B, C].map(entries), [before, before, before + 1]);
+        stage.machine(C).crash(Crash::Power);
+        let passes = trace::counted("index-pass");
+        sync_c(&stage).await?;
+        until("all have it", || [A, B].map(entries) == [before + 1; 2]).await?;
+        assert_eq!(trace::counted("index-pass"), passes);
         Ok(())
     });
 }

@@ -28,7 +28,7 @@ impl Host {
                 }
                 self.sleep(step).await;
             }
-            self.gather_strays(disk).await;
+            self.gather_strays(disk, |_| true).await;
         }
     }
 }

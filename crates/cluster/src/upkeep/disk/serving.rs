@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc};
 use super::admit::Admitted;
 use super::stamp::Stamp;
 use crate::budget::Budget;
-use crate::upkeep::sync::{Digests, Lane, Leisure};
+use crate::upkeep::sync::{Digests, Lane, Leisure, Strays};
 use crate::upkeep::{DiskReport, Host};
 use crate::{Node, Replica};
 
@@ -21,6 +21,7 @@ pub(in crate::upkeep) struct ServingDisk {
     pub opened_at: Epoch,
     pub digests: Digests,
     pub leisure: Leisure,
+    pub strays: Strays,
     pub scrub_now: Notify,
     /// For each lane of rounds, whether its last one ran out of room.
     pub lacks_room: Mutex<[bool; 2]>,
@@ -86,6 +87,7 @@ impl Host {
             opened_at,
             digests: Digests::default(),
             leisure: Leisure::default(),
+            strays: Strays::default(),
             scrub_now: Notify::new(),
             lacks_room: Mutex::default(),
             arriving: Budget::new(u64::MAX),
@@ -137,6 +139,7 @@ impl Host {
         let chores = [
             self.keep_syncing(disk, Lane::CatchUp).boxed(),
             self.keep_syncing(disk, Lane::Bulk).boxed(),
+            self.keep_gathering(disk).boxed(),
             self.keep_sealing(disk).boxed(),
             self.keep_forgetting(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),

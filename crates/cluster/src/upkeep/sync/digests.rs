@@ -96,7 +96,7 @@ fn slice_of(key_hash: u64) -> usize {
 /// one that has changed since can only keep them from agreeing.
 #[derive(Default)]
 pub(super) struct Surplus {
-    partitions: FxHashMap<PartitionId, Box<[Digest; SLICES]>>,
+    partitions: BTreeMap<PartitionId, Box<[Digest; SLICES]>>,
     /// The hashes of the keys, as a listing may name one twice.
     noted: FxHashSet<u64>,
 }
@@ -104,6 +104,10 @@ pub(super) struct Surplus {
 impl Surplus {
     pub fn is_empty(&self) -> bool {
         self.noted.is_empty()
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions.keys().copied()
     }
 
     /// Counts `key`, if `ours` is the newer.

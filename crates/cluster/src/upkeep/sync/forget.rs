@@ -7,7 +7,6 @@ use cairn_map::{Change, Epoch, Map, PartitionId};
 use cairn_store::{Key, Stat};
 use futures::future::try_join_all;
 
-use super::listing::PAGE_ENTRIES;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -51,8 +50,7 @@ impl Host {
                 self.node.secure(map.shape()).await.ok()?;
             }
             self.node.archive_through(map.epoch()).await.ok()?;
-            let page = async { disk.replica.store.browse(None, start, PAGE_ENTRIES).await };
-            let page = self.at_leisure(disk, page).await.ok()?;
+            let page = self.browse(disk, None, start).await.ok()?;
             // An earlier word that they were forgotten may have reached the map only now, and the
             // disk have joined again. Whatever it took in since shows under a map that says so.
             let latest = self.node.map();

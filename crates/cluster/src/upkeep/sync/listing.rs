@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cairn_store::{Key, Stat};
+use cairn_store::{Key, Page, Stat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -19,11 +19,9 @@ pub(super) const PAGE_ENTRIES: usize = 512;
 const STRETCH_PAGES: usize = 1024;
 const STRETCH_KEY_BYTES: usize = 256 * 1024;
 
-/// All of a disk's pages together take no more than one part in so many of the time, or its
-/// clients would queue for the store however many processors were idle.
-const TIME_SHARE: u32 = 2;
-/// A page that takes longer was waiting for the disk, which costs nobody anything.
-const LONGEST_PAGE: Duration = Duration::from_millis(2);
+/// A disk gives one page of its index in so long, to all who ask. That is twice what a page takes,
+/// or its clients would queue for the store however many processors were idle.
+const PAGE_EVERY: Duration = Duration::from_micros(300);
 /// A shorter rest is carried over to the next page, rather than cost a timer.
 const SHORTEST_REST: Duration = Duration::from_millis(4);
 
@@ -63,7 +61,7 @@ impl Host {
         for _ in 0..STRETCH_PAGES {
             let Some(listing) = next else { break };
             let page;
-            (page, next) = self.at_leisure(disk, page_of(disk, &table, &wanted, listing)).await?;
+            (page, next) = self.page_of(disk, &table, &wanted, listing).await?;
             key_bytes += page.iter().map(|(key, _)| key.len()).sum::<usize>();
             entries.extend(page);
             if key_bytes >= STRETCH_KEY_BYTES || self.node.now() >= end {
@@ -73,27 +71,17 @@ impl Host {
         Ok((entries, next))
     }
 
-    /// What the disk has under each of a page of `keys`.
-    pub(in crate::upkeep) async fn look_up(
+    /// A page of the disk's index, or of its `newest` part, when its turn has come.
+    pub(super) async fn browse(
         &self,
         disk: &ServingDisk,
-        keys: Vec<Key>,
-    ) -> Result<Vec<Option<Stat>>, Refusal> {
-        self.at_leisure(disk, stats_of(disk, &keys)).await
-    }
-
-    /// Does one page's worth of work on the disk's index, and then rests in proportion.
-    pub(super) async fn at_leisure<T>(
-        &self,
-        disk: &ServingDisk,
-        page: impl Future<Output = T>,
-    ) -> T {
-        let began = self.node.now();
-        let outcome = page.await;
+        newest: Option<u64>,
+        from: Key,
+    ) -> Result<Page, cairn_store::Error> {
         let now = self.node.now();
         let rest = {
             let mut spent_until = disk.leisure.0.lock();
-            *spent_until = began.max(*spent_until) + (now - began).min(LONGEST_PAGE) * TIME_SHARE;
+            *spent_until = now.max(*spent_until) + PAGE_EVERY;
             *spent_until - now
         };
         if rest >= SHORTEST_REST {
@@ -101,57 +89,66 @@ impl Host {
         } else {
             yield_now().await;
         }
-        outcome
+        disk.replica.store.browse(newest, from, PAGE_ENTRIES).await
+    }
+
+    async fn page_of(
+        &self,
+        disk: &ServingDisk,
+        table: &Table,
+        wanted: &impl Fn(&[u8]) -> bool,
+        listing: Listing,
+    ) -> Result<Stretch, Refusal> {
+        let (newest, from) = match listing {
+            Listing::Latest(count) => {
+                let numbers = table.recent(|recent| recent.last(count));
+                let too_few = numbers.end - numbers.start < count;
+                return Ok((
+                    Vec::new(),
+                    Some(Listing::Remembered(numbers, too_few.then_some(count))),
+                ));
+            }
+            Listing::Remembered(numbers, then) if numbers.is_empty() => {
+                return Ok((Vec::new(), then.map(|count| Listing::Newest(count, Key::new()))));
+            }
+            Listing::Remembered(mut numbers, then) => {
+                let page = table.recent(|recent| recent.page_of(numbers.start));
+                let keys = page.take(&mut numbers, wanted);
+                let stats = disk.look_up(&keys).await?;
+                let entries =
+                    keys.into_iter().zip(stats).filter_map(|(key, stat)| Some((key, stat?)));
+                return Ok((entries.collect(), Some(Listing::Remembered(numbers, then))));
+            }
+            Listing::Newest(count, from) => (Some(count), from),
+            Listing::All(from) => (None, from),
+        };
+        let path = if newest.is_some() { "short-index-pass" } else { "index-pass" };
+        tracing::trace!(path, "listing {} from {from:?}", disk.id());
+        let mut page = self.browse(disk, newest, from).await?;
+        page.entries.retain(|(key, _)| wanted(key));
+        let rest = |from| match newest {
+            Some(count) => Listing::Newest(count, from),
+            None => Listing::All(from),
+        };
+        Ok((page.entries, page.next.map(rest)))
     }
 }
 
-async fn page_of(
-    disk: &ServingDisk,
-    table: &Table,
-    wanted: &impl Fn(&[u8]) -> bool,
-    listing: Listing,
-) -> Result<Stretch, Refusal> {
-    let (newest, from) = match listing {
-        Listing::Latest(count) => {
-            let numbers = table.recent(|recent| recent.last(count));
-            let too_few = numbers.end - numbers.start < count;
-            return Ok((Vec::new(), Some(Listing::Remembered(numbers, too_few.then_some(count)))));
+impl ServingDisk {
+    /// What it has under each of a page of `keys`.
+    pub async fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Stat>>, Refusal> {
+        let mut stats = Vec::with_capacity(keys.len());
+        for key in keys {
+            tracing::trace!(path = "round-lookup");
+            stats.push(self.replica.store.stat(key.clone()).await?);
         }
-        Listing::Remembered(numbers, then) if numbers.is_empty() => {
-            return Ok((Vec::new(), then.map(|count| Listing::Newest(count, Key::new()))));
-        }
-        Listing::Remembered(mut numbers, then) => {
-            let page = table.recent(|recent| recent.page_of(numbers.start));
-            let keys = page.take(&mut numbers, wanted);
-            let stats = stats_of(disk, &keys).await?;
-            let entries = keys.into_iter().zip(stats).filter_map(|(key, stat)| Some((key, stat?)));
-            return Ok((entries.collect(), Some(Listing::Remembered(numbers, then))));
-        }
-        Listing::Newest(count, from) => (Some(count), from),
-        Listing::All(from) => (None, from),
-    };
-    let path = if newest.is_some() { "short-index-pass" } else { "index-pass" };
-    tracing::trace!(path, "listing {} from {from:?}", disk.id());
-    let mut page = disk.replica.store.browse(newest, from, PAGE_ENTRIES).await?;
-    page.entries.retain(|(key, _)| wanted(key));
-    let rest = |from| match newest {
-        Some(count) => Listing::Newest(count, from),
-        None => Listing::All(from),
-    };
-    Ok((page.entries, page.next.map(rest)))
-}
-
-async fn stats_of(disk: &ServingDisk, keys: &[Key]) -> Result<Vec<Option<Stat>>, Refusal> {
-    let mut stats = Vec::with_capacity(keys.len());
-    for key in keys {
-        tracing::trace!(path = "round-lookup");
-        stats.push(disk.replica.store.stat(key.clone()).await?);
+        yield_now().await;
+        Ok(stats)
     }
-    Ok(stats)
 }
 
 /// Lets other tasks run. A page of an index that is all in memory never has to wait.
-async fn yield_now() {
+pub(super) async fn yield_now() {
     let mut yielded = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut yielded, true) {

@@ -27,3 +27,4 @@ pub(crate) use digests::{Digest, Root, Selection};
 pub(super) use listing::Leisure;
 pub(crate) use listing::{Listing, Stretch};
 pub(super) use round::Lane;
+pub(super) use strays::Strays;

@@ -1,7 +1,7 @@
 //! Copying to one disk whatever one peer has that is newer.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_disk::Priority;
 use cairn_map::{DiskId, Map, PartitionId};
@@ -35,6 +35,8 @@ const RESERVE_SHARE: u64 = 25;
 pub(super) struct Crew {
     /// Two sources have each key. It comes from the one whose pull gets to it first.
     turns: Turns,
+    /// The sources that lack writes of this disk's, and do not know it.
+    pub ahead_of: Mutex<BTreeSet<DiskId>>,
     short_each: usize,
     long_each: usize,
 }
@@ -44,6 +46,7 @@ impl Crew {
         let each = |all: usize| all.div_ceil(pulls.max(LEAST_SHARES));
         Self {
             turns: Turns::default(),
+            ahead_of: Mutex::default(),
             short_each: each(SHORT_AT_ONCE),
             long_each: each(LONG_AT_ONCE),
         }

@@ -200,6 +200,8 @@ impl Rounds<'_> {
         while let Some((source, shortfalls)) = pulls.next().await {
             failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
         }
+        let ahead_of = std::mem::take(&mut *crew.ahead_of.lock());
+        self.host.offer_strays(self.disk, map, ahead_of).await;
         failures
     }
 

@@ -12,7 +12,7 @@ use cairn_store::{Key, Stat};
 use parking_lot::Mutex;
 
 use super::digests::{Digest, Root, Selection, Slices, Surplus};
-use super::listing::{Listing, PAGE_ENTRIES};
+use super::listing::{Listing, PAGE_ENTRIES, yield_now};
 use super::pull::{Pull, Shortfalls};
 use crate::upkeep::{Answer, Question};
 
@@ -80,6 +80,10 @@ impl Pull<'_> {
         if !left.is_empty() && !dense {
             let surplus = self.surplus(left, depth).await?;
             if !surplus.is_empty() {
+                // A source that is marked will come for it in a round of its own.
+                if surplus.partitions().any(|id| self.map.seated(self.source).is_unmarked(id)) {
+                    self.crew.ahead_of.lock().insert(self.source);
+                }
                 self.narrow(left, &surplus, COMPARISONS).await?;
             }
         }
@@ -120,17 +124,14 @@ impl Pull<'_> {
         let Answer::Entries((entries, next)) = self.ask(list).await? else { return None };
         haul.listed += entries.len();
         for page in entries.chunks(PAGE_ENTRIES) {
-            let sift = async {
-                for (key, theirs) in page {
-                    tracing::trace!(path = "round-lookup");
-                    if self.lacks(key, theirs).await? {
-                        haul.lacking += 1;
-                        haul.newer.push((key.clone(), *theirs));
-                    }
+            for (key, theirs) in page {
+                tracing::trace!(path = "round-lookup");
+                if self.lacks(key, theirs).await? {
+                    haul.lacking += 1;
+                    haul.newer.push((key.clone(), *theirs));
                 }
-                Some(())
-            };
-            self.host.at_leisure(self.disk, sift).await?;
+            }
+            yield_now().await;
         }
         if next.is_none() || haul.newer.len() >= SORTED_KEYS {
             self.copy_all(std::mem::take(&mut haul.newer), &haul.shortfalls).await;

@@ -1,24 +1,72 @@
 //! Giving three copies to writes that were never acknowledged.
 //!
 //! Such a write may have reached only one or two members, and no mark in the map says so. Yet a
-//! get may have shown it, and clients then rely on it as on any other.
+//! get may have shown it, and clients then rely on it as on any other. And left until it is
+//! old, it would cost every later round between those members a pass over a whole index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_map::{DiskId, Map};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::pull::{Crew, Pull};
-use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
+use crate::upkeep::{Host, Question};
+
+/// The peers that have said they have such writes.
+#[derive(Default)]
+pub(in crate::upkeep) struct Strays {
+    holders: Mutex<BTreeSet<DiskId>>,
+    told: Notify,
+}
+
+impl Strays {
+    pub fn expect_at(&self, holder: DiskId) {
+        self.holders.lock().insert(holder);
+        self.told.notify_one();
+    }
+}
 
 impl Host {
-    /// Copies whatever the disk's peers have that is newer. This proves nothing to the map, so it
+    /// Tells `peers` that `disk` has some. One that does not hear finds them after its next scrub.
+    pub(super) async fn offer_strays(
+        &self,
+        disk: &ServingDisk,
+        map: &Map,
+        peers: BTreeSet<DiskId>,
+    ) {
+        let tell = |peer| {
+            self.ask_briefly(
+                map.seated(peer).node,
+                Question::Gather { disk: peer, from: disk.id() },
+            )
+        };
+        join_all(peers.into_iter().map(tell)).await;
+    }
+
+    pub(in crate::upkeep) async fn keep_gathering(&self, disk: &ServingDisk) {
+        loop {
+            disk.strays.told.notified().await;
+            let holders = std::mem::take(&mut *disk.strays.holders.lock());
+            self.gather_strays(disk, |peer| holders.contains(&peer)).await;
+        }
+    }
+
+    /// Copies whatever the `wanted` peers have that is newer. This proves nothing to the map, so it
     /// needs no epoch of its own, and what it misses is left for the next time.
-    pub(in crate::upkeep) async fn gather_strays(&self, disk: &ServingDisk) -> Option<()> {
+    pub(in crate::upkeep) async fn gather_strays(
+        &self,
+        disk: &ServingDisk,
+        wanted: impl Fn(DiskId) -> bool,
+    ) -> Option<()> {
         let map = &self.node.map();
         let table = self.table_of(disk, map.partition_count()).await.ok()?;
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
         for (id, partition) in map.partitions_of(map.disk(disk.id())?) {
             let peers = partition.seats.into_iter().filter(|&seat| seat != disk.id());
-            for peer in peers.filter(|&peer| !map.seated(peer).is_gone()) {
+            for peer in peers.filter(|&peer| wanted(peer) && !map.seated(peer).is_gone()) {
                 if !partition.is_joined_by(disk.id()) {
                     by_source.entry(peer).or_default().push(id);
                 }
