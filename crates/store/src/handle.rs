@@ -128,11 +128,17 @@ impl Handle {
         self.request(|store| store.scan(start, end, limit))
     }
 
-    /// The same to the end of the index, for work that no client waits for. With `newest` it may
-    /// leave out any key that was not among the last written: it looks only at what is not on disk
-    /// yet, and at the newest runs, up to about so many entries.
-    pub fn browse(&self, newest: Option<u64>, start: Key, limit: usize) -> Pending<Page> {
-        self.request(|store| store.browse(newest, start, limit))
+    /// The same to the end of the index, for work that no client waits for: the `wanted` among the
+    /// next `limit` entries. With `newest` it may leave out any key that was not among the last
+    /// written: it looks only at the memtables, and at the newest runs up to about so many entries.
+    pub fn browse(
+        &self,
+        newest: Option<u64>,
+        start: Key,
+        limit: usize,
+        wanted: impl Fn(&[u8]) -> bool + Send + 'static,
+    ) -> Pending<Page> {
+        self.request(|store| store.browse(newest, start, limit, wanted))
     }
 
     /// Writes an object that is small enough to be in memory.

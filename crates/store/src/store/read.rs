@@ -82,15 +82,21 @@ impl Store {
     }
 
     pub fn scan(&mut self, start: Key, end: Option<Key>, limit: usize) -> Outcome<Page> {
-        self.scan_layers(Kind::Read, Layers::All, start, end, limit)
+        self.scan_layers(Kind::Read, Layers::All, start, end, limit, |_| true)
     }
 
-    pub fn browse(&mut self, newest: Option<u64>, start: Key, limit: usize) -> Outcome<Page> {
+    pub fn browse(
+        &mut self,
+        newest: Option<u64>,
+        start: Key,
+        limit: usize,
+        wanted: impl Fn(&[u8]) -> bool + Send + 'static,
+    ) -> Outcome<Page> {
         let Tally { entries, bytes } = self.index.tally;
         let entry_bytes = bytes / entries.max(1);
         let layers =
             newest.map_or(Layers::All, |it| Layers::Newest(it.saturating_mul(entry_bytes)));
-        self.scan_layers(Kind::Browse, layers, start, None, limit)
+        self.scan_layers(Kind::Browse, layers, start, None, limit, wanted)
     }
 
     fn scan_layers(
@@ -100,20 +106,24 @@ impl Store {
         start: Key,
         end: Option<Key>,
         limit: usize,
+        wanted: impl Fn(&[u8]) -> bool + Send + 'static,
     ) -> Outcome<Page> {
         self.request(kind, move |store, pocket| {
-            let (mut entries, mut from) = (Vec::new(), start.to_vec());
+            let (mut entries, mut from, mut passed) = (Vec::new(), start.to_vec(), 0);
             let (mut visited, mut newest, mut past_end) = (0, Dependency::NONE, false);
             let stop = store.index.walk(layers, &mut from, pocket, |key, value, dependency| {
                 past_end = end.as_ref().is_some_and(|end| key >= &end[..]);
                 if past_end {
                     return ControlFlow::Break(());
                 }
-                let stat = Entry::decode(value).map(|entry| entry.stat(&store.medium.geometry));
+                let is_wanted = wanted(key);
+                let entry = is_wanted.then(|| Entry::decode(value)).flatten();
+                let stat = entry.map(|entry| entry.stat(&store.medium.geometry));
+                passed += usize::from(!is_wanted);
                 entries.extend(stat.map(|stat| (Bytes::copy_from_slice(key), stat)));
                 // A batch is durable only with all before it, so the newest stands for the rest.
                 (visited, newest) = (visited + 1, newest.max(dependency));
-                let full = entries.len() >= limit || visited == PAGE_ENTRIES;
+                let full = entries.len() + passed >= limit || visited == PAGE_ENTRIES;
                 if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
             let next = match stop {

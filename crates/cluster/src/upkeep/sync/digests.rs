@@ -72,8 +72,7 @@ impl Slices {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
-    fn cover(&self, key: &[u8]) -> bool {
-        let slice = slice_of(xxh3_64(key));
+    fn cover(&self, slice: usize) -> bool {
         self.0[slice / 64] & 1 << (slice % 64) != 0
     }
 
@@ -87,6 +86,32 @@ impl Slices {
 
 fn slice_of(key_hash: u64) -> usize {
     key_hash as usize % SLICES
+}
+
+/// Tells which keys lie in a selection.
+pub(super) struct Sieve {
+    table: Arc<Table>,
+    selection: FxHashMap<PartitionId, Slices>,
+    /// A key's slice is much quicker to work out than its partition.
+    of_any_partition: Slices,
+}
+
+impl Sieve {
+    pub fn new(table: &Arc<Table>, selection: &Selection) -> Self {
+        let word = |nth| selection.iter().fold(0, |word, (_, slices)| word | slices.0[nth]);
+        let of_any_partition = Slices(std::array::from_fn(word));
+        Self {
+            table: table.clone(),
+            selection: selection.iter().copied().collect(),
+            of_any_partition,
+        }
+    }
+
+    pub fn passes(&self, key: &[u8]) -> bool {
+        let slice = slice_of(xxh3_64(key));
+        let selected = || self.selection.get(&self.table.partition_of(key)?);
+        self.of_any_partition.cover(slice) && selected().is_some_and(|it| it.cover(slice))
+    }
 }
 
 /// By how much a disk's digests exceed a peer's, through keys in which the disk is ahead.
@@ -256,15 +281,6 @@ impl Table {
     /// Writes wait while `look` runs.
     pub fn recent<T>(&self, look: impl FnOnce(&Recent) -> T) -> T {
         look(&self.tally.lock().recent)
-    }
-
-    /// A test for whether a key lies in one of `slices`.
-    pub fn filter(&self, slices: &Selection) -> impl Fn(&[u8]) -> bool {
-        let slices: FxHashMap<_, _> = slices.iter().copied().collect();
-        move |key| {
-            let slices = self.partition_of(key).and_then(|partition| slices.get(&partition));
-            slices.is_some_and(|slices| slices.cover(key))
-        }
     }
 
     pub fn entries(&self, partition: PartitionId) -> u64 {

@@ -50,7 +50,7 @@ impl Host {
                 self.node.secure(map.shape()).await.ok()?;
             }
             self.node.archive_through(map.epoch()).await.ok()?;
-            let page = self.browse(disk, None, start).await.ok()?;
+            let page = self.browse(disk, None, start, |_| true).await.ok()?;
             // An earlier word that they were forgotten may have reached the map only now, and the
             // disk have joined again. Whatever it took in since shows under a map that says so.
             let latest = self.node.map();

@@ -1,13 +1,14 @@
 //! Listing what a disk holds in some slices, a stretch at a time, and without its clients noticing.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_store::{Key, Page, Stat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::digests::{Selection, Table};
+use super::digests::{Selection, Sieve, Table};
 use crate::Instant;
 use crate::message::Refusal;
 use crate::upkeep::Host;
@@ -55,7 +56,7 @@ impl Host {
         listing: Listing,
     ) -> Result<Stretch, Refusal> {
         let table = self.table_of(disk, partition_count).await?;
-        let wanted = table.filter(slices);
+        let wanted = Arc::new(Sieve::new(&table, slices));
         let (mut entries, mut key_bytes, mut next) = (Vec::new(), 0, Some(listing));
         let end = self.node.now() + self.upkeep.peer_timeout;
         for _ in 0..STRETCH_PAGES {
@@ -77,6 +78,7 @@ impl Host {
         disk: &ServingDisk,
         newest: Option<u64>,
         from: Key,
+        wanted: impl Fn(&[u8]) -> bool + Send + 'static,
     ) -> Result<Page, cairn_store::Error> {
         let now = self.node.now();
         let rest = {
@@ -89,14 +91,14 @@ impl Host {
         } else {
             yield_now().await;
         }
-        disk.replica.store.browse(newest, from, PAGE_ENTRIES).await
+        disk.replica.store.browse(newest, from, PAGE_ENTRIES, wanted).await
     }
 
     async fn page_of(
         &self,
         disk: &ServingDisk,
         table: &Table,
-        wanted: &impl Fn(&[u8]) -> bool,
+        wanted: &Arc<Sieve>,
         listing: Listing,
     ) -> Result<Stretch, Refusal> {
         let (newest, from) = match listing {
@@ -113,7 +115,7 @@ impl Host {
             }
             Listing::Remembered(mut numbers, then) => {
                 let page = table.recent(|recent| recent.page_of(numbers.start));
-                let keys = page.take(&mut numbers, wanted);
+                let keys = page.take(&mut numbers, |key| wanted.passes(key));
                 let stats = disk.look_up(&keys).await?;
                 let entries =
                     keys.into_iter().zip(stats).filter_map(|(key, stat)| Some((key, stat?)));
@@ -124,8 +126,8 @@ impl Host {
         };
         let path = if newest.is_some() { "short-index-pass" } else { "index-pass" };
         tracing::trace!(path, "listing {} from {from:?}", disk.id());
-        let mut page = self.browse(disk, newest, from).await?;
-        page.entries.retain(|(key, _)| wanted(key));
+        let wanted = wanted.clone();
+        let page = self.browse(disk, newest, from, move |key| wanted.passes(key)).await?;
         let rest = |from| match newest {
             Some(count) => Listing::Newest(count, from),
             None => Listing::All(from),
