@@ -112,9 +112,9 @@ impl<'a> Population<'a> {
         Ok(Verdict::at_most("the most memory that a node had, MiB", most, budget_mib as f64))
     }
 
-    /// At half of what all three nodes can serve, for clients of the other two.
+    /// At half of what two of the three nodes can serve, for the clients of those.
     fn through_an_outage(&self) -> Result<Vec<Verdict>> {
-        let rate = self.peak(MIX)? / 2.0;
+        let rate = self.peak(MIX)? / 3.0;
         let seconds = (CALM + 2 * MINUTE).as_secs();
         let pace =
             format!("--rate {rate:.0} --connections 12288 --warmup 2s --duration {seconds}s");
