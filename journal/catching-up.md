@@ -39,7 +39,7 @@ Two of the causes had nothing to do with rounds.
 **I paced listings by the time that a page took.** On a crowded machine that is mostly waiting, for the lock or a processor, so listings rested for longest when they had done least. A disk now gives a page every 300 µs.
 
 **I cut that run short, and restarted the sources.** That left one disk lacking old writes that nobody remembered, in 10,331 slices, under a fill that saturated the nodes on a machine with a load of 150.
-This is the worst case, and it is slow: WORST Meanwhile its peers' rounds with it were long too, so what they missed during one round was old by the next.
+This is the worst case, and it is slow: that disk needed 13 minutes after its last restart, half of them for listings that did not reach back far enough. Meanwhile its peers' rounds with it were long too, so what they missed during one round was old by the next.
 Sifting keys before their entries are decoded came from a profile of that.
 
 The counts are held by `crates/sim/tests/cluster/catching_up.rs`: among 600 keys, no page of a whole pass and at most 48 lookups for each key of difference, in either direction.

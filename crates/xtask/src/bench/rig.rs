@@ -207,6 +207,7 @@ impl Cluster<'_> {
         let log = File::create(self.rig.dir.join("restarted.log"))?;
         let mut start = pinned(&self.rig.server_cores, &command[0]);
         let mut process = start.args(&command[1..]).stdout(log.try_clone()?).stderr(log).spawn()?;
+        std::fs::write(self.pid_file(node)?, process.id().to_string())?;
         std::thread::spawn(move || process.wait());
         Ok(())
     }
@@ -246,8 +247,12 @@ impl Cluster<'_> {
     }
 
     pub fn pid(&self, node: usize) -> Result<Pid> {
-        let file = self.manifest["nodes"][node]["pid_file"].as_str().context("no such node")?;
-        Pid::from_raw(std::fs::read_to_string(file)?.trim().parse()?).context("not a process id")
+        let text = std::fs::read_to_string(self.pid_file(node)?)?;
+        Pid::from_raw(text.trim().parse()?).context("not a process id")
+    }
+
+    fn pid_file(&self, node: usize) -> Result<&str> {
+        self.manifest["nodes"][node]["pid_file"].as_str().context("no such node")
     }
 }
 
