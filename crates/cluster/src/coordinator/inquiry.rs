@@ -92,7 +92,7 @@ impl<'a> Inquiry<'a> {
         // Once its bytes are cached here, the votes on a hot key are spread.
         let order = match goal {
             Goal::Contents { cached: None, .. } => {
-                node.by_health(&route, first_source(node, &route, key), Cost::Disk)
+                node.by_health(&route, home_seat(key) as u64, Cost::Disk)
             }
             _ => node.by_health(&route, node.env.runtime.random(), Cost::Memory),
         };
@@ -235,7 +235,7 @@ impl<'a> Inquiry<'a> {
                 return;
             }
         }
-        let home = first_source(&self.calls.node, &self.calls.route, self.key);
+        let home = home_seat(self.key) as u64;
         let order = self.calls.node.by_health(&self.calls.route, home, Cost::Disk);
         let untried = order.iter().filter(|&&s| !self.asked[s].open && !self.asked[s].failed);
         let mut ranked: SmallVec<[_; MAX_SEATS]> =
@@ -372,12 +372,6 @@ impl<'a> Inquiry<'a> {
             self.calls.node.release(&self.calls.route, seat, lease);
         }
     }
-}
-
-/// This node's own member, if it has one, which spares the bytes a trip between nodes.
-fn first_source(node: &Node, route: &Route, key: &Key) -> u64 {
-    let own = route.seats().find(|&seat| route.disks[seat].node == node.id);
-    own.unwrap_or_else(|| home_seat(key)) as u64
 }
 
 impl Drop for Inquiry<'_> {
