@@ -126,4 +126,4 @@ for the rest: a commit into a sparse file is nearly three requests to it. With 5
 
 **Next**, by reasoning: write to blocks that were written before, so that a flush has no metadata to save; serve reads that miss the cache without
 the hop to the ring's thread and back; and allocate less, which is 8% of the time and has no single large source.
-The first two were [tried next](the-time-of-a-write.md).
+The first two were [tried next](the-time-of-a-write.md), and [so was the third](many-small-cuts.md).

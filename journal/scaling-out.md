@@ -54,6 +54,19 @@ Six nodes are the exception, where a sixth or more of the calls are local and th
 Holding frames back would not help: a connection among 150 carries a call every 10 ms. Sending by way of a second node, so that few connections carry everything, would double the bytes and add a
 hop, and was not built. On the `hdd` profile the machines were still about 60% busy with objects so small, so disks were not all that bound. To try next: that profile with the `archive` workload, on a real network.
 
+**A later attempt, on one machine, did not move the ratio.** Nodes had one thread and two thirds of a core each, objects were 4 KiB, and each node had 43 clients. Old is 936fd8a. New has
+[receipts that travel with other answers](the-time-of-a-write.md) and [a few cuts](many-small-cuts.md). The machine was shared, and runs lasted 2 s.
+
+| Two runs each | Old, 6 nodes | Old, 30 | New, 6 | New, 30 |
+|---|--:|--:|--:|--:|
+| TCP segments an operation, the client's included | 3.2, 3.1 | 6.1, 5.9 | 3.2, 3.3 | 6.1, 6.0 |
+| µs an operation | 109, 117 | 195, 186 | 121, 122 | 185, 196 |
+| Operations per node, against 6 nodes | | 44%, 59% | | 61%, 50% |
+
+Over loopback the sender also does the receiving, so packets weigh more than on separate machines, where 30 nodes had 64%. At a light load, 1,000 requests a second for each node, few packets are shared at either size (6.6 and 7.8
+segments), and an operation costs about the same: 441 and 471 µs. So 30 nodes cost little more than a lightly loaded 6. They lack the discount that a small cluster gets at its limit, and
+I take it that the ratio mostly measures that. I found no message to spare. Having the calling task write a lone call [made it worse](many-small-cuts.md#who-writes-a-call).
+
 With `seal_every` at 10 s instead of ten minutes, 150 nodes on 50 machines served 30,000 requests a second with a get p99 of 10 ms, while the map changed 127 times a second.
 
 ### 1,000 nodes
