@@ -24,6 +24,8 @@ const REGRESSIONS: &[u64] = &[
     53065,
     // Puts were refused for lack of room that a reset would bring as soon as a slow read ended.
     200601489305164,
+    // Moves were written while a merge had its room, and could not be recorded once it had ended.
+    54026419764314,
 ];
 
 proptest! {

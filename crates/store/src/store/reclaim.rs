@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use cairn_disk::Buffer;
 
 use super::cushion::Cushion;
-use super::space::Need;
+use super::space::{Loan, Need};
 use super::sweep::{Purpose, Sweeper, Swept};
 use super::{Output, Store};
 use crate::chunk::Chunk;
@@ -74,7 +74,7 @@ pub struct Reclaim {
     /// The survey is of padded extents, which are all worth emptying.
     squeezing: bool,
     /// It may use the room that is kept for a merge, until clients can write again.
-    pub borrows: bool,
+    pub borrows: Option<Loan>,
     /// Nothing was worth reclaiming, after this many checkpoints and released bytes, and whether
     /// only padded extents were looked at.
     barren_at: Option<(u64, u64, bool)>,
@@ -129,7 +129,7 @@ impl Store {
 
     /// Returns whether it got anywhere.
     pub(super) fn advance_reclaim(&mut self) -> bool {
-        self.reclaim.borrows = self.reclaim.borrows && !self.has_room(Need::Record);
+        self.reclaim.borrows = self.reclaim.borrows.filter(|_| !self.has_room(Need::Record));
         self.adapt_cushion();
         if self.shortage() == 0.0 {
             self.reclaim.ample_at = self.medium.extents.clock;

@@ -56,6 +56,15 @@ impl Need {
     }
 }
 
+/// How much reclamation has borrowed of the room that is kept for a merge.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Loan {
+    /// All but one extent.
+    Most,
+    /// That one too, but only to record moves that are already written. Their sources then go.
+    All,
+}
+
 impl Store {
     pub(super) fn capacity_bytes(&self) -> u64 {
         let geometry = &self.medium.geometry;
@@ -142,17 +151,19 @@ impl Store {
 
     /// The free extents that `need` must leave alone.
     pub(super) fn floor(&self, need: Need) -> u32 {
-        let mut merge = self.kept_for_merges();
-        if self.reclaim.borrows && matches!(need, Need::Move | Need::Survivors) {
-            merge = merge.min(1);
-        }
+        let merge = match (self.reclaim.borrows, need) {
+            (Some(Loan::All), Need::Move) => 0,
+            (Some(_), Need::Move | Need::Survivors) => self.kept_for_merges().min(1),
+            _ => self.kept_for_merges(),
+        };
         self.checkpoint_extents() + merge + need.spare_extents()
     }
 
     /// Checkpoints may have eaten into the room that moves must leave for a merge, so that neither
     /// can go on. Moves then borrow that room, as they give back more. Returns whether that is new.
     fn lend_to_reclaim(&mut self) -> bool {
-        self.reclaim.is_moving() && !std::mem::replace(&mut self.reclaim.borrows, true)
+        let loan = Some(if self.reclaim.borrows.is_none() { Loan::Most } else { Loan::All });
+        self.reclaim.is_moving() && std::mem::replace(&mut self.reclaim.borrows, loan) != loan
     }
 
     /// The free extents that reclamation keeps ready even when the disk is busy.
