@@ -15,9 +15,10 @@ use s3s::HttpResponse;
 use crate::text;
 
 /// So many refusals a second for each thread, or one for so many requests served if that is more,
-/// take less than a tenth of the processors.
-const REFUSALS_PER_THREAD: u64 = 1500;
-const SERVED_PER_REFUSAL: u64 = 3;
+/// take about a thirtieth of the processors. Even the smallest node can afford those of a few threads.
+const REFUSALS_PER_THREAD: u64 = 750;
+const LEAST_THREADS: usize = 4;
+const SERVED_PER_REFUSAL: u64 = 6;
 /// The allowance of this much time may be used all at once.
 const BURST: Duration = Duration::from_millis(100);
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
@@ -80,7 +81,10 @@ struct Turnstile {
 
 impl Turnstile {
     fn new(threads: usize, now: Instant) -> Self {
-        Self { least_per_second: threads as u64 * REFUSALS_PER_THREAD, spent_until: now.into() }
+        Self {
+            least_per_second: threads.max(LEAST_THREADS) as u64 * REFUSALS_PER_THREAD,
+            spent_until: now.into(),
+        }
     }
 
     /// How long the next refusal has to wait.
@@ -138,8 +142,8 @@ mod tests {
 
     #[test]
     fn refusals_are_held_only_when_they_would_take_much_of_the_processors_and_never_for_long() {
-        assert_eq!(longest_hold(5000, 2500), Duration::ZERO);
-        assert_eq!(longest_hold(15_000, 50_000), Duration::ZERO);
+        assert_eq!(longest_hold(2500, 1250), Duration::ZERO);
+        assert_eq!(longest_hold(8000, 50_000), Duration::ZERO);
         assert_eq!(longest_hold(40_000, 20_000), LONGEST_HOLD);
     }
 }

@@ -59,6 +59,13 @@ fn three_times_capacity_is_served_in_full_with_a_short_line_and_refusals_end_wit
 }
 
 #[test]
+fn a_surge_is_refused_as_soon_by_a_node_that_has_just_started() {
+    for capacity in [2, 20, 200] {
+        assert!(refused_in(&[(800, 3 * capacity, capacity)]) > 0);
+    }
+}
+
+#[test]
 fn a_little_more_than_capacity_is_refused_in_the_end() {
     assert!(refused_in(&[(5000, 21, 20)]) > 0);
 }
