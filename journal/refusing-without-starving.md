@@ -127,7 +127,7 @@ The crowd's scenario still failed now and then, so I logged every tick of both l
   One run broke "a put that was turned away has no effect", which the audit judges by counts that leave no margin for such puts. I deleted its record before I had found the odd request,
   so that this was the cause is inferred. The door refuses before anything is read.
 
-With these, the scenario held in four runs of four with disks in memory, and two of four on a device that eight others were loading. In those two, nodes did refuse, but a hundred times a flush had become
+With these, the scenario held in eight runs of eight with disks in memory, and two of four on a device that eight others were loading. In those two, nodes did refuse, but a hundred times a flush had become
 more than ten seconds, so no put among the last thousand could be acknowledged. Admission cannot mend that.
 
 ## A surge is not a stall
@@ -152,8 +152,21 @@ A quiet machine agreed, in one build with instruments, one run for each figure, 
 | 8 at a time | 73 | 25 to 36 |
 
 So when small objects use up the processors, and clients share the machine, "early" and "80%" exclude each other, and I kept the second. The turnstile's "one trip through the scheduler's queue" depended on a setting of tokio's that was about to change, so it is
-now an allowance: about a tenth of the processors' time, by count. Over a real network the write should be cheaper, as the client's side is paid for elsewhere. I have not measured that.
+now an allowance, by count. Over a real network the write should be cheaper, as the client's side is paid for elsewhere. I have not measured that.
+
+These are all the runs with an allowance, on a quiet machine, without instruments, with a surge of 6 s. The host took 1 to 5 of the servers' 16 cores during each surge.
+
+| Refusals a second for each thread | Peak, ops/s | Served, % of peak | Told `SlowDown`, of the excess | Steady clients' median get, ms |
+|---|--:|--:|--:|--:|
+| 1,500 (c5f6150) | 64,539, 71,882, 73,442 | 78, 72, 71 | about a seventh | 25, 40, 40 |
+| **750** | 72,763 | 78 | about a fourteenth | 103 |
+
+Refusals began within the first second, no node took over 680 MiB, and in the last second measured, about one after the surge, at most 151 requests were still refused. I kept 750, on that one run. **It misses 80%, and "early".** The 85% above was measured on another day, and I did not
+run that code beside this. The first design's 73% in the table before suggests that the machine differs more than the code. Next I would find out why a node serves less with 4,000 connections than with 128, and measure over a real network.
+
+With `archive` on flash, where the device is short, an earlier build that refused at once served 81% of its peak, and 102% from two seconds in, by when all but 53 of the excess were told. Served gets still had a p99 of 0.7 to 1.1 s. That was the surge alone, as the steady clients had ended, and 70 large puts lost their connection. The
+allowance is less than that excess, and I did not run it again.
 
 ## One hot key
 
-With half of all gets going to one key, throughput was 105% of 51,328 ops/s (quiet machine, one run). Nothing needed changing.
+With half of all gets going to one key, throughput was 105% of 51,328 ops/s (quiet machine, one run). Nothing needed changing. Three later runs on a shared machine gave 104 to 108%.

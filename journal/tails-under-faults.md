@@ -93,6 +93,24 @@ On a quiet machine, one build with the rests on and off, in release without LTO 
 The host took three cores' worth of time in the second row's worst second, which flatters the difference; its other bad seconds were 72 and 54 ms. The third row's change
 showed no gain here or under overload, and was not kept. Its worst second was the device's, with a flush of 88 ms.
 
+Then the code as it landed, without instruments, on a quiet machine at 29,000 to 33,000 ops/s. These are all the runs. They were shorter than the benchmark's: a fault lasted 4 s, and the node
+then came back. The rebuilds had 4,000 objects of `archive` to copy besides the load's own, and the old code was not run beside them.
+
+| Fault | Failed | Worst second's p99: get, put, ms | Whole run's p99 | |
+|---|--:|--:|--:|---|
+| rebuild, unfinished when the run ended 13 s after the kill | 0 | 21, 68 | 11, 30 | within the limits |
+| rebuilt in 12 s | 0 | 28, 63 | 9, 30 | met |
+| rebuilt in 12 s | 0 | 34, 66 | 9, 31 | met |
+| paused | 0 | 13, 61 | 7, 25 | met |
+| killed | 0 | 7, 55 | 5, 15 | met |
+| a disk 100 times slower | 0 | 14, 225 | 11, 27 | met |
+| killed, with `archive` at 6,000 ops/s | 0 | 74, 131 | 42, 84 | met |
+| rebuild, with `archive` at 7,300 ops/s, unfinished after 11 s | 0 | 1,036, 291 | 164, 242 | **missed** |
+
+**A rebuild under `archive` is missed on that machine.** Processors were half idle and the median put took 100 ms. The load alone writes over a gigabyte a second to the one device that all eight disks share, as
+the peak was taken over only two seconds. With disks in memory on a shared machine, at 11,000 ops/s, the same gave 49 and 84 ms in the worst second and 28 and 54 overall (and 43 puts found no room, as those disks were of 768 MiB). So I take it to be the
+device, but I did not time it in that run. Next I would, and give all copies on one device one allowance.
+
 A node also makes room for 16,384 sockets as it starts. From reading how the kernel grows that table, each doubling holds up whoever is opening one. I did not measure it.
 
 ## On hard disks
