@@ -21,7 +21,7 @@ const MOST_RELUCTANCE: Duration = Duration::from_millis(30);
 impl Store {
     /// How many of its `spare` extents a hard disk keeps free, even while it is busy.
     pub(super) fn peak_reserve(&self, spare: u32) -> u32 {
-        (spare * 2 / 3).min(self.room_for_a_burst()).max(self.low_water() + spare / RESERVE_SHARE)
+        (spare * 3 / 4).min(self.room_for_a_burst()).max(self.low_water() + spare / RESERVE_SHARE)
     }
 
     /// From 0 while the reserve is ample, or the disk does not seek, to 1 when puts have to wait.

@@ -21,7 +21,7 @@ const RESERVED_EXTENTS: u32 = 15;
 /// A byte of the index is stored twice, needs as much again while it is merged, and has overhead.
 pub const INDEX_WEIGHT: u64 = 5;
 
-/// On flash, the last extents that clients may fill are for small puts.
+/// The last extents that clients may fill are for small puts. A hard disk adds them to its slack.
 const RATIONED_EXTENTS: u32 = 2;
 
 /// With this many runs, lookups are slow enough that writers should wait for merges.
@@ -136,7 +136,7 @@ impl Store {
     /// puts first, which are most of the requests and few of the bytes.
     fn is_rationing(&self) -> bool {
         let least = || match self.medium.scheduler.seeks() {
-            true => self.low_water(),
+            true => self.low_water() + RATIONED_EXTENTS + 1,
             false => self.low_water().min(self.floor(Need::Chunk) + RATIONED_EXTENTS + 1),
         };
         (self.reclaim.is_moving() || self.reclaim.is_reading())
