@@ -63,8 +63,9 @@ fn tombstones_for_keys_that_were_never_here_cannot_wedge_it() {
 /// has itself. Quick crashes add half-finished moves and merges.
 #[test]
 fn a_disk_kept_full_through_crashes_keeps_every_promise_of_room() {
+    const SEEKING: std::ops::Range<u64> = 200..208;
     // With 12, 44 and these, moves or other merges once took the room of the merge that was due.
-    let seeds: Vec<u64> = (0..48).chain([100, 120, 172]).collect();
+    let seeds: Vec<u64> = (0..48).chain([100, 120, 172]).chain(SEEKING).collect();
     let summary = Campaign::new(0, seeds.len() as u64).run(|nth: Run| {
         let run = Run { seed: seeds[nth.seed as usize], ..nth };
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(run.seed);
@@ -79,7 +80,7 @@ fn a_disk_kept_full_through_crashes_keeps_every_promise_of_room() {
             keys,
             largest_bytes,
             stragglers: 5,
-            seeks: false,
+            seeks: SEEKING.contains(&run.seed),
             hazard,
         };
         let mut run = Conformance::new(setup)?;

@@ -102,6 +102,8 @@ impl Store {
             + 2 * (run_bytes + self.index.unwritten_bytes())
             + INDEX_WEIGHT * self.index.tally.bytes;
         let garbage_bytes = self.capacity_bytes().saturating_sub(spoken_for);
-        (garbage_bytes / 2 / u64::from(self.medium.geometry.extent_bytes)) as u32
+        let extents = (garbage_bytes / 2 / u64::from(self.medium.geometry.extent_bytes)) as u32;
+        // Moves that borrow the room leave its last extent alone, so clients must not have had it.
+        extents.min(self.whole_merge_room().saturating_sub(1))
     }
 }

@@ -105,9 +105,9 @@ fn a_merge_that_lacks_room_is_saved_for_at_half_the_pace_of_the_log() {
     bench.store.index.tally.bytes = 100_000;
     let (low_water, needed) = (bench.store.low_water(), 8);
     bench.leave_free(low_water);
-    assert!(!bench.store.wants_room() && bench.store.kept_for_merges() == 0);
+    assert!(!bench.store.wants_room() && bench.store.kept_for_merges() == 1);
     assert!(!bench.store.admit_merge(Some(needed)) && bench.store.wants_room());
-    for (filled, kept) in [(1, 0), (5, 3), (100, needed)] {
+    for (filled, kept) in [(1, 1), (5, 3), (100, needed)] {
         bench.store.medium.extents.clock += filled;
         let room = (bench.store.kept_for_merges(), bench.store.unsaved_for_merges());
         assert_eq!(room, (kept, needed - kept));
