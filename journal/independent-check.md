@@ -199,7 +199,7 @@ registries and 5 revoked keys. Its nodes moved 613 MiB to reclaim space, repaire
 The run of cd370a4 had 101 episodes and three drains. The audit does not race drains, so it shows only that the fix broke nothing else that it checks.
 The fix's change to a test of placement is as strict as before, by reading: every assertion remains, and the refusal is now demanded too. Also by reading,
 three things are left. Racing drains are checked again for nodes but not for room. A refused drain of several disks may leave some of them draining.
-And a log in which an earlier build recorded both drains can no longer be replayed.
+And a log in which an earlier build recorded both drains can no longer be replayed. (All three have since been put right, by checking a whole command against the very map that it lands on.)
 
 ### Findings
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
 use cairn_map::registry::{Position, Snapshot};
-use cairn_map::{Disk, DiskId, Epoch, Map, NodeId};
+use cairn_map::{Disk, DiskId, Epoch, Landmark, Map, NodeId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -109,6 +109,11 @@ impl Machine {
     /// The epoch of the map that it has saved.
     pub fn archived(&self) -> Epoch {
         self.archive.map.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
+    }
+
+    /// Where each map was that it has saved, in any of its lives.
+    pub fn maps_ever_saved(&self) -> Vec<Landmark> {
+        self.archive.ever_saved.lock().clone()
     }
 
     /// Whether the map that it has saved has its node.
@@ -264,6 +269,7 @@ impl Machine {
 #[derive(Default)]
 struct SimArchive {
     map: Mutex<Option<Snapshot>>,
+    ever_saved: Mutex<Vec<Landmark>>,
     vow: Mutex<Option<Position>>,
     flush_counts: Mutex<FlushCounts>,
     /// Lost with the power.
@@ -289,6 +295,7 @@ impl Archive for SimArchive {
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
             self.take_time().await;
+            self.ever_saved.lock().push(snapshot.position.into());
             *self.map.lock() = Some(snapshot);
             Ok(())
         })

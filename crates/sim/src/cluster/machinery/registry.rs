@@ -38,6 +38,7 @@ struct Contents {
     forsaken: Vec<Arc<Map>>,
     /// Whether `latest` is not where its log ends.
     has_jumped: bool,
+    has_forked: bool,
     /// The maps written since [`SimRegistry::take_maps`] was last called.
     unseen: Vec<(Arc<Map>, Vec<Change>)>,
     controller: Option<NodeId>,
@@ -65,6 +66,7 @@ impl SimRegistry {
             amnesia,
             forsaken,
             has_jumped: false,
+            has_forked: false,
             restorations,
         };
         Self(Arc::new(Shared { network, contents: contents.into(), changed: Notify::new() }))
@@ -104,6 +106,11 @@ impl SimRegistry {
     /// Whether it has lost its log, or the end of it.
     pub fn has_amnesia(&self) -> bool {
         self.0.contents.lock().amnesia
+    }
+
+    /// Whether a log that had lost its end was ever written to.
+    pub fn has_forked(&self) -> bool {
+        self.0.contents.lock().has_forked
     }
 
     /// How often it has been [restored](Self::restore).
@@ -148,6 +155,7 @@ impl SimRegistry {
             }
             (Call::Append { delta, .. }, _) if contents.has_jumped => {
                 tracing::info!(path = "a restored registry was written to");
+                contents.has_forked = true;
                 (replay(&contents.state), Change::decode(&delta).expect("a delta is changes"))
             }
             (Call::Append { after, delta }, _) => {

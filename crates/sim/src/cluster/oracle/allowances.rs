@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_bench::history::{Action, Operation, Outcome, ValueId};
 use cairn_cluster::key::Parsed;
-use cairn_map::{Change, Disk, DiskId, Loss, Map, NodeId, Presence};
+use cairn_map::{Change, Disk, DiskId, Landmark, Loss, Map, NodeId, Presence};
 
 use crate::cluster::machinery::trace;
 use crate::cluster::{Machine, World};
@@ -30,8 +30,9 @@ pub struct Allowances {
     /// Drives that went back so little that only their node's unflushed note tells: each with its
     /// disk, and the flush count that it has kept.
     barely_old: RefCell<BTreeMap<(NodeId, usize), (DiskId, u64)>>,
-    /// Disks that were gone, and whose every seat had been taken by another.
-    replaced: RefCell<BTreeSet<DiskId>>,
+    /// Disks that were gone, and whose every seat had been taken by another: each with the first map
+    /// that said so.
+    replaced: RefCell<BTreeMap<DiskId, Landmark>>,
     /// Failed puts that were taken for losses.
     lost_puts: RefCell<BTreeSet<ValueId>>,
     /// Whether a disk may be harmed before the cluster has recovered from the last.
@@ -151,7 +152,7 @@ impl Allowances {
             self.review_declarations(world, map);
         }
         self.review_marks(world, map);
-        self.review_replacements(map);
+        self.review_replacements(world, map);
         for change in changes {
             // An operator takes a survivor that may have missed writes for the truth.
             if let Change::AcceptSurvivor { partition } = *change {
@@ -191,16 +192,16 @@ impl Allowances {
 
     /// The next drive is harmed as soon as the last has been replaced. If the registry then forgets
     /// that it was, no node can tell the two losses from two at once.
-    fn review_replacements(&self, map: &Map) {
+    fn review_replacements(&self, world: &World, map: &Map) {
         let mut replaced = self.replaced.borrow_mut();
         for disk in map.disks().filter(|disk| disk.is_gone()) {
-            let is_one_of_two = || disk.partitions.iter().any(|id| map.losses(id) > 1);
             if disk.partitions.is_empty() {
-                replaced.insert(disk.id);
-            } else if disk.is_lost()
-                && replaced.contains(&disk.id)
-                && is_one_of_two()
+                replaced.entry(disk.id).or_insert(map.landmark(map.epoch()));
+            } else if let Some(&end) = replaced.get(&disk.id)
                 && !self.is_reckless()
+                && disk.is_lost()
+                && disk.partitions.iter().any(|id| map.losses(id) > 1)
+                && may_be_forgotten(world, end)
             {
                 tracing::info!(
                     path = "excused: the registry forgot a rebuild before the next loss"
@@ -258,4 +259,16 @@ impl Allowances {
             seen == read.action && write.start < read.end && unacknowledged
         })
     }
+}
+
+/// Whether a rebuilt registry may rightly lack `landmark`: no node saved a map that has it, or the
+/// registry went on without it and so made a rival to that map.
+fn may_be_forgotten(world: &World, landmark: Landmark) -> bool {
+    let mut histories = world.registry.histories();
+    histories.retain(|map| map.has_passed(landmark) && !map.is_rebuilt_beyond(landmark.epoch));
+    let has_it = |saved: Landmark| {
+        saved.epoch >= landmark.epoch && histories.iter().any(|map| map.has_passed(saved))
+    };
+    let is_saved = world.machines().iter().flat_map(|it| it.maps_ever_saved()).any(has_it);
+    world.registry.restorations() > 0 && (!is_saved || world.registry.has_forked())
 }
