@@ -16,7 +16,8 @@ of latencies would have meant anything.
 | **In place up to 128 KiB, else on another thread, a batch behind** | Small puts never hop; the three stages overlap | Holds two batches |
 
 Decoding `aws-chunked` goes with the hashing, since signed chunks need a SHA-256 of their own. There
-are never more hashing threads than cores.
+are never more hashing threads than cores. [Later](large-objects-on-flash.md#one-large-object-again) decoding moved back to where the body is read, so that
+bytes go on before they are hashed, and the hashing thread got a queue.
 
 ## How much is held
 
