@@ -141,19 +141,21 @@ fn reclamation_does_not_queue_behind_a_rebuild_of_small_objects() {
 #[test]
 fn first_bytes_without_end_starve_nobody() {
     let mut bench = Bench::seeking();
+    let long_runs = [bench.write(10 * MIB, Priority::Background), bench.sweep(24 * MIB)];
     let mut others = vec![
-        bench.write(10 * MIB, Priority::Background),
         bench.read(20 * MIB, Priority::Background),
-        bench.sweep(24 * MIB),
         bench.read(30 * MIB, Priority::Bulk),
         bench.write(40 * MIB, Priority::Foreground),
     ];
-    for nth in 0..150 {
-        bench.read((100 + 10 * nth) * MIB, Priority::Foreground);
-        let served = bench.serve()[0].id;
-        others.retain(|&id| id != served);
+    others.extend(long_runs);
+    for (serves, left) in [(0..50, &long_runs[..]), (50..125, &[])] {
+        for nth in serves {
+            bench.read((100 + 10 * nth) * MIB, Priority::Foreground);
+            let served = bench.serve()[0].id;
+            others.retain(|&id| id != served);
+        }
+        assert_eq!(others, left);
     }
-    assert_eq!(others, []);
 }
 
 #[test]
