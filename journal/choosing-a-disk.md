@@ -136,3 +136,68 @@ is untried.
 
 While housekeeping has reads queued, the disk is never idle and so never commits early. Its turn then comes 10 ms sooner. In the middle of a
 rebuild that took puts from 104, 104 and 99 ms to 96, 86 and 88, and cost the rebuild 8 to 21% of its speed.
+
+## Full disks again
+
+**The problem.** In the burst, large puts waited for up to 15 s and some failed. Figures are simulated unless they say otherwise: twelve disks of 4 GiB,
+aged by replacing a fifth to a half of the objects, 40 to 140 s at 70 ops/s, and then a minute at 142. Variants were forked from one aged cluster.
+
+**Our disks had been 87% full, not 85%.** `archive`'s mean object is 222 KiB, and we had counted 222,000 bytes. The luck of the sizes then moves the mean by 1.6 points, and the
+fullest disk is 3 to 6 points above that. So some runs had a disk at 93%, which is its capacity. Nearly all failures said that too few replicas answered, which we take to be streams that two members kept waiting for room for 5 s.
+
+What binds is the time that reclamation gets, about 310 ms a second, of which half went to seeks. These are from seed 1, still at the old count, in the burst's first half:
+
+| | MB moved a second | Free extents, mean and least | Latencies |
+|---|--:|---|---|
+| As it was | 14.5 | 46, 10 | 29/84 |
+| Reading 4 MiB in slices of 1 MiB, which clients may cut into | 12.0 | 38, 10 | 27/81 |
+| That, but undisturbed for 20 ms (the loser, `7bc7f41`) | 12.8 | 38, 9 | 31/82 |
+| That, with commits 10 ms further apart | 15.8 | 52, 11 | 29/90 |
+| Greedy victims throughout, and nothing else | 14.4 | 57, 11 | 29/82 |
+| Greedy when short, commits 5 ms further apart, and gets sent elsewhere when short | 15.5 | 52, 26 | 31/89 |
+| Greedy when short, commits 5 ms further apart, and 4 MiB in one run | 18.2 | 62, 32 | 32/92 |
+
+**Slices lost** because a busy disk is interrupted 55 times a second, and each interruption costs a seek. A long run had been tried before and
+rejected for what it did to gets. It is affordable when two other replicas can take them.
+
+**A commit now goes ahead of the run that would make it late**, rather than a fixed margin early. So short runs fill the interval, and a long one does not stretch it.
+
+**A disk that is short quotes a longer wait**, by up to 30 ms, and so gives its reads to the others. That moves no more bytes in all, but moves them on the disk that
+would have stopped first. Quoting the larger of the two waits, and not their sum, with more patience for reads within a commit, was a little better for gets and left a disk behind again.
+
+**Keeping large and small survivors apart**, which the section above hoped for, was tried in a separate model of extents alone, with five ways of dividing them. It gained 2 to 5 free extents of 105,
+where turning greedy for the burst gained 8. It was not built.
+
+**The reserve did not grow with the disk**: 1 GiB is a minute, and a day's peak is hours. A large disk now keeps an eighth of its spare room free. That is by arithmetic, as no disk of real size was filled.
+
+**A wrong guess.** The first version had gets at 45 to 56 ms on one seed, and 53 on real processes. We blamed the longer quotes, but without them it was 52. Survivors took longer
+to gather than the 250 ms for which they could be passed over, so three times a second a run of 28 ms went ahead of reads that had been promised a free disk. With 800 ms it was 31.
+
+### On real processes
+
+`cargo xtask bench hdd-full`, release build, disks in memory, objects replaced twice over beforehand. Other scenarios ran on other cores.
+
+| | Full before the burst (fullest disk) | At 70 | Room reclaimed | The burst | Failed | Free MB before and after |
+|---|---|---|--:|---|--:|---|
+| `c2355da`, on a busy host | 85.2% (90.9) | 36/82 | 106% | **53**/97 | 0 | 391, 126 |
+| `ed87a39` | 86.4% (91.0) | 31/75 | 109% | 39/**110** | **7** | 359, 56 |
+
+So **70 is met, and the burst is missed in both runs**, narrowly. In the second, clients took 737 ms of a disk's second, where the first had 683, and the free extents ran out
+in the last ten seconds: large puts took up to 10 s, and small ones up to 0.5 s. `791acbc` then raised a small disk's reserve from two thirds of its spare room to three quarters, and keeps three more extents
+for small puts. Simulated, seeds 2 and 4 then gave 29/81 and 29/83 in the burst, with no failure, no large put over 0.2 s at the 99th percentile, and 53 and 63 extents left. It has not been timed on real processes.
+
+A disk of 4 GiB that is 85% full has 640 MB to spare and is sent 890 in the burst, so it can only ever be close. We would next even out the *bytes* on a node's disks, where placement
+evens out only partitions: it is always the fullest two or three that run out.
+
+### Beyond 200
+
+At 230, real processes gave **58/107** in one quiet run, where simulation gives 28/86, 34/91 and 36/94. The disks were idle for 37 ms a second though they had queues, as each waits for its
+node between two runs, and large gets took 1.4 s. So the headline stays at 200. Handing the disk its next run before the last has ended is what we would try.
+
+A busy machine still breaks all of this. While another cluster was being aged at full speed in memory that had never been touched, on a host that kept us waiting for a sixth of our
+processor time, 142 gave 83/202, and 24 nodes with one killed failed 23 requests. The benchmark now ages first. On the quiet run those 24 nodes gave 28/78, with no failure.
+
+### Disks that a node hardly knows
+
+Among 1,800 disks, three reads in ten were hedged for as long as we watched. A node learns how quick each disk is from its own requests, began at zero, and asks each only every few seconds. It now
+takes such a disk to be like the others that it hardly knows. That took hedges from 12,700 a second to 160, and a disk's seeks from 365 to 310 ms a second.

@@ -62,3 +62,46 @@ target, and 2.5 GB for 13.6 TB.
 A partition here has 70 objects, so with 96 at once the first source to answer claimed them all. Other changes also lie between those two runs. In the last, clients had
 p99s of 21 and 74 ms, and the disks were still far from busy. **From start to end 944 MB/s is missed.** The rebuild lasts under four seconds, so its start and its
 last straggler weigh as they would not in one of hours, and the middle is above the target. That is an argument, and no measurement.
+
+## More of a disk's time
+
+With the disks saturated, over a third of their time went to commits that came every 38 ms, for fear of a long run that seldom came. A commit now
+[waits until the next run would make it late](choosing-a-disk.md#full-disks-again). Long reads have their own queue, so that a huge object, or reclamation, does not stand behind 200
+short reads for each window. Here the clock stops when the lost disk has no seat left.
+
+| | MB/s | Put p99 over ten seconds of it, ms |
+|---|---|---|
+| Before | 110, 125, 113 | 79, 89, 81 |
+| Long reads apart | 110, 129, 113 | 84, 81, 78 |
+| That, and commits at most 66 ms apart | 141, 152, 142 | 100, 94, 107 |
+| At most 60 | 134, 147, 129 | 90, 97, 91 |
+| At most 55 (kept) | 130, 135, 119 | 88, 87, 99 |
+| That again, after the day's other changes | 114, 136, 112 | 84, 91, 88 |
+
+Four times as many copies in flight, longer gaps read through, and smaller commits gained nothing that showed above the seeds. Letting no read into a commit took gets to 40 ms. Reading huge objects further ahead
+gave 127, 133 and 110, and was not kept.
+
+On real processes and a quiet machine, two runs gave **11.1 and 9.3 MB/s a disk**, at 25/84 and 25/86. Four earlier ones on a busy host gave 9.6, 8.0, 6.7 and 10.5, and only the last was within the limits.
+**So there is still no clear slack.** Without its first and last tenth a simulated rebuild runs at 12 to 13.5 MB/s a disk, but this one lasts ten seconds, and ends with a few disks working while the rest are done. Beyond that,
+speed can only be bought with the latency of puts, or by asking fewer sources for more of each part of a disk.
+
+## 1,800 disks
+
+150 nodes of 12 disks, with default settings, 65,536 partitions and extents of 128 MiB. One disk fails under load, and its 109 partitions are rebuilt. The command is in
+[docs/bench.md](../docs/bench.md#hard-disks). What is scaled down:
+
+- **The failed disk holds 10 GB and not 13.6 TB**, and the others little beside their copies of that. So fixed delays count 1,360 times as much as they would.
+- On a full source those objects would lie some 24 MB apart. Here each is followed by 1 MiB of garbage, which is enough for each to cost a seek.
+- There are no caches, and the half of the gets that caches would have served are not sent. All 1,800 disks have that load, with uniform popularity: 46 operations a second each, which costs them what half of Lanternfold's peak does.
+- **No disk is reclaiming**, and a pass over an index takes no time.
+
+| | From the first move to the last | Without the first and last tenth | Clients' worst second, ms |
+|---|--:|--:|---|
+| Before the changes above, seed 1 | 1,313 MB/s | 2,400 | 19/53 |
+| After them, seed 3 | 1,463 MB/s | 3,026 | 19/53 |
+
+No request failed. **That is above 944 from start to end**, and so 13.6 TB would take 2.6 to 2.9 hours, or about 1.5 at the rate of the middle. Nothing had bound but the experiment: among
+150 disks each was both source and target, and a target had 20 MB to fetch. A run at the full peak was begun and given up, as it took too long to simulate on a busy machine.
+
+On disks that are 85% full the sources must also reclaim, which takes over 400 ms a second at this load, and 944 MB/s asks about 160 more of each. That just fits, by arithmetic. More partitions for each disk
+would spread it further.

@@ -12,7 +12,7 @@ use super::ssd::COPIES;
 
 /// Operations a second a disk.
 pub const PEAK: usize = 142;
-const BEYOND_PEAK: usize = 230;
+const BEYOND_PEAK: usize = 200;
 const USUAL: usize = 70;
 
 const DISK_BYTES: usize = 4 << 30;
