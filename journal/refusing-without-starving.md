@@ -127,7 +127,7 @@ The crowd's scenario still failed now and then, so I logged every tick of both l
   One run broke "a put that was turned away has no effect", which the audit judges by counts that leave no margin for such puts. I deleted its record before I had found the odd request,
   so that this was the cause is inferred. The door refuses before anything is read.
 
-With these, the scenario held in eight runs of eight with disks in memory, and two of four on a device that eight others were loading. In those two, nodes did refuse, but a hundred times a flush had become
+With these, the scenario held in eleven runs of eleven with disks in memory, and two of four on a device that eight others were loading. In those two, nodes did refuse, but a hundred times a flush had become
 more than ten seconds, so no put among the last thousand could be acknowledged. Admission cannot mend that.
 
 ## A surge is not a stall
@@ -164,8 +164,11 @@ These are all the runs with an allowance, on a quiet machine, without instrument
 Refusals began within the first second, no node took over 680 MiB, and in the last second measured, about one after the surge, at most 151 requests were still refused. I kept 750, on that one run. **It misses 80%, and "early".** The 85% above was measured on another day, and I did not
 run that code beside this. The first design's 73% in the table before suggests that the machine differs more than the code. Next I would find out why a node serves less with 4,000 connections than with 128, and measure over a real network.
 
-With `archive` on flash, where the device is short, an earlier build that refused at once served 81% of its peak, and 102% from two seconds in, by when all but 53 of the excess were told. Served gets still had a p99 of 0.7 to 1.1 s. That was the surge alone, as the steady clients had ended, and 70 large puts lost their connection. The
+With `archive` on flash, where the device is short, an earlier build that refused at once served 81% of its peak, and 102% from two seconds in, by when all but 53 of the excess were told. Served gets still had a p99 of 0.7 to 1.1 s. That was the surge alone, as the steady clients had ended, and at least 70 requests lost their connection. The
 allowance is less than that excess, and I did not run it again.
+
+On twelve hard disks, one short run of the final code on a shared machine served 222% of its peak, with only 500 objects and so mostly from the cache. From three seconds in, all of the excess was told. But writes were first refused only two seconds in, since a
+wait is known only when it ends, and those admitted before took over 4 s. Then none was admitted for two seconds or more, while that backlog went. And 31 gets lost their connection as the surge began, for a reason that I did not find. Next I would judge commits by the age of the oldest.
 
 ## One hot key
 

@@ -111,6 +111,9 @@ then came back. The rebuilds had 4,000 objects of `archive` to copy besides the 
 the peak was taken over only two seconds. With disks in memory on a shared machine, at 11,000 ops/s, the same gave 49 and 84 ms in the worst second and 28 and 54 overall (and 43 puts found no room, as those disks were of 768 MiB). So I take it to be the
 device, but I did not time it in that run. Next I would, and give all copies on one device one allowance.
 
+On a shared machine with disks in memory, two more kills had worst seconds of 14/73 and 46/86 ms, one more pause 19/75, and two more slow disks 94/227 and 17/211. Nothing failed. The first slow disk's run lasted only 8 s, and **missed** the whole run's limit
+for puts, at 121 ms. A slow disk costs one or two seconds in which some puts take a little over the 200 ms that they give a third replica. With `archive`, a pause gave 27/75 and a slow disk 19/233.
+
 A node also makes room for 16,384 sockets as it starts. From reading how the kernel grows that table, each doubling holds up whoever is opening one. I did not measure it.
 
 ## On hard disks
