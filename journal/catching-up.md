@@ -42,4 +42,6 @@ Two of the causes had nothing to do with rounds.
 This is the worst case, and it is slow: that disk needed 13 minutes after its last restart, half of them for listings that did not reach back far enough. Meanwhile its peers' rounds with it were long too, so what they missed during one round was old by the next.
 Sifting keys before their entries are decoded came from a profile of that.
 
-The counts are held by `crates/sim/tests/cluster/catching_up.rs`: among 600 keys, no page of a whole pass and at most 48 lookups for each key of difference, in either direction.
+One case is left. A surplus that is older than a quarter of the index is not found, so the peer is not told of it. Each round of the disk that has it then costs a whole pass, until the peer has a round or a scrub of its own.
+
+[The runs at 50 million objects](many-objects-and-many-disks.md#fifty-million) have the times. The counts are held by `crates/sim/tests/cluster/catching_up.rs`: among 600 keys, no page of a whole pass and at most 48 lookups for each key of difference, in either direction.

@@ -69,7 +69,7 @@ The last run mixes two troubles, and says more about the other one: at the peak,
 
 ## A cluster with many objects
 
-The target is 50 million objects of 64 bytes in one bucket. **We reached 11.7 million**, on a quiet machine of 32 cores at e71263b: three nodes of two disks in memory.
+The target is 50 million objects of 64 bytes in one bucket, which [a later attempt](#fifty-million) reached. **The first reached 11.7 million**, on a quiet machine of 32 cores at e71263b: three nodes of two disks in memory.
 The fill had 17 minutes, and its rate fell from 19,000 puts a second to 10,000. Both clusters were then restarted and measured in turn, three times: servers on
 16 cores, 256 clients, uniform popularity, 5 s each, no failed request or wrong answer.
 
@@ -99,3 +99,46 @@ anything, the returning node made 108 calls of whole passes and then none. **Its
 repeated.** One cause remains for certain: a disk whose *source* lacks writes can never agree with it, and passes over that source's whole index to find nothing. Next we
 would let the two exchange their newest keys, and make passes yield to clients. Charging each page to the allowance for copies was written and dropped, on reading it: every page would have waited behind
 all the copies that other disks had asked for.
+
+## Fifty million
+
+### Putting them
+
+A put of 64 bytes takes a sector of its own in the log unless others share its batch, and that padding stayed until the disk was short of room. Reclaiming it then
+costs a pass over the whole index for each 128,000 objects. So extents that were never a quarter live are now emptied early, and a survey leaves out the runs that are older than
+its extents. 50 million objects took 44 GB on six disks by extrapolation from 41 at 47 million, and 53 GB with the room that merges had touched: about 1 KB each, where it had been 4.
+
+The fill took 71 minutes of real S3 puts, with experiments in between, on a shared machine with a load of 50 to 240. Its rate says more about that than about Cairn. The servers' processor time for a put was
+300 µs in the second million, 290 in the 25th and 380 in the last. It was up to 650 while [one disk had old writes to find](catching-up.md#what-went-wrong-on-the-way).
+
+### Against one million
+
+    cargo xtask bench many-objects --populations DIR
+
+Three nodes of two disks in memory, on 16 cores of a shared machine with a load of over 100, where these runs had priority. Popularity is uniform, and puts are overwrites. Each rate is
+50 million against one million, in turn, for 5 s each. In the outage a node is killed for a minute under a third of the peak, of which 30% are puts, sent to the other two.
+
+| | Before rounds yielded processor time | **As it is** | With padding squeezed out in step |
+|---|---|---|---|
+| Gets, % of the rate at one million | 83, 88, 85 | 92, 91, 88 | 84, 102, 93 |
+| Puts, the same | 107, 108, 98 | 102, 102, 96 | 95, 104, 99 |
+| Gets and puts a second at 50 million, medians | 58,952; 26,432 | 60,458; 25,682 | 67,244; 29,305 |
+| The slowest of 24 pages of 1,000 keys | not kept | 16 ms | 17 ms |
+| The most memory that a node had, of 5,856 MiB | not kept | 5,117 | 4,760 |
+| Operations a second in the outage | 12,161 | 12,615 | 14,870 |
+| From the node's return until it had its digests | 18 s | 20 s | 19 s |
+| Until the cluster was whole | its copying ended at 34 s | 55 s | 38 s |
+| Failed requests | 0 | 1,939 of 1.6 million | 0 |
+| p99 of gets and puts over the outage, ms | 287, 483 | 602, 889 | 28, 54 |
+| The same in the worst second | 786, 1,319 | 1,221, 1,597 | 97, 230 |
+
+No answer was wrong. The first column's run broke in the scenario's own code before it printed its table, so its figures are from its logs.
+
+**The target is met, narrowly for the sync, and clients are not yet served well enough.** They saw stalls of up to a second and a half, the worst of them while the node was still down, so rounds are not
+the cause. The failures were all connections that were closed, I suppose by the limit for one address, which the load reaches in a stall. In the first run the stalls came about every 45 s, as often as 256 MiB of padding gathers.
+Squeezing that out rewrites some 60,000 entries in one go, with the store locked nearly throughout.
+
+The third column tries the remedy: about 1,024 chunks are moved each second, and two more for each that is put. The stalls were gone, in that one run. It came too late to be given enough simulated runs,
+and is **not part of the code** yet.
+
+Half of the time to sync is the reading of 25 million entries on each disk, to work out its digests. At 45 million that alone would be some 35 s. Keeping the digests in the checkpoint would spare it.

@@ -86,7 +86,7 @@ pub struct Bench {
     /// Holds the 48 GiB of `hdd-full`, which age fastest in memory.
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     aged_dir: PathBuf,
-    /// How many objects `many-objects` puts. Each takes about 900 bytes of disk and 300 of memory.
+    /// How many objects `many-objects` puts. Each takes about 1,100 bytes of disk and 300 of memory.
     #[arg(long, value_name = "N", default_value = "50000000")]
     objects: u64,
     /// Keep the clusters of `many-objects` here, and go on with those that are there already.
