@@ -57,3 +57,9 @@ Moves must leave room for a merge of the whole index, and checkpoints need not. 
 nor a merge could go on. The last resort then let one record through at a time, each followed by a checkpoint, until the merge's room was all gone. No data was lost, but nothing could have freed
 that disk. Now the moves borrow that room first, since they give back more than they take. At that commit the same seed then gets past the place with nothing refused. The test now fails, rather than hangs, at the first such refusal.
 Its seed has since taken another path. Of eight that were tried, seed 5 reaches the borrowing and has writes refused without it, so it is a test too.
+
+## Moves that were written and could not be recorded
+
+After room for merges had become something that is lent, one fresh seed in some 25,000 refused a put that had been admitted. While a merge runs it already has its room, so none is kept, and reclamation wrote survivors until
+only two extents were free. Then the merge ended and its room was kept again. The records of those moves did not fit, though recording them would have freed their sources. The last remedy before a refusal had left one extent
+for a merge. There is now a further one, which gives that extent to the records of moves that are already written. It is tried only when the other remedies have failed. We did not find out whether the older code could reach the same state.
