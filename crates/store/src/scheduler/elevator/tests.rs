@@ -182,3 +182,26 @@ fn a_bad_sector_between_two_reads_fails_neither() {
         assert_eq!((part.id, part.result.as_ref().unwrap().len()), (id, SECTOR as usize));
     }
 }
+
+#[test]
+fn the_wait_quoted_to_a_get_is_for_the_run_in_flight_other_first_reads_and_a_commit_that_is_due() {
+    let mut bench = Bench::seeking();
+    let [one, flush] = [SECTOR, 0].map(|bytes| bench.elevator.gauge.price(1, bytes));
+    assert_eq!(bench.elevator.read_wait(true), Duration::ZERO);
+    bench.read(100 * MIB, Priority::Foreground);
+    bench.elevator.pop().unwrap();
+    bench.read(200 * MIB, Priority::Foreground);
+    bench.read(300 * MIB, Priority::Bulk);
+    bench.write(400 * MIB, Priority::Foreground);
+    let elevator = &mut bench.elevator;
+    assert_eq!(elevator.read_wait(false), 2 * one);
+    assert_eq!(elevator.read_wait(true), 2 * one + transfer_time(SECTOR / 2));
+
+    assert!(!elevator.take_turn());
+    elevator.next_turn_at = elevator.now + 3 * one;
+    assert_eq!(elevator.read_wait(false), 2 * one);
+    elevator.next_turn_at = elevator.now + one;
+    assert_eq!(elevator.read_wait(false), 3 * one + flush);
+    (elevator.turn, elevator.turn_awaited) = (Some(elevator.now), false);
+    assert_eq!(elevator.read_wait(false), 3 * one + flush);
+}

@@ -97,6 +97,51 @@ fn flash_keeps_more_extents_free_once_a_writer_has_waited_for_one() {
     assert!(bench.store.wants_room() && bench.store.reclaim.cushion.bytes == extent_bytes);
     bench.store.medium.extents.resetting += 1;
     assert!(!bench.store.wants_room());
+
+    for _ in 0..20 {
+        bench.store.reclaim.cushion.observe(true, Duration::ZERO);
+        bench.store.reclaim.cushion.observe(true, Duration::from_secs(1));
+        bench.store.medium.extents.clock += 1;
+        bench.store.adapt_cushion();
+    }
+    assert_eq!(bench.store.reclaim.cushion.bytes / extent_bytes, 256 / CUSHION_SHARE);
+}
+
+#[test]
+fn padding_is_squeezed_out_only_with_room_to_spare_and_then_to_the_end_of_the_survey() {
+    let mut bench = Bench::new();
+    bench.store.medium.extents.padded.extend((0..40).map(ExtentId));
+    assert_eq!(bench.store.low_water(), 8);
+    bench.leave_free(18);
+    assert!(bench.store.wants_victim() && bench.store.survey_victims());
+    bench.leave_free(17);
+    assert!(bench.store.wants_victim());
+    bench.store.reclaim.victims_left = 0;
+    assert!(!bench.store.wants_victim());
+}
+
+#[test]
+fn moves_borrow_until_a_delete_has_room_again() {
+    for (spare, loan) in [(0, Some(Loan::Most)), (1, None)] {
+        let mut bench = Bench::new();
+        bench.leave_free(bench.store.floor(Need::Record) + spare);
+        bench.store.reclaim.borrows = Some(Loan::Most);
+        bench.store.advance_reclaim();
+        assert_eq!(bench.store.reclaim.borrows, loan);
+    }
+}
+
+#[test]
+fn an_extent_that_is_dear_is_passed_over_while_room_is_owed_and_until_the_next_merge() {
+    let mut bench = Bench::new();
+    bench.store.index.tally.bytes = 100_000;
+    bench.store.reclaim.dear.insert(bench.old);
+    bench.leave_free(13);
+    assert_eq!(bench.best(), bench.old);
+    bench.leave_free(12);
+    assert_eq!(bench.best(), bench.young);
+    bench.store.reclaim.reconsider();
+    assert_eq!(bench.best(), bench.old);
 }
 
 #[test]
