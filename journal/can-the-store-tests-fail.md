@@ -51,8 +51,23 @@ Further survivors gave `tests/store/reclamation.rs`, and unit tests of forged fr
 | Two counters | 2 | Statistics |
 | The shape of the scores: `1/live` for `1 - live`, an age that starts at 0 | 3 | The same order, or one as good on the test's workload |
 | Not forgetting an empty extent in a survey; scrub also reading held chunks; vouching for a reset with room to spare | 5 | Wasted work. The survey stays exact. |
-| Turning greedy when desperate for room | 2 | **Not covered.** It guards against a crash loop on a full disk, in which each life half empties another extent. No run has got there. |
+| Turning greedy when desperate for room | 2 | It guards against a crash loop on a full disk, in which each life half empties another extent. No run has got there, so a unit test has since made the state up. |
 | Checking for room between the records of one move | 1 | **Not covered.** The reserve has always been larger than one move's records. |
+
+### What has changed since
+
+I ran it again on the lines that had changed, at 63b2e15 to 0c994ab: first against the simulator's named tests and a few dozen seeds, and then, having written unit tests for
+what survived, against those. The machine was too busy to finish, and a few of the mutants that timed out may only have been starved.
+
+| Where | Tried | Left | Why no test sees them |
+|---|--:|--:|---|
+| `recovery.rs`, `log/replay.rs` | 6 | 0 | |
+| `scheduler.rs` | 21 | 1 | It hands on the wait that is quoted to a get, which only steers the choice of replica. |
+| `reclaim.rs` | 101 | 4 | The cap on idle slack and the shape of the scores, as before. 23 had survived the simulator alone, which gave `reclaim/tests.rs`. |
+| `sweep.rs`, `survey.rs` | 29 | 5 | Four make a hard disk's stretches another length. One does not forget an empty extent, as before. |
+| `cushion.rs` | 17 | 1 | It grows faster, to the same bound. |
+| `elevator.rs`, `gauge.rs`, against their unit tests only | 108 | 35 | They change the order of requests, or an estimate of their time, and any order is safe. 17 were in the quoted wait, which has a test now. |
+| `merge_room.rs` | 12 of 78 | 3 | The pace of saving up for a merge, which has a test now. **The other 66 were not tried, nor `space.rs` and `peak.rs`.** |
 
 ## The long campaign
 
@@ -72,3 +87,7 @@ Seeds 0 to 59,999 found two more bugs ([rot](rot-in-the-index-and-the-log.md) ha
 | A merge abandoned for lack of room | 2 |
 
 The last is barely tested. Nor do these seeds draw a disk that seeks, so the ordering of I/O for hard disks has only its own 1,000 seeds.
+
+At 0c994ab, 60,000 fresh seeds gave **1,078,146 crashes and no violation**: 75,705 in mid-move, 227,958 in a checkpoint and 501,634 in recovery, and 213,020 on a disk that seeks. 1,052 resets raced
+a read, and 2.7 million puts were refused as full. There were only 24 stalls, since [their commonest cause is gone](room-on-a-full-disk.md#why-puts-waited), so it is now the test of a disk that is kept full that
+exercises them. F1 passed on a real file at full length, with 133 kills.

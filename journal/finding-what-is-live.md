@@ -11,7 +11,8 @@ kind of store are here: a chunk that was skipped after a read error, hidden by a
 
 We chose the third by reasoning, and did not build the others. The pass is amortised by surveying a sixteenth of the disk, or 128,000
 entries if that is less, and using the better half. That is 32 entries visited in order for each one moved on a small disk, and some 700
-on one with 45 million, where the alternative is a seek each.
+on one with 45 million, where the alternative is a seek each. ([Later](room-on-a-full-disk.md#why-puts-waited) the sixteenth became an eighth, and surveys were
+overlapped with sweeps.)
 
 Two things fell out that we had not planned. Scrub is the same survey and the same reads. And the survey holds whole entries and follows
 every write, so a move needs no lookup and cannot be stale: it repoints whoever owns the old place at the moment its record is made, and
@@ -30,4 +31,4 @@ F1, simulated: 256 MiB in 1,024 extents, held at 85% through ten turnovers with 
 48,658 extents reclaimed and 51,462 reset; 32 resets had to wait for a read; 1.29 million objects read back. No pointer into a reset extent.
 
 Writers stalled 136 times in that run, and each time a checkpoint or a merge made room. That is a sign that the floor under moves is
-reached in normal work at 85%, and a place to look for tail latency.
+reached in normal work at 85%, and a place to look for tail latency. [It was](room-on-a-full-disk.md#why-puts-waited).

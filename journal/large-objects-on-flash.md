@@ -73,7 +73,7 @@ One run each, at 80% of the closed loop's rate (the first at 9,500, which is 70%
 | 85% full, one disk a node | 4,368 | 3,492 | 14 and **150** ms, and one request failed | **missed** |
 
 The last two move 2.1 and 2.5 GB/s, so the device binds there as well. At 85% reclamation moved 659 of every 942 bytes written. It starts only six extents
-before puts have to wait, which on so small a disk is 24 MiB, and I take that for the cause of the slow puts. A large disk keeps a 256th of itself. Next I would have long bodies wait for room sooner than short ones.
+before puts have to wait, which on so small a disk is 24 MiB, and I take that for the cause of the slow puts. A large disk keeps a 256th of itself. [Long bodies now wait for room sooner than short ones.](room-on-a-full-disk.md#why-puts-waited)
 
 ## One large object
 

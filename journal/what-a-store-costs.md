@@ -112,3 +112,46 @@ target, and in the run where `fio` was faster we were well under 80% of it. This
 On one (commit 0f90c12, six runs of five alternations each), the medians were 96, 99, 105, 106, 106 and 110% for one upload, at
 1,850 to 2,730 MB/s, and 83, 85, 88, 92, 96 and 98% for four. The worst single pair was 72%. Four uploads are slower than one, which we
 have not looked into; they share the store's lock while batches are copied.
+
+## Measured again
+
+At 0c994ab unless a row says otherwise, in the development profile, on a shared machine at a load of over 100.
+
+| Target | Measured | |
+|---|---|---|
+| A batch of puts costs one flush (169f497) | 129 batches, 128 flushes | met |
+| An uncached small get costs one read (169f497) | 611 gets, 611 reads | met |
+| Large puts reach 80% of `fio` | Medians of 144% for one upload and 118% for four; the worst pair was 87% | met |
+| At most 4.5 bytes written per byte, uniform | 4.28 with 20 to 40 KiB. With 4 to 32 KiB, 4.61 on 4 GiB and 4.43 on 8,000 MiB | met, but for small objects on a small disk |
+| At most 3.0, skewed | 2.56 with 4 to 32 KiB; greedy gives 3.72 (996a6a8) | met |
+| Both, on a hard disk of 4 GiB | 4.73 and 4.21, as it keeps a reserve for peaks | **missed** |
+| At most 80 bytes of index an object (169f497) | 71.5 to 72.9, and 77 to 78 for the whole process | met |
+| 5 million objects serve within 2 s (169f497) | 0.61, 0.61 and 0.85 s; 2.19 s on the `hdd` profile | met, but not on that profile |
+| 45 million work with a tenth cached | Not finished: see below. 9 million work with a cache of a tenth | **not seen again** |
+
+[Room on a full disk](room-on-a-full-disk.md) has the rows on amplification. The first restart came after a load that had left twelve runs, and its process grew by 122 bytes
+an object, of which the store counted 55. I did not look into it.
+
+The run of 45 million, on tmpfs, was still loading after 34 minutes and had 14 GB, when the machine ran short of memory and I stopped it. With 9 million the index had 595 MiB and
+the cache 60 (81 with the directories and the newest updates). It served 0.37 s after an unclean stop; a get cost 1.90 reads, an overwrite 0.90 and a new put 0.01; and a scan and an audit agreed.
+
+The comparison of commits was run again too, now that the simulated disk has a clock and so gets the elevator (996a6a8). These are p99 in ms:
+
+| Gets, puts a second | Chained: put | get | Barriers: put | get |
+|---|--:|--:|--:|--:|
+| 25, 17 | 42 | 21 | 129 | 25 |
+| 50, 33 | 69 | 34 | 194 | 37 |
+| 75, 50 | 86 | 78 | 275 | 86 |
+| 100, 67 | 152 | 199 | 460 | 204 |
+| Puts a second, 64 in flight | 3,108 | | 670 | |
+
+The times of the two reclamation policies on the `hdd` profile, further up, were not taken again. They are from before the elevator.
+
+## Block devices and the page cache
+
+By hand, at 996a6a8. A `cairn dev` cluster had as its three disks a loop device with sectors of 512 bytes, one with sectors of 4,096, and a file on a ramfs. The nodes reported
+direct I/O on the first two and buffered I/O on the third. It took 61 files from the AWS CLI and enough overwrites to start reclamation, with no failure, and then a SIGKILL of
+everything under load. `cairn check-disk` found no damage on any of the three, and after a restart the files came back identical.
+
+`check-disk` refused a device that a node had open, a mounted one, one that held ext4 (whose bytes stayed as they were), and one that had been cut short. It opened one that had
+grown, and a read-only one. No real drive has been tried.
