@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::elevator::Elevator;
+pub use self::elevator::GAP_BYTES;
 use crate::Edge;
 use crate::extent::ExtentId;
 

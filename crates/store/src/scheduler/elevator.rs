@@ -30,7 +30,7 @@ const RUN_BYTES: u64 = 2700 << 10;
 /// Lazy writes let background reads pass until there are this many bytes of them, which go as one run.
 const GATHER_BYTES: u64 = 4 << 20;
 /// Reading through a gap this short is quicker than seeking over it.
-const GAP_BYTES: u64 = 768 << 10;
+pub const GAP_BYTES: u32 = 768 << 10;
 /// How far down each queue to look for neighbours.
 const LOOKAHEAD: usize = 1024;
 /// Of a long queue of first reads, the disk gets one in so many at once, to sort by what only it
@@ -70,7 +70,7 @@ impl Class {
             (Priority::Foreground, true) => Self::First,
             (Priority::Bulk, true) => Self::Bulk,
             (Priority::Foreground | Priority::Bulk, false) => Self::Commit,
-            (Priority::Background, true) if bytes > GAP_BYTES => Self::Sweep,
+            (Priority::Background, true) if bytes > GAP_BYTES.into() => Self::Sweep,
             (Priority::Background, true) => Self::Background,
             (Priority::Background, false) => Self::Lazy,
         }
@@ -305,7 +305,8 @@ impl Elevator {
             let with = |other: &Range<u64>| span.start.min(other.start)..span.end.max(other.end);
             let joins = |Waiting { io, span: other, .. }: &Waiting| {
                 let gap = span.start.max(other.start).saturating_sub(span.end.min(other.end));
-                let beside = if reading { gap <= GAP_BYTES } else { other.start == span.end };
+                let beside =
+                    if reading { gap <= GAP_BYTES.into() } else { other.start == span.end };
                 is_read(io) == reading
                     && beside
                     && with(other).end - with(other).start <= most_bytes

@@ -12,13 +12,11 @@ use crate::chunk::{Chunk, Sectors, Slot};
 use crate::entry::{Entry, Tally};
 use crate::index::{Found, Layers, Stop};
 use crate::probe::ATTEMPTS;
-use crate::scheduler::Dependency;
+use crate::scheduler::{Dependency, GAP_BYTES};
 use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, ReadWait, Sight, Span, Stat, Version};
 
 /// The most that one read brings, not counting checksums.
 const READ_BYTES: u32 = 1 << 20;
-/// Reading through a gap this short is cheaper than a second read.
-const GAP_BYTES: u32 = 768 << 10;
 /// On flash a second read costs little. This much lets one go on from a batch to the next.
 const FLASH_GAP_BYTES: u32 = 32 << 10;
 /// The most entries that one page goes through.
