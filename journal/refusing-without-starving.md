@@ -173,3 +173,12 @@ wait is known only when it ends, and those admitted before took over 4 s. Then n
 ## One hot key
 
 With half of all gets going to one key, throughput was 105% of 51,328 ops/s (quiet machine, one run). Nothing needed changing. Three later runs on a shared machine gave 104 to 108%.
+
+## Gets that lost their connection
+
+Two overloaded runs had a few gets, 8 and 31, end with a broken connection, and neither could be repeated. What brought it out was 900 clients of objects of 1 to 8 MiB on twelve hard disks: five were cut
+short, and the log said `Busy`. A disk whose queue is full refuses a window. The stream then let go of its source and tried each member once, and if all were busy it gave up, although the client had its `200` and
+could no longer be told to slow down. It now keeps its source and asks again, for as long as it would wait for a late one. Two more runs of that load cut none, though disks refused 20,000 calls. That this was also the cause in the first two runs is a guess.
+
+A wrong guess on the way: with 600 readers of 64 MiB on a machine at a load of 110, 176 lost their connection and nothing was logged. We suspected that `TCP_USER_TIMEOUT` drops clients that are only slow. Readers with
+several sizes of buffer all lasted, down to 20 KB/s; one of two at 4 KB/s was dropped. Three repeats of the 600 or more lost none, so we suppose that the starved load generator really did leave connections unread for 20 s.

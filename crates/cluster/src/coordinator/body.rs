@@ -193,15 +193,22 @@ impl Body {
         if !matches!(answer, Some(Ok(Reply::Window(_)))) {
             answer = self.try_standbys(timeout / 5).await.or(answer);
         }
-        if answer.is_none() {
+        // A client that has been promised these bytes can no longer be told to slow down.
+        let must_insist = self.bound && self.priority == Priority::Foreground;
+        if answer.is_none() || (must_insist && is_busy(&answer)) {
             // Another replica may no longer have this version, so the stalled one is kept.
             match self.resume().await {
                 Ok(()) => return Ok(()),
                 Err(Refusal::Missing) if !self.bound => return Err(Refusal::Missing),
                 Err(_) => {}
             }
-            answer =
-                self.await_source(self.node.config.quorum_timeout * LAST_RESORT_TIMEOUTS).await;
+            let end = self.node.now() + self.node.config.quorum_timeout * LAST_RESORT_TIMEOUTS;
+            if answer.is_none() {
+                answer = self.await_source(end - self.node.now()).await;
+            }
+            while must_insist && is_busy(&answer) && self.node.now() < end {
+                answer = self.ask_again(end).await;
+            }
         }
         if let Some(Ok(Reply::Window(window))) = answer {
             self.append(window);
@@ -305,6 +312,16 @@ impl Body {
         None
     }
 
+    /// The next window once more, after a pause, from a source that was too busy for it.
+    async fn ask_again(&mut self, end: Instant) -> Option<Response> {
+        let source = self.source.as_mut()?;
+        source.flights.clear();
+        source.further.clear();
+        source.unasked = self.unread.clone();
+        self.node.env.runtime.sleep(self.node.config.quorum_timeout / PATIENCE_STEPS).await;
+        self.await_source(end - self.node.now()).await
+    }
+
     async fn await_source(&mut self, limit: Duration) -> Option<Response> {
         let Some(source) = &mut self.source else { return Some(Err(Refusal::Missing)) };
         self.node.env.runtime.within(limit, poll_fn(|context| source.poll_next(context))).await
@@ -390,6 +407,10 @@ impl Body {
             start = end;
         }
     }
+}
+
+fn is_busy(answer: &Option<Response>) -> bool {
+    matches!(answer, Some(Err(Refusal::Busy)))
 }
 
 impl Source {

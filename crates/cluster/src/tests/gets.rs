@@ -349,3 +349,20 @@ async fn a_disk_that_crashed_does_not_vote() {
     stage.down(&[2]);
     assert_eq!(stage.get("k").await, Err(Error::Unavailable));
 }
+
+#[tokio::test(start_paused = true)]
+async fn gets_that_have_begun_are_not_cut_short_when_every_disk_is_too_busy() {
+    let config = Config { disk_queue_bytes: 128 << 10, ..Stage::config() };
+    let (stage, bytes) = (Stage::with(3, vec![[1, 2, 3]], config).await, body(1, 9 * WINDOW));
+    stage.put("k", &bytes).await.unwrap();
+    let mut objects = Vec::new();
+    for _ in 0..40 {
+        objects.push(stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap());
+    }
+    (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(50)));
+    let bodies = objects.iter_mut().map(|object| drain(&mut object.body));
+    for read in futures::future::join_all(bodies).await {
+        assert_eq!(read.map(|read| read == bytes), Ok(true));
+    }
+    assert!(stage.count("overloads") > 0);
+}
