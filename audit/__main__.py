@@ -18,11 +18,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import doctored
-import forks  # noqa: F401 (these three add scenarios)
+import forks  # noqa: F401 (these four add scenarios)
 import history
 import races  # noqa: F401
+import shortcuts  # noqa: F401
 import thieves  # noqa: F401
-from client import BUCKET, Client
+from client import BUCKET, Client, wait_for_late_reads
 from judge import PROMISES, judge
 from rig import GaveUp, Rig
 from scenarios import SCENARIOS
@@ -49,7 +50,7 @@ def play(arguments):
     scenario = SCENARIOS[folder.name]
     seed = f"{arguments.seed}/{folder.name}"
     history.pool()
-    rig = Rig(arguments.binary, folder, seed, scenario.nodes, scenario.disks, scenario.rebuild_after_s, scenario.profile, scenario.cache, scenario.settings)
+    rig = Rig(arguments.binary, folder, seed, scenario)
     reached = Counter()
     try:
         rig.start_all()
@@ -59,6 +60,7 @@ def play(arguments):
         reached.update({name: count for name, count in rig.counts(*rig.nodes).items() if name in REACHED})
     except GaveUp as error:
         rig.expect("P6", False, str(error))
+    wait_for_late_reads()
     entries = history.load(folder)
     verdicts = judge(entries)
     summary = {
@@ -90,6 +92,8 @@ def run_apart(arguments, folder):
     for promise, cases in summary["broken"].items():
         print(f"  {promise}, {len(cases)} times: {cases[0]['why']}", flush=True)
     if verdict.islower():
+        if (folder / "data").is_symlink():
+            shutil.rmtree((folder / "data").resolve())
         shutil.rmtree(folder)
     return summary
 

@@ -4,7 +4,9 @@ import base64
 import hashlib
 import hmac
 import http.client
+import os
 import random
+import select
 import socket
 import threading
 import time
@@ -18,6 +20,8 @@ from history import POOL_BYTES, body, now
 BUCKET = "audit"
 PART_BYTES = 5 << 20
 TIMEOUT_S = 12
+# No fault of the audit keeps a node paused for half as long.
+HANG_S = 60
 
 
 @dataclass
@@ -48,6 +52,12 @@ class Answer:
         if self.status in (200, 204) and self.complete and b"<Error>" not in self.data:
             return "acknowledged"
         return "refused" if not self.sent or self.status // 100 == 4 or self.status == 501 else "unknown"
+
+
+def wait_for_late_reads():
+    for thread in threading.enumerate():
+        if thread.name == "hold":
+            thread.join()
 
 
 def signed(cluster, host, method, path, query, headers):
@@ -89,7 +99,7 @@ class Client:
         try:
             if connection.sock is None:
                 connection.connect()
-            answer.sent = not withhold
+            answer.sent, line = not withhold, connection.sock
             headers["content-length"] = str(len(data))
             connection.request(method, f"{path}?{query}" if query else path, data[: len(data) - withhold - bool(midway)], headers)
             if midway:
@@ -105,14 +115,24 @@ class Client:
                 time.sleep(dawdle_s * len(piece) / (1 << 20))
             answer.complete = not response.length
             response.close()
-        except (OSError, http.client.HTTPException):
-            pass  # What is missing from the answer says how far the request got.
+        except (OSError, http.client.HTTPException) as error:
+            # What is missing from the answer says how far the request got.
+            if isinstance(error, TimeoutError) and answer.sent and method in ("GET", "HEAD"):
+                threading.Thread(target=self.hold_the_line, args=(os.dup(line.fileno()), node, key), name="hold").start()
         answer.data = b"".join(pieces)
         if answer.complete and not answer.error and not withhold:
             self.connections[node] = connection, now()
         else:
             connection.close()
         return answer
+
+    def hold_the_line(self, descriptor, node, key):
+        """A read that has been given up is still listened to, to tell one that is late from one that hangs."""
+        line = select.poll()
+        line.register(descriptor, select.POLLIN)
+        stirred = line.poll(1000 * (HANG_S - TIMEOUT_S))
+        os.close(descriptor)
+        self.recorder.event("late-read" if stirred else "hung-read", node=node, key=key)
 
     def record(self, op, node, key, start, answer, **details):
         return self.recorder.add(op=op, node=node, key=key, start=start, end=now(), error=answer.error, **details)

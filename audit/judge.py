@@ -55,6 +55,8 @@ def judge(entries):
     for event in events:
         if event["what"] == "expect":
             verdicts.check(event["promise"], event["holds"], event["that"], event)
+        elif event["what"] in ("late-read", "hung-read"):
+            verdicts.check("S", event["what"] == "late-read", "a read got neither bytes nor an error for a minute", event)
     return verdicts
 
 
@@ -141,13 +143,16 @@ def check_order(verdicts, writes, reads):
         verdicts.check(promise, False, why, *(step.entry for step in [*before[-2:], *nearby, wrong]))
 
 
+def served(entry):
+    return entry["outcome"] in ("acknowledged", "found", "absent", "listed") and entry.get("complete", True)
+
+
 def check_service(verdicts, requests):
     for entry in requests:
         if entry.get("spoil"):
             verdicts.check("P3", entry["error"], "a put with a spoiled body was acknowledged", entry)
         if entry.get("must"):
-            served = entry["outcome"] in ("acknowledged", "found", "absent", "listed") and entry.get("complete", True)
-            verdicts.check("P1" if entry["op"] == "get" else "S", served, "had to succeed", entry)
+            verdicts.check("P1" if entry["op"] == "get" else "S", served(entry), "had to succeed", entry)
 
 
 def check_lone_nodes(verdicts, requests, events):
@@ -156,5 +161,5 @@ def check_lone_nodes(verdicts, requests, events):
         if event["what"] == "was-alone":
             for entry in requests:
                 if entry["node"] == event["node"] and event["since"] < entry["start"] < event["start"]:
-                    served = entry["outcome"] in ("acknowledged", "found", "absent", "listed", "tagged")
-                    verdicts.check("P5", not served or entry["end"] > event["start"], "served alone", event, entry)
+                    answered = entry["outcome"] in ("acknowledged", "found", "absent", "listed", "tagged")
+                    verdicts.check("P5", not answered or entry["end"] > event["start"], "served alone", event, entry)

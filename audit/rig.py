@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 import urllib.error
 import urllib.request
@@ -39,14 +40,17 @@ def copy_sparse(source, target):
 
 
 class Rig:
-    def __init__(self, binary, folder, seed, nodes, disks, rebuild_after_s, profile, cache, settings):
+    def __init__(self, binary, folder, seed, scenario):
         self.folder, self.random = folder, random.Random(seed)
         self.recorder = Recorder(folder, "faults")
-        self.nodes, self.down, self.rebuild_after_s = list(range(nodes)), set(), rebuild_after_s
+        self.nodes, self.down, self.rebuild_after_s = list(range(scenario.nodes)), set(), scenario.rebuild_after_s
+        if scenario.real_flushes:
+            (folder / "data").symlink_to(tempfile.mkdtemp(prefix="audit-", dir="/var/tmp"))
         # Upkeep is hurried, so that tombstones are dropped and disks scrubbed and rebuilt many times in a run.
-        settings = {"rebuild_after": f"{rebuild_after_s}s", "seal_every": "2s", "scrub_every": "20s", "scrub_rate": "32MiB", **settings}
-        self.command = [binary, "dev", "--faults", "--dir", folder / "data", "--nodes", str(nodes), "--disks", str(disks)]
-        self.command += ["--disk-size", "256MiB", "--cache-size", cache, "--disk-profile", profile]
+        settings = {"rebuild_after": f"{self.rebuild_after_s}s", "seal_every": "2s", "scrub_every": "20s", "scrub_rate": "32MiB", **scenario.settings}
+        self.command = [binary, "dev", "--dir", folder / "data", "--nodes", str(scenario.nodes), "--disks", str(scenario.disks)]
+        self.command += ["--faults"] * scenario.fault_layer
+        self.command += ["--disk-size", "256MiB", "--cache-size", scenario.cache, "--disk-profile", scenario.profile]
         self.command += [word for name, value in settings.items() for word in ("--set", f"cluster.{name}={value}")]
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 

@@ -12,6 +12,7 @@ import load
 from client import BUCKET, PART_BYTES, Client
 from episodes import EPISODES, one_is_declared_lost_while_it_sleeps
 from history import body, now
+from judge import served
 from rig import REGISTRY
 
 A, B, C = 0, 1, 2
@@ -27,12 +28,14 @@ class Scenario:
     profile: str
     cache: str
     settings: dict
+    fault_layer: bool  # Without it a kill is not a power cut, and the disks are driven as in service.
+    real_flushes: bool  # The disks lie in /var/tmp, wherever the others do.
     beyond_the_limits: bool  # Wrong answers are expected, and the audit must find them.
 
 
-def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", cache="4MiB", beyond_the_limits=False, **settings):
+def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", cache="4MiB", fault_layer=True, real_flushes=False, beyond_the_limits=False, **settings):
     def register(play):
-        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, cache, settings, beyond_the_limits)
+        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, cache, settings, fault_layer, real_flushes, beyond_the_limits)
         return play
 
     return register
@@ -63,7 +66,7 @@ def read_all(rig, keys, nodes, must=False, stale=False):
     """A read that must succeed may first be refused with a 503: a busy machine looks like a fault."""
 
     def read(client, item):
-        if not must or client.get(*item, stale=stale)["error"] not in (None, "NoSuchKey"):
+        if not must or not served(client.get(*item, stale=stale)):
             time.sleep(must * 0.5)
             return client.get(*item, must=must, stale=stale)
         return None
