@@ -176,9 +176,9 @@ def long_gets_are_read_from_a_nodes_own_disk_as_it_fails(rig, client, _seconds):
 
     for node, faults in zip(rig.nodes, [{"read_flip": 0.2}, {"read_error": 0.2}, {"read_flip": 0.05, "read_error": 0.05}]):
         for n, key in enumerate(staying):
-            insist(rig, lambda: client.put(A, key, size, offset=n * size))
+            insist(rig, lambda: client.put(A, key, size, offset=n * size + rig.random.randrange(1 << 20)))
         rig.wait_whole()
-        rig.rot(node, [bytes(body(n * size + rig.random.randrange(size // 2, size - 12), 12)) for n in range(len(staying))])
+        rig.rot(node, [bytes(body(n * size + rig.random.randrange(size // 2, size), 12)) for n in range(len(staying))])
         read_all(rig, staying, [node], must=True)
         with rig.misbehaving(rig.disks(node)[0], {"faults": faults}):
             in_parallel(rig, race, range(24))
