@@ -21,6 +21,8 @@ PROMISES = {
     "K": "a key that is revoked, or lacks the right, gets and changes nothing",
     "S": "what is promised to be served is served",
 }
+# Each case may quote long listings, and hundreds of them have come to gigabytes.
+CASES_SHOWN = 10
 
 
 class Verdicts:
@@ -31,7 +33,8 @@ class Verdicts:
     def check(self, promise, holds, why, *entries):
         self.checked[promise] += 1
         if not holds:
-            self.broken[promise].append({"why": why, "entries": entries})
+            cases = self.broken[promise]
+            cases.append({"why": why, "entries": entries if len(cases) < CASES_SHOWN else ()})
         return holds
 
 
