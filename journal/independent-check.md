@@ -232,3 +232,65 @@ These were judged by reading, and were not undone and run.
 | Two old disks on three nodes must take new writes (766c017) | | Stricter. |
 | Three scenes of rot run with no cache (f1a9a07) | Yes: a cache now holds a good copy | As strict, and a fourth demands that rescue. |
 | The store's seeds for hard disks joined the others; scripted moves are ratified; a test of secrets runs under load | No, only adapted | As strict. |
+
+## A fourth time
+
+A fourth checker, who also wrote none of Cairn, repeated the check after the work on commits, rounds, reclamation and overload. The load was 100 to 170.
+
+### What is new, and whether the audit can see it
+
+The earlier promises stand, and were all checked again. Ten scenarios were added (`audit/shortcuts.py`). Two good copies hide a bad third, so most
+of them end with the disk in question as the only one. Four kinds were tried on a build with one thing wrong.
+
+| Promise | Where | Verdict | Made wrong, and what the audit saw |
+|---|---|---|---|
+| A put that the third disk has only given a receipt for is not lost unnoticed with the other two | replication | held | Receipts taken as given: 10 keys with no order, in the one scenario of three that stops the bodies |
+| Zeros ahead of the log never change what the store can read | disk-assumptions | held on ext4, with and without the fault layer; 10 kills found zeros ahead | One sector behind zeroed too: damaged objects, in both |
+| An old disk gives the survivor whatever it has that is newer, and new writes then work | healing | held, with power cuts meanwhile, and for deletes | Nothing handed over: 80 keys |
+| A round that lists only the latest writes misses nothing | healing | held, for 90 to 4,800 missed writes and deletes among 8,000 keys and more | It stops after its first listing: 548 keys |
+| A long get from a node's own disk goes on from another member when that disk rots or fails | replication | held | not tried |
+| Reclamation loses nothing through power cuts at 85% full | store | held, through eight cuts | not tried |
+| A put that meets a surge is whole or absent, also if the power then fails | overload | held | not tried |
+| A read does not hang | | held: 8 reads were silent for 12 s, and none for 60 | A node paused for 62 s: caught |
+
+The last is new. A read that its client has given up is still listened to, and a minute of silence breaks a promise, under any fault. There was also a hole
+in the final reading of every key: a body that stopped halfway counted as served if its status was 200. It no longer does.
+
+Still **not checked here**: times, memory and space, etcd, TLS, public buckets, forms and presigned URLs, conditional reads, limits 5 to 7, racing drains,
+a node whose joining a rebuilt registry lacks, the rules for who is never refused, and indexes of more than about 12,000 keys.
+
+### Runs
+
+| Commit | Seed | Random faults | Clusters | Requests | Wrong answers | Verdict |
+|---|---|---|---|---|---|---|
+| About 0701dcc, the new scenarios only | 21 | | 10 | 103,016 | 0 | Held. |
+| The same, five scenarios | 22 | 90 s | 5 | 90,002 | 0 | **Failed**, through my error: a second draft of the long gets put the same bytes three times, and the search takes values to be unique. Every read had that one value. |
+| 7014699, a release build | 20102 | 300 s | 46 | 514,729 | 0 | **45 held. The run beyond limit 2 was `MISSED`**, so the audit ended with a failure. |
+
+The last was run once. In the run beyond limit 2 Cairn noticed the old disk ("lacks writes that it had flushed") and answered all 32 gets and 4 listings with errors.
+That is the right behaviour, but it means that this control proved nothing this time; the wrong builds above are what shows that the judge can say no.
+My guess is that a report of the disk's flushes was waiting in the paused registry's socket. The control should be made certain.
+
+That run had 82 episodes: 206 kills, 135 pauses, 129 partitions, 57 wipes, 26 roll-backs, 66 misbehaving disks and 5 restored registries. Its nodes moved 936 MiB
+to reclaim space, repaired 188 objects, wrote back 3,227 values, resumed 78 streams and turned away 2,173 requests.
+
+### Changes to tests, from 936fd8a to 1f8474e
+
+These were judged by reading, and were not undone and run.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| A run turns reckless if the registry forgot a rebuild before the next loss (d46b5d0) | Yes: no node could have known | **Weaker at first**: it also excused forgetting what a node had saved. Since 7014699 it is as wide as the new limit in promises.md, but for this: any write to a restored registry in the run will do. The promise itself is narrower. |
+| Nobody starves on a hard disk within 150 turns, not 50 (ed87a39) | For two kinds of work, which now wait longer | **Weaker at first**, for all kinds. As strict for the others since da5665a. |
+| A surge is refused within 0.8 s, not 1.5, but after a warm-up (0d37e6b) | No | **Weaker at first**: a node that has just started went untested. Stricter since 833480b. |
+| A burst of 0.4 s is never refused, not one of 0.6; a line of 800 may stand for 80 ms, not one of 1,600; a limited line may hold 320, not 256 (0d37e6b) | No | **A promise narrowed** on purpose, to refuse sooner. overload.md says so. |
+| Admitted work is no longer raced against 2,000 refusals (c5f6150, 833480b) | Obsolete with its design | The new test checks only the arithmetic of the allowance. |
+| The store's general seeds need not stall for room (63b2e15) | Yes: their cause was fixed | **A little weaker.** Stalls are demanded of full disks, since 0c994ab of hard ones too, but of none that is faulty. |
+| The excuse for rotted uploads goes by the very entry (d4dd129) | It was too wide | Stricter. |
+| A crash of all costs under a byte a seat, on every seed (213ba74) | | Stricter: the first limit is back. |
+| Racing drains are two scenes, and no longer an assertion on the map (c716e02) | Obsolete | Stricter: room and partial commands are checked too. |
+| An old disk is kept only until the survivor has its objects (2a707c9) | Obsolete | Stricter. |
+| Registries are restored after growth too; swarms; marks are held against the replicas (3e98198, 9fac79e) | | Stricter. But the dice fall differently, so a seed that once failed may not replay the same story. |
+| A swarm's disk queue holds 16 calls, not one (a26c8a7) | Yes: no node can be set up so | Fair. One busy answer still makes a long copy start again. |
+| A long get that outlives its source goes through a node that is no member (c8e5489) | Yes: a member no longer needs that source | As strict, and the member's case is added. |
+| The scenes of catching up, the short records of rounds, the recent keys, and the costs of reclamation | No, only adapted | As strict or stricter. |
