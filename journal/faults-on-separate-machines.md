@@ -78,6 +78,26 @@ still under load, with the destroyed machine's disks rebuilt. This time the netw
 | p99 of the run, get and put | 17 ms and 38 ms | 22 s, from the queues for cut-off nodes |
 | Worst second | p99 of 62 ms for gets, at 99 s; 230 ms for puts, at 39 s | 227,862 successes; p99 of 36 s |
 
+### A smaller repeat, at 7014699
+
+The same faults on [30 machines](scaling-out.md#a-smaller-repeat-at-7014699), after catching up and admission were changed: at 8, 23 and 36 s, with the same rate for each node (51,500 requests a second from ten clients, for 125 s).
+A zone is three machines. The machine that lost power ran with the fault layer, and the cluster was whole within 4 s of its restart. It was run once.
+
+**The histories are linearizable: 6,374,136 operations**, with no wrong byte, and no violation in `verify`'s 26,623 answers. **The cluster was whole at 128 s**, which is 32 s after the heal, and 3 s after the load ended.
+The destroyed machine's disks were given up at about 99 s, and had been replaced in every partition by 114 s.
+
+| | Clients of untouched nodes (7 of 10) | All clients |
+|---|---|---|
+| Requests that failed | 30,534 of 4.5 million (0.68%), all but four during the partition | 391,241 of 6.4 million |
+| p99 of the run, get and put | 15 ms and 29 ms | 21 s, from the queues for cut-off nodes |
+| Worst second | p99 of 3.7 s for gets and 4.2 s for puts, at 93 s | 43,143 successes; p99 of 31 s |
+
+Among 30 nodes, five times as many keys have one copy on the destroyed machine and one in the cut-off zone: 2.2%. We take the worst second to be requests for those, which waited and then succeeded at the heal, and
+are now enough to reach the 99th percentile. Outside the four seconds from 93 s, the worst were 89 ms for gets and 223 ms for puts.
+
+Becoming whole took longer than the 18 s among 150, and this run cannot say whether the new code has a part in that. Each node had five times as much of the rebuild to do. And again the cut-off zone could not reach two other machines after the heal,
+in either direction: one for up to 28 s, and the other for 69 s. All other links were back within about a second, so we suspect the virtual network, as in the first run, but have no report from it this time. Unlike then, the cluster became whole while two links were still down.
+
 ## 1,000 nodes
 
 See [scaling-out.md](scaling-out.md#1000-nodes).

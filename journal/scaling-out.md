@@ -20,7 +20,7 @@ short run unless it says otherwise, and every answer was checked.
 | A change reaches all in under 2 s | Under 0.1 s, six times | met |
 | An idle node costs at most twice what it does at 150 | CPU and messages level; resident memory 1.9 times | met, narrowly |
 
-The second runs come first here. The rest of the page is the first runs, and [another page](healing-a-large-cluster.md) tells what was changed in between.
+The second runs come first here, and then [a smaller repeat](#a-smaller-repeat-at-7014699) on later code. The rest of the page is the first runs, and [another page](healing-a-large-cluster.md) tells what was changed in between.
 
 ## The second runs
 
@@ -92,6 +92,48 @@ every five seconds to return what is free; the map is also encoded into a buffer
 
 The rebuild is slow for clients. Every node takes in some 31,000 moves and saves the whole map, on a fifth of a core, and over 1,000 disks fell behind meanwhile. To try next: save only
 what has changed.
+
+## A smaller repeat, at 7014699
+
+After the second runs, receipts came to travel with answers, and catching up, admission and the records of rounds were changed. We could not have 150 machines again, so
+that commit was run on 30 of the same kind, with ten for clients, and four cores for each member of etcd. A few seconds on six machines of one core tried the scripts first. No answer was wrong in any run.
+
+Fleets differ, so an old build took turns with it as a control. That was 936fd8a with some unfinished changes to reclamation and the index, and it ran once at each size.
+
+| Closed loop, 128 clients a node, 8 s: operations/s per node | 6 nodes (five clusters) | 30 | 30 against 6 |
+|---|--:|--:|--:|
+| The second runs | 10,340 | 6,640 | 64% |
+| The control | 10,210 | 6,460 | 63% |
+| 7014699, twice | 10,250, 9,980 | 6,640, 6,520 | 65% |
+
+**The peak did not move**, and nor did the packets for each request (2.2 and 4.6). Among 30, the p99 of gets at the peak was 45 ms against the control's 39, and that of puts 71 against 67.
+
+| 30 nodes, open loop, 15 s: 36,200 gets and 8,000 puts a second | p99 of gets | p99 of puts | Worst second's p99 | Failed |
+|---|--:|--:|--:|--:|
+| The control | 12.9 ms | 26.1 ms | 19 and 40 ms | 0 |
+| 7014699, first | 8.0 ms | 14.5 ms | **226 and 272 ms** | 0 |
+| Second, just after it | 7.9 ms | 14.2 ms | 9 and 18 ms | 0 |
+
+That is Lanternfold's rate for each node. In the first run one client saw a stall of half a second, and a p99 of 93 and 194 ms over the run. The other nine stayed under 12 and 19 ms. We did not find its cause.
+
+The 1,000 nodes had 40 machines this time, so 25 to a machine and a fifth less processor time for each.
+
+| | The second runs | 7014699 |
+|---|--:|--:|
+| A new cluster is ready | 14.5, 11.3 s | 16.6 s |
+| A change reaches all | under 0.1 s | 0.11, 0.09, 0.09 s |
+| An idle node, resident: 150 nodes, 1,000 | 37.4, 70.6 MiB | 37.5, 72.2 MiB |
+| Its CPU, and its packets a second | 0.17, 0.15%; 9.1, 9.3 | 0.18, 0.19%; 9.3, 9.4 |
+| After all are killed: ready, whole | 3.0 s, 30 s | about 3 s, 39 s |
+| Killed again, 25 s after it was whole | not run | **14.9 s, 52 s** |
+| After 20 on one machine are killed, under load: whole | 45, 47 s | 49 s, just after the load ended |
+| Requests that failed, of 360,000 | 11, 82 | 3 |
+| p99 of gets before the loss, and in the worst second | 9 ms; 1.2, 3.2 s | 12 to 77 ms, by the second; 1.6 s |
+
+The histories were linearizable, and `verify` saw no violation in 9,162 answers. The load came from two small machines instead of ten.
+
+The first crash was repeated because a mistake in our script spoiled the timing of "ready"; its 3 s is from the nodes' logs. Its 39 s is about what a quarter more nodes on a machine would explain. After the second crash every node
+had opened its disk files within a second, and then took up to 14 s to start. We guess that it was applying the records of the first recovery again, as the log is compacted by the number of epochs and not by what they cost. That was not profiled, and the old build was not tried.
 
 ## 150 machines, the first time
 
