@@ -66,8 +66,8 @@ fn with_the_room_for_a_merge_lent_extents_of_tiny_objects_are_left_alone() {
     // One at a time, so that they are mostly padding, and are packed together at once.
     (0..TINY).for_each(|n| assert_eq!(disk.put(n, 1, &body(n, 10)), Ok(Written::Applied)));
     let mut churn = Churn::new(disk, 2_400, 3_000);
-    // Until some are forgotten the index is too large for lending, and its moves stall writers.
-    assert!(churn.turn_over(2).pop().unwrap().stalls > 0);
+    // Until some are forgotten the index is too large for lending.
+    churn.turn_over(2);
     for n in (0..TINY).filter(|n| n % 3 != 0) {
         assert_eq!(churn.disk.wait(churn.disk.store.forget(key(n), version(1))), Ok(true));
     }

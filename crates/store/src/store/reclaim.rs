@@ -30,6 +30,10 @@ const MOVES_IN_FLIGHT: usize = 8;
 /// eighth of the disk, while their entries are still in the newest runs. Left until the room was
 /// needed, each hundred thousand of them would cost a pass over the whole index.
 const PADDING_BYTES: u64 = 256 << 20;
+/// Done all at once, that would hold the store for most of a second. So it moves about so many
+/// chunks each second, and so many more for each that is put.
+const SQUEEZED_AT_ONCE: usize = 1024;
+const SQUEEZED_PER_PUT: usize = 2;
 /// The cushion on flash is at most this share of the room that is not in use.
 const CUSHION_SHARE: u64 = 8;
 
@@ -73,6 +77,8 @@ pub struct Reclaim {
     forced: bool,
     /// The survey is of padded extents, which are all worth emptying.
     squeezing: bool,
+    /// The chunks that it has moved in this second, beyond those that puts have paid for.
+    squeezed: usize,
     /// It may use the room that is kept for a merge, until clients can write again.
     pub borrows: Option<Loan>,
     /// Nothing was worth reclaiming, after this many checkpoints and released bytes, and whether
@@ -94,10 +100,12 @@ impl Reclaim {
 
     pub fn tick(&mut self) {
         self.idle = std::mem::replace(&mut self.quiet, true);
+        self.squeezed = 0;
     }
 
     pub fn disturb(&mut self) {
         (self.quiet, self.idle) = (false, false);
+        self.squeezed = self.squeezed.saturating_sub(SQUEEZED_PER_PUT);
     }
 
     /// Gives the extents that were passed over another chance.
@@ -185,7 +193,7 @@ impl Store {
         let Reclaim { sweeper, moves, .. } = &self.reclaim;
         if !sweeper.stretch.is_empty() {
             return self.write_survivors();
-        } else if moves.len() >= MOVES_IN_FLIGHT {
+        } else if moves.len() >= MOVES_IN_FLIGHT || self.has_squeezed_enough() {
             return false;
         } else if sweeper.at.is_some() {
             self.sweep_on(Purpose::Reclaim);
@@ -217,6 +225,10 @@ impl Store {
     fn wants_victim(&self) -> bool {
         let Reclaim { squeezing, victims_left, .. } = self.reclaim;
         self.wants_room() || (squeezing && victims_left > 0) || self.has_much_padding()
+    }
+
+    fn has_squeezed_enough(&self) -> bool {
+        self.reclaim.squeezed >= SQUEEZED_AT_ONCE && !self.reclaim.idle && !self.wants_room()
     }
 
     fn has_much_padding(&self) -> bool {
@@ -341,6 +353,7 @@ impl Store {
         );
         let earlier = self.reclaim.moves.back().map_or(Dependency::NONE, |moved| moved.written);
         let written = self.medium.scheduler.and(earlier, written);
+        self.reclaim.squeezed += if self.reclaim.squeezing { chunks.len() } else { 0 };
         self.reclaim.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
         self.reclaim.survivors = Some(start.plus(padded));
         self.stats.moved_bytes += u64::from(bytes);
