@@ -118,7 +118,7 @@ The fill took 71 minutes of real S3 puts, with experiments in between, on a shar
 Three nodes of two disks in memory, on 16 cores of a shared machine with a load of over 100, where these runs had priority. Popularity is uniform, and puts are overwrites. Each rate is
 50 million against one million, in turn, for 5 s each. In the outage a node is killed for a minute under a third of the peak, of which 30% are puts, sent to the other two.
 
-| | Before rounds yielded processor time | **As it is** | With padding squeezed out in step |
+| | Before rounds yielded processor time | With padding squeezed out in bursts | **As it is** |
 |---|---|---|---|
 | Gets, % of the rate at one million | 83, 88, 85 | 92, 91, 88 | 84, 102, 93 |
 | Puts, the same | 107, 108, 98 | 102, 102, 96 | 95, 104, 99 |
