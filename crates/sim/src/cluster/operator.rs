@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::Image;
-use cairn_map::{Epoch, Partition};
+use cairn_map::Partition;
 use futures::future::join_all;
 
 use super::machinery::executor;
@@ -38,11 +38,11 @@ pub(super) async fn rebuild_registry(world: &World) {
     if !registry.has_amnesia() {
         return;
     }
-    // A node that has yet to join cannot start. If none ever got a map, there is no cluster yet.
+    // A node that has yet to join cannot start. If none has joined, there is no cluster yet.
     let machines = world.machines();
     let unborn = machines.iter().filter(|it| it.host().is_none() && !it.has_joined());
-    let without = unborn.map(|machine| Machine::name(machine.id)).collect();
-    if machines.iter().all(|machine| machine.archived() == Epoch(0)) {
+    let without: Vec<_> = unborn.map(|machine| Machine::name(machine.id)).collect();
+    if without.len() == machines.len() {
         registry.execute(world.founding.clone()).ok();
         return;
     }

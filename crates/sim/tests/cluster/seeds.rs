@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 
 use cairn_map::Rule;
-use cairn_sim::cluster::{simulate, simulate_swarm, simulate_swarm_without, simulate_without};
+use cairn_sim::cluster::{
+    simulate, simulate_fork, simulate_swarm, simulate_swarm_without, simulate_without,
+};
 use cairn_sim::{Campaign, Counters, Run, Simulation};
 
 use crate::stage::{breaks_a_promise, expect_broken_promise};
@@ -51,6 +53,9 @@ const ONCE_FAILED: &[u64] = &[
     16598947810464,
 ];
 
+/// The same for forks.
+const FORKS_THAT_ONCE_FAILED: &[u64] = &[275900628905231];
+
 /// The same for swarms.
 const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782, 180332452078584];
 
@@ -95,8 +100,11 @@ fn swarms_keep_every_promise_and_notice_at_once_if_behind_records_are_left_out()
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    let kinds: [(Simulation, _); 2] =
-        [(simulate, ONCE_FAILED), (simulate_swarm, SWARMS_THAT_ONCE_FAILED)];
+    let kinds: [(Simulation, _); 3] = [
+        (simulate, ONCE_FAILED),
+        (simulate_fork, FORKS_THAT_ONCE_FAILED),
+        (simulate_swarm, SWARMS_THAT_ONCE_FAILED),
+    ];
     for (simulation, seeds) in kinds {
         let replay = |run: Run| simulation(Run::quiet(seeds[run.seed as usize]));
         Campaign::new(0, seeds.len() as u64).run(replay).expect_no_violation();
