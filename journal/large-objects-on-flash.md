@@ -46,7 +46,7 @@ quarter of them reads, where we moved 1,920, 1,806 and 1,975. That is 93 to 96% 
 
 **The 0.89 is not explained for certain.** The old build itself ran at 10,400 to 12,300 here, as fast as the baseline had, and no store on a quiet machine was ever seen to
 take itself for a hard disk. The slow rounds were those in which the host was short of processors, which is also when the gauge errs.
-In [the final comparison](baseline.md#the-final-comparison) the new build ran at 1.27 times the baseline.
+In [a later comparison](baseline.md#earlier-comparisons) the new build ran at 1.27 times the baseline.
 
 ## What did not help
 
