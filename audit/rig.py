@@ -185,6 +185,14 @@ class Rig:
         """Short calls pass, so a put gets its version and then fails to deliver its bytes."""
         self.block(links, only="tcp dport 9001-9099 meta length > 8000", layer="bodies")
 
+    def block_last_words(self, node):
+        """The kernel goes on sending what a killed node had written. A machine without power would not."""
+        sockets = subprocess.check_output(["ss", "-Htan", "src", self.address(node)], text=True)
+        ports = [" . ".join(pair) for pair in re.findall(r":(\d+) +\S+:(\d+)", sockets)]
+        if ports:
+            links = [(node, other) for other in (*self.others(node), REGISTRY)]
+            self.block(links, only=f"tcp sport . tcp dport {{ {', '.join(ports)} }}", layer="dead")
+
     def cut(self, side, other_side):
         self.block([link for a in side for b in other_side for link in ((a, b), (b, a))])
 

@@ -570,10 +570,12 @@ def roll_back_unnoticed(rig, client):
     put_all(rig, A, witnesses("that-put-c-behind", 600), size=100)
     rig.cut([C], [A, B])
     time.sleep(3)
+    rig.cut([A, B], [C, REGISTRY])  # A paused registry would still find their reports in its sockets.
     rig.pause(REGISTRY)
     rig.snapshot(A)
     later_writes(rig)
     rig.kill(A)
+    rig.block_last_words(A)
     rig.roll_back(A)
     rig.isolate(B)
     rig.resume(REGISTRY)
