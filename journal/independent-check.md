@@ -294,3 +294,30 @@ These were judged by reading, and were not undone and run.
 | A swarm's disk queue holds 16 calls, not one (a26c8a7) | Yes: no node can be set up so | Fair. One busy answer still makes a long copy start again. |
 | A long get that outlives its source goes through a node that is no member (c8e5489) | Yes: a member no longer needs that source | As strict, and the member's case is added. |
 | The scenes of catching up, the short records of rounds, the recent keys, and the costs of reclamation | No, only adapted | As strict or stricter. |
+
+## A fifth time
+
+A fifth checker, who also wrote none of Cairn, repeated the check on ee825eb, after the last fixes. No answer was wrong.
+
+| Audit | Seed | Random faults | Clusters | Requests | Verdict |
+|---|---|---|---|---|---|
+| As of 1089719 | 60616 | 300 s, on three clusters | 26 | 1,209,334 | 25 held, and the run beyond limit 2 was caught. |
+| Current: the 19 staged scenarios that the first lacks | 60617 | 150 s, on all four | 23 | 682,662 | All held. Ten reads were late, and none hung. |
+
+There are two runs through my error: I started a stale copy of the audit, and saw that only when it ended. Together they cover all 46 scenarios, but 23 staged ones had
+the older judge, which does not look for a read that hangs, and takes a body that stops halfway for served. There was no time to repeat those.
+
+P1 to P6, L and S each have checks in both runs, and tags and revoked keys in the second. What the fourth check left unchecked still is, and so is the speed of a rebuild.
+
+**The run beyond limit 2** depended on a race, as news of the lost writes could wait in the paused registry's sockets, or in those of the killed node. Both holders are now
+cut off from the registry first, and the killed node's connections stay blocked. With three seeds it was caught three times, and its twin, in which the other holder returns, held three times.
+It was also caught without this change, in the first run above, so three runs do not prove it certain.
+
+These were judged by reading:
+
+| Change | Verdict |
+|---|---|
+| A get asks a busy source again (d79ca3e) | No fault found. It keeps its version, takes bytes only at the offset that is due, and gives up at a deadline. No scenario of the audit aims at it. |
+| Padding is squeezed out in step (3c58b0c) | No way found to lose data: it only puts moves off, and never while room is wanted. But a paused sweep counts as moving, so a hard disk with fewer than 24 spare extents might ration a long put and then refuse it as full. I did not see that happen. |
+| The test of tiny objects no longer demands stalls while it sets up (3c58b0c) | The old line demanded a fault that is now mended, and the test's real limit is unchanged. **A little weaker**: nothing shows any more that the set-up reaches the state that it describes. Its author saw it still fail without the guard. |
+| The simulated operator founds the cluster again if no node has joined (e62a7b5) | The old one was wrong: it asked for a rebuild with every node named as gone. As strict: no fault, limit or oracle changed, and the seed is kept. |
