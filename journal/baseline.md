@@ -115,8 +115,39 @@ The median of our writes is 86% of the median of `fio`'s six, with reads going o
 **What to distrust.**
 
 - Runs are short, disks nearly empty, and all rounds used one seed. `thumbnails` is served almost wholly from the cache.
-- The third `archive` run is a fifth below the second. So is every other store's, by a tenth to a quarter, so that is the machine. The order of the stores never changed, so the new build's
+- The third `archive` run is a fifth below the second. Every other store's fell too, by a tenth to a quarter, which points to the machine. The order of the stores never changed, so the new build's
   `archive` always came after Garage, and its `thumbnails` after `fio`.
 - Ceph's median on `archive` is 7% below that of the comparison before. Against that one's, the ratio would be 3.03.
 - Garage is flattered: the device wrote next to nothing while its `archive` was timed. Ceph's disks were sparse files, as Cairn's were.
 - On `thumbnails` the device wrote 917 to 992 MB/s for the new build, which is 5.7 to 6.0 times what clients put. For the baseline it was 3.5 to 3.6 times.
+  That fits [the zeros written ahead of the log](the-time-of-a-write.md#zeros-ahead-of-the-log), which go only into holes of sparse files.
+- Later fixes, to a get whose source is busy (`d79ca3e`) and to reclamation (`3c58b0c`), are timed only in the next section.
+
+## What the last work on speed gained
+
+`936fd8a`, which is the code of the comparison before and a few fixes, against `633b11a`. They took turns on a quiet machine, with the cores divided as above, a fresh cluster for each run, a new seed
+for each round, and the newer build's `cairn bench`: a closed loop, 6 s after 1 s. "Uniform" is `thumbnails` with `--popularity uniform` and `--cache-size 9MiB`, so over ten times the cache.
+
+| Rounds 1 / 2 / 3 | Old, ops/s | New, ops/s | By medians | per core-second | Old put p99, ms | New put p99, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `thumbnails`, 128 clients | 65,945 / 69,029 / 67,132 | 76,581 / 77,130 / 78,139 | 1.15 | 1.11 | 8.4 / 7.9 / 8.1 | 5.7 / 5.9 / 5.9 |
+| `thumbnails`, 512 | 96,742 / 100,355 / 97,563 | 111,553 / 104,295 / 101,971 | 1.07 | 1.06 | 18.0 / 16.5 / 16.2 | 14.5 / 15.4 / 15.9 |
+| Uniform, 128 | 49,776 / 46,067 / 49,010 | 49,461 / 51,405 / 48,821 | 1.01 | 1.01 | 8.0 / 9.5 / 8.6 | 8.2 / 7.5 / 8.1 |
+| Uniform, 512 | 63,238 / 63,910 / 68,791 | 68,867 / 66,048 / 68,450 | 1.07 | 1.03 | 27.6 / 31.1 / 26.0 | 24.4 / 25.2 / 24.1 |
+| `archive`, 128 | 14,753 / 11,956 / 12,336 | 14,341 / 14,215 / 11,559 | 1.15 | 1.06 | 50.2 / 55.8 / 70.1 | 45.6 / 48.6 / 85.5 |
+
+**Only cached `thumbnails` gained beyond doubt**: there every new run beat every old one. Over ten times the cache, and on `archive`, the ranges overlap; on `archive` the new build
+lost two rounds of three despite its median, and had the slowest run, though its gets were quicker (p99 16 to 20 ms, against 18 to 26). With 128 clients the device wrote about twice as much for `thumbnails` (960 to 976 MB/s against 490 to 515), and 1.7 times
+as much over ten times the cache, where that bought nothing. Every run was within the limits.
+
+A first attempt, with `ec7c194` and runs of 8 s, fell on a busy host, which kept the processors waiting for 51 to 290 s in each minute (under 0.5 s above). It shows little but that:
+
+| Rounds 1 / 2 / 3 | Old, ops/s | New, ops/s | By medians |
+|---|--:|--:|--:|
+| `thumbnails`, 128 clients | 48,693 / 26,600 / 56,622 | 56,422 / 66,764 / 41,949 | 1.16 |
+| `thumbnails`, 512 | 82,796 / 45,155 / 80,569 | 81,999 / 88,848 / 69,123 | 1.02 |
+| Uniform, 128 | 32,534 / 24,839 / 31,252 | 37,124 / 37,668 / 29,503 | 1.19 |
+| Uniform, 512 | 44,228 / 33,854 / 42,047 | 33,683 / 47,876 / 48,294 | 1.14 |
+| `archive`, 128 | 10,423 / 12,629 / 9,797 | 8,314 / 11,791 / 12,896 | 1.13 |
+
+There the new build's second `archive` run missed the limit for puts, at 118 ms, and its others had 79 and 92 against the old build's 59 to 90. In neither sitting did a request fail, or was an answer wrong.
