@@ -45,3 +45,12 @@ So the error is some twenty times likelier than the wrong answer was, and needs 
 silent and destroyed the only trace of v2. The error says what happened, v1 is salvaged, and a get and a put bring it back. The simulator excuses
 that error only for a key with a failed put and a member that was unsynced since. It then reads the salvaged value and holds it to the history, so an
 acknowledged write that went missing would still show.
+
+## A witness whose answer was older than its standing
+
+One fresh seed in 105,708 (263124105394072) answered "no such key" for an acknowledged put. Two of its three disks had been destroyed, and the survivor's copy had rotted, so the right answer was an error. Of the two new
+members, one asked the other, was told that it lacked the put, and then waited 350 ms for the registry. Meanwhile the other copied the loss and finished its round. In the map that came at last it was an unmarked member, and so its
+old answer counted as proof that the put had failed. The end of a round begins no epoch, so the check that all answers are of one epoch did not notice. When the survivor was destroyed too, the value before was restored.
+
+The marks have to be read after the answers, to see every record that a member is behind. They must now also have been the same before the question was sent; if not, the census starts again. The replay is identical up to that
+census, and then passes. Only the seed guards this: no scene acts it out yet.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_map::{Change, DiskId, Presence, REPLICAS};
+use cairn_map::{Change, DiskId, Map, Presence, REPLICAS};
 use cairn_store::{Header, Key, Stat, Version};
 
 use super::{Replica, holds};
@@ -107,7 +107,7 @@ impl Node {
     /// Fails unless every member that can be expected to answer says that it has no good copy of
     /// what is damaged at `holder`.
     async fn census(self: &Arc<Self>, key: &Key, holder: DiskId) -> Result<Census, Refusal> {
-        let route = self.route(key)?;
+        let (route, asked_under) = (self.route(key)?, self.map());
         let holder = route.seat_of(holder).ok_or(Refusal::Unreachable)?;
         let mut answers = Vec::new();
         for seat in route.seats() {
@@ -125,21 +125,31 @@ impl Node {
 
         // An acknowledged write was flushed by two members, and received by any that is unmarked.
         let map = self.refresh().await.map_err(|_| Refusal::Unreachable)?;
-        let partition = map.partition(route.partition).ok_or(Refusal::Unreachable)?;
         let lacks = |stat: &Option<Stat>| stat.is_none_or(|stat| stat.version < damaged.version);
         let lacking = answers.iter().filter(|(_, stat)| lacks(stat)).map(|(seat, _)| *seat);
         let alone = lacking.clone().count() + 1 == answers.len();
-        // One that is unsynced is no witness: it may have flushed the write, and then lost it.
-        let mut witnesses = lacking
-            .filter(|&seat| seat < REPLICAS && !partition.newcomers[seat])
-            .filter_map(|seat| map.disk(route.disks[seat].disk))
-            .filter(|disk| !disk.unsynced.contains(route.partition));
-        let stray = alone
-            && (witnesses.clone().count() > REPLICAS / 2
-                || witnesses.any(|disk| disk.is_unmarked(route.partition)));
-        match map.members(route.partition) {
-            Some(now) if now.epoch == route.epoch => Ok(Census { route, answers, damaged, stray }),
-            _ => Err(Refusal::Stale(map.epoch())),
+        let [before, witnesses] =
+            [&asked_under, &map].map(|map| witnesses(map, &route, lacking.clone()));
+        // The end of a round begins no epoch. A member whose round has ended since it was asked may
+        // have been given the write only after it answered.
+        let is_current = map.members(route.partition).is_some_and(|now| now.epoch == route.epoch);
+        if !is_current || witnesses != before {
+            return Err(Refusal::Stale(map.epoch()));
         }
+        let stray = alone
+            && (witnesses.len() > REPLICAS / 2 || witnesses.iter().any(|&(_, unmarked)| unmarked));
+        Ok(Census { route, answers, damaged, stray })
     }
+}
+
+/// Those of `seats` whose lack of a write means something, and whether each is unmarked. One that is
+/// unsynced is no witness: it may have flushed the write, and then lost it.
+fn witnesses(map: &Map, route: &Route, seats: impl Iterator<Item = Seat>) -> Vec<(Seat, bool)> {
+    let partition = map.partition(route.partition);
+    seats
+        .filter(|&seat| seat < REPLICAS && partition.as_ref().is_some_and(|it| !it.newcomers[seat]))
+        .filter_map(|seat| Some((seat, map.disk(route.disks[seat].disk)?)))
+        .filter(|(_, disk)| !disk.unsynced.contains(route.partition))
+        .map(|(seat, disk)| (seat, disk.is_unmarked(route.partition)))
+        .collect()
 }
