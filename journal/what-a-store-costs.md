@@ -127,12 +127,15 @@ At 0c994ab unless a row says otherwise, in the development profile, on a shared 
 | Both, on a hard disk of 4 GiB | 4.73 and 4.21, as it keeps a reserve for peaks | **missed** |
 | At most 80 bytes of index an object (169f497) | 71.5 to 72.9, and 77 to 78 for the whole process | met |
 | 5 million objects serve within 2 s (169f497) | 0.61, 0.61 and 0.85 s; 2.19 s on the `hdd` profile | met, but not on that profile |
-| 45 million work with a tenth cached | Not finished: see below. 9 million work with a cache of a tenth | **not seen again** |
+| 45 million work with a tenth cached | Yes, with a cache of 10.4% | met |
 
 [Room on a full disk](room-on-a-full-disk.md) has the rows on amplification. The first restart came after a load that had left twelve runs, and its process grew by 122 bytes
 an object, of which the store counted 55. I did not look into it.
 
-The run of 45 million, on tmpfs, was still loading after 34 minutes and had 14 GB, when the machine ran short of memory and I stopped it. With 9 million the index had 595 MiB and
+A first run of 45 million, on tmpfs, was stopped when the machine ran short of memory. A second, on a file, had an index of 2,890 MiB and a cache of 300 (401 in all). It served 1.05 s after an
+unclean stop, a get cost 1.91 reads, and a scan and an audit agreed.
+
+With 9 million the index had 595 MiB and
 the cache 60 (81 with the directories and the newest updates). It served 0.37 s after an unclean stop; a get cost 1.90 reads, an overwrite 0.90 and a new put 0.01; and a scan and an audit agreed.
 
 The comparison of commits was run again too, now that the simulated disk has a clock and so gets the elevator (996a6a8). These are p99 in ms:
