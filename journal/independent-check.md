@@ -321,3 +321,20 @@ These were judged by reading:
 | Padding is squeezed out in step (3c58b0c) | No way found to lose data: it only puts moves off, and never while room is wanted. But a paused sweep counts as moving, so a hard disk with fewer than 24 spare extents might ration a long put and then refuse it as full. I did not see that happen. |
 | The test of tiny objects no longer demands stalls while it sets up (3c58b0c) | The old line demanded a fault that is now mended, and the test's real limit is unchanged. **A little weaker**: nothing shows any more that the set-up reaches the state that it describes. Its author saw it still fail without the guard. |
 | The simulated operator founds the cluster again if no node has joined (e62a7b5) | The old one was wrong: it asked for a rebuild with every node named as gone. As strict: no fault, limit or oracle changed, and the seed is kept. |
+
+## A sixth time
+
+A sixth checker, who also wrote none of Cairn, ran the whole current audit once on 8a80383, after the last fix: seed 73625, 240 s of random faults, 14 clusters at a time, 1,355,531 requests.
+No answer was wrong, but **the audit failed**. Of 46 scenarios 44 held, the run beyond limit 2 was caught, and one broke S. Twenty reads were late, and none hung.
+
+**Open: `a_crowd_is_turned_away`.** The node refused nothing, and acknowledged all 6,000 puts. For eight seconds its clients had 310 to 600 requests open and mostly waited 0.4 to 1.4 s, where
+[overload.md](../docs/overload.md) has a crowded line limited within five. The cause is not established. The machine was busy and the crowd took three seconds to gather, so the node may have learnt those
+waits as the ones of a short line (`Judge::learn`); or its own line was shorter than the clients saw. The last fix does not touch that code, and the other surge in this run was refused. The scenario was
+neither changed nor run again, and the system is not mended.
+
+P1 to P6, L and S each had checks. What the fourth and fifth checks left unchecked still is. These were judged by reading:
+
+| Change | Verdict |
+|---|---|
+| The run beyond limit 2 keeps all news from the registry (9e2d5bb) | As strict. It only adds faults, also to the twin that must hold, and no verdict changed. |
+| A member's lack of a write counts only if it was a witness before it was asked (8a80383) | No hole found: a mark cannot be set and cleared again without a new epoch, which the census notices. It starts again only if the map has changed, and marks change only a few times in an epoch, so it cannot loop by itself. One simulator seed guards it; no scenario of the audit aims at it. |
