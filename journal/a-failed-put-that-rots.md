@@ -54,3 +54,17 @@ old answer counted as proof that the put had failed. The end of a round begins n
 
 The marks have to be read after the answers, to see every record that a member is behind. They must now also have been the same before the question was sent; if not, the census starts again. The replay is identical up to that
 census, and then passes. Only the seed guards this: no scene acts it out yet.
+
+## What lay beneath it
+
+"Rounds pass over it" was wrong too. A round trusts its sources to hold every acknowledged write between them. Let A and B acknowledge v1 while C is
+behind, and let a failed v2 replace v1 on A and rot. A round whose sources are A and C passed over v2, found nothing newer on C, and reported success
+without v1. Once B had left or died, a get returned the value before v1. No disk had to be lost. An outside review found it by reading. It needs a member that is
+behind, a failed put and rot, all on one key, and then a round that leaves out the one good holder; no random run had been reported for it.
+
+The census has already asked every member, so the round now copies the newest entry that any other member has, whether or not that member is among its sources. If that
+one is damaged as well, it is passed on as a loss. Two scenes act this out, one for a joining disk and one for a member that catches up. Before the change they gave the old value
+in 23 and 19 of 24 seeds.
+
+The other six seeds were stuck, before the change and after it, for a different reason. A's own repair had asked B just as B went away, and a background call waits ten times as long as
+a client's. All repairs of a disk run one after another, so they all waited. Such a call now ends as soon as the map says that the disk is lost or has left the partition.

@@ -1,13 +1,13 @@
 //! The calls that one request has in flight to the members of a partition.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use cairn_map::{Presence, REPLICAS};
-use futures::future::{BoxFuture, MaybeDone};
+use cairn_map::{Map, Member, Presence, REPLICAS};
+use futures::future::{BoxFuture, Either, MaybeDone, select};
 use smallvec::SmallVec;
 
 use crate::health::{Cost, Gauge};
@@ -249,10 +249,26 @@ impl Node {
         seat: Seat,
         op: Op,
     ) -> Result<Reply, Refusal> {
-        let limit =
-            self.config.call_timeout(matches!(op, Op::Open { opener: Opener::Background, .. }));
-        let answer = self.env.runtime.within(limit, self.ask(route, seat, op));
-        answer.await.unwrap_or(Err(Refusal::Unreachable))
+        let background = matches!(op, Op::Open { opener: Opener::Background, .. });
+        let limit = self.config.call_timeout(background);
+        let answer = pin!(self.env.runtime.within(limit, self.ask(route, seat, op)));
+        if !background {
+            return answer.await.unwrap_or(Err(Refusal::Unreachable));
+        }
+        match select(answer, Box::pin(self.until_unseated(route, seat))).await {
+            Either::Left((Some(response), _)) => response,
+            _ => Err(Refusal::Unreachable),
+        }
+    }
+
+    /// Done when the disk in `seat` is lost or has left the partition. A background call has a long
+    /// time limit, and a disk's repairs would all wait that long behind one that cannot be answered.
+    async fn until_unseated(&self, route: &Route, seat: Seat) {
+        let is_there = |member: &Member| member.disk == route.disks[seat].disk && !member.is_lost();
+        let is_seated = |map: &Map| {
+            map.members(route.partition).is_some_and(|it| it.disks.iter().any(is_there))
+        };
+        self.map_where(|map| !is_seated(map)).await;
     }
 
     /// Tells a member that a lease is no longer needed. If it never hears, the lease expires.

@@ -23,10 +23,23 @@ struct Census {
     route: Route,
     /// Of all but those that are lost or given up.
     answers: Vec<(Seat, Option<Stat>)>,
+    /// Where the damaged entry is.
+    holder: Seat,
     /// The damaged entry in question.
     damaged: Stat,
     /// Nobody else has it, and it cannot have been acknowledged.
     stray: bool,
+}
+
+impl Census {
+    /// The newest entry that any other member has, and where. A stray replaced whatever its holder
+    /// had before, so only the others can say what the key's value is.
+    fn newest_elsewhere(&self) -> Option<(DiskId, Stat)> {
+        let others = self.answers.iter().filter(|(seat, _)| *seat != self.holder);
+        others
+            .filter_map(|&(seat, stat)| Some((self.route.disks[seat].disk, stat?)))
+            .max_by_key(|(_, stat)| (stat.version, !stat.is_damaged()))
+    }
 }
 
 impl Node {
@@ -38,10 +51,21 @@ impl Node {
         key: &Key,
         from: DiskId,
     ) -> Result<(), Refusal> {
-        let Census { route, answers, damaged, stray } = self.census(key, from).await?;
-        if stray {
-            return Ok(());
+        let mut census = self.census(key, from).await?;
+        if census.stray {
+            // The round counts on `from` for every acknowledged write, and the stray may have
+            // replaced one. The member that still has it need not be among the round's sources.
+            let Some((source, _)) = census.newest_elsewhere() else { return Ok(()) };
+            match self.copy(replica, key, source, Priority::Background).await {
+                Err(Refusal::Damaged) => census = self.census(key, source).await?,
+                copied => return copied,
+            }
+            // The first stray is gone, or this could not be one. The next round looks again.
+            if census.stray {
+                return Err(Refusal::Damaged);
+            }
         }
+        let Census { route, answers, damaged, .. } = census;
         // A member that is only given up may return with a good copy. Once its seat had been taken
         // it would forget that, so the move waits.
         let moving = self.map().partition(route.partition).and_then(|it| it.moving);
@@ -77,7 +101,9 @@ impl Node {
         replica: &Arc<Replica>,
         key: &Key,
     ) -> Result<(), Refusal> {
-        let Census { route, answers, damaged, stray } = self.census(key, replica.disk).await?;
+        let census = self.census(key, replica.disk).await?;
+        let held = census.newest_elsewhere();
+        let Census { route, answers, damaged, stray, .. } = census;
         // A disk that is only given up may come back with a good copy.
         if !stray || answers.len() < route.seats().count() {
             return Err(Refusal::Damaged);
@@ -88,10 +114,8 @@ impl Node {
             return Err(Refusal::Damaged);
         }
         let version = Version { step: damaged.version.step + 1, ..damaged.version };
-        let others = answers.iter().filter(|(seat, _)| route.disks[*seat].disk != replica.disk);
-        let held = others.filter_map(|(_, stat)| *stat).max_by_key(|stat| stat.version);
         let submit = match held {
-            Some(held) => {
+            Some((_, held)) => {
                 let body = self.body_of(key, held, Priority::Background);
                 self.stage(&replica.store, key.clone(), Stat { version, ..held }, None, body)
                     .await?
@@ -138,7 +162,7 @@ impl Node {
         }
         let stray = alone
             && (witnesses.len() > REPLICAS / 2 || witnesses.iter().any(|&(_, unmarked)| unmarked));
-        Ok(Census { route, answers, damaged, stray })
+        Ok(Census { route, answers, holder, damaged, stray })
     }
 }
 

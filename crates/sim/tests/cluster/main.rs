@@ -4,6 +4,7 @@ mod availability;
 mod catching_up;
 mod commands;
 mod counterexamples;
+mod failed_puts;
 mod growth;
 mod healing;
 mod late_news;

@@ -83,7 +83,7 @@ async fn strand_a_put(stage: &Stage) {
 }
 
 /// Flips a bit in A's copy of that put.
-async fn rot_at_a(stage: &Stage) {
+pub async fn rot_at_a(stage: &Stage) {
     let (replica, key) = (stage.machine(A).replicas().remove(0), stage.store_key(KEY));
     let stat = stage.machine(A).perform(move |_| replica.store.stat(key)).await;
     let copy = stat.and_then(|stat| stat.ok()??.object).expect("the put reached A");

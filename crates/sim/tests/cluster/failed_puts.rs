@@ -1,0 +1,66 @@
+//! A put that fails after reaching one disk, and rots there.
+
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{ms, until};
+
+use crate::regressions::rot_at_a;
+use crate::stage::*;
+
+const ACKNOWLEDGED_BYTES: u64 = 150;
+
+/// A and B acknowledge a put that C misses. A put that fails then replaces it on A, and rots.
+async fn cover_an_acknowledged_put(stage: &Stage) {
+    let cut = stage.cut(WRITER, [C]);
+    stage.client(WRITER).put(KEY, ACKNOWLEDGED_BYTES).await.expect("A and B flush it");
+    drop(cut);
+    let _lost = stage.hold(WRITER, [B, C], "Commit");
+    assert!(stage.client(WRITER).put(KEY, 200).await.is_err());
+    rot_at_a(stage).await;
+}
+
+async fn expect_the_acknowledged_put(stage: &Stage) -> Played {
+    stage.until_whole().await?;
+    match stage.client(READER).get(KEY).await.map(|it| it.map(|it| it.size_bytes)) {
+        Ok(Some(ACKNOWLEDGED_BYTES)) => Ok(()),
+        other => Err(Violation(format!("the acknowledged put is gone: a get gave {other:?}"))),
+    }
+}
+
+#[test]
+fn a_joining_disk_copies_the_acknowledged_put_beneath_a_failed_one() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        let rounds = stage.hold_rounds(C);
+        cover_an_acknowledged_put(&stage).await;
+        // B is away for long enough to be given up, so D copies from A and C.
+        let (leaver, slow) = (stage.disk(B).id, stage.hold(D, [A, C], "Compare"));
+        let away = stage.isolate(B);
+        stage.give_up(B).await?;
+        stage.until_caught(&slow, 2).await?;
+        // B returns, but A cannot mend its own copy from it.
+        let link = stage.cut(A, [B]);
+        drop(away);
+        sleep(ms(1500)).await;
+        slow.release();
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        drop((link, rounds));
+        expect_the_acknowledged_put(&stage).await
+    });
+}
+
+#[test]
+fn a_member_that_catches_up_copies_the_acknowledged_put_beneath_a_failed_one() {
+    holds_uncached(async |stage| {
+        let slow = stage.hold(C, [A, B], "Probe");
+        cover_an_acknowledged_put(&stage).await;
+        // C's round has only A for a source. Afterwards B's disk dies.
+        let apart = (stage.hold(C, [B], "Probe"), stage.cut(A, [B]));
+        drop(slow);
+        until("C has caught up", || stage.disk(C).is_unmarked(PARTITION)).await?;
+        stage.wipe(B);
+        drop(apart);
+        sleep(ms(1000)).await;
+        expect_the_acknowledged_put(&stage).await
+    });
+}
