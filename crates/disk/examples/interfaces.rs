@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cairn_disk::{
-    Buffer, Command, Completion, Device, Disk, Interface, Io, IoId, Options, Priority, Profile,
-    SECTOR_BYTES, Sink,
+    Activity, Buffer, Command, Completion, Device, Disk, Interface, Io, IoId, Options, Priority,
+    Profile, SECTOR_BYTES, Sink,
 };
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let disk = cairn_disk::open(&path, &Options { profile: Profile::Hdd, ..plain })?;
-    println!("{} (the profile allows 142.4 and 190.7 a second)", disk.description());
+    println!("{}", disk.description());
     measure(&disk, "random 4 KiB reads", 8, |_| random_read());
     measure(&disk, "sequential 1 MiB reads", 8, |at| Command::Read { offset: mib(at), len: MIB });
     Ok(())
@@ -60,7 +60,10 @@ fn measure(disk: &Disk, name: &str, depth: u64, command: impl Fn(u64) -> Command
     loop {
         while submitted < completed + depth && started.elapsed() < RUN {
             let (id, priority) = (IoId(submitted), Priority::Foreground);
-            disk.submit(Io { id, command: command(submitted), priority }, &sink);
+            disk.submit(
+                Io { id, command: command(submitted), priority, activity: Activity::Get },
+                &sink,
+            );
             submitted += 1;
         }
         if completed == submitted {

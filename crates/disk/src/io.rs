@@ -67,6 +67,41 @@ pub enum Priority {
     Background,
 }
 
+/// What a request is for. It changes nothing but whom the disk's time is charged to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Activity {
+    /// Reading an object for a client.
+    Get,
+    /// Appending to the log.
+    Commit,
+    /// Moving what is live out of an extent.
+    Reclaim,
+    /// Verifying what is stored.
+    Scrub,
+    /// Opening the disk, and the index's lookups, checkpoints and merges.
+    Index,
+    /// Reading an object for another disk.
+    Repair,
+}
+
+impl Activity {
+    /// Every one, in order.
+    pub const ALL: [Self; 6] =
+        [Self::Get, Self::Commit, Self::Reclaim, Self::Scrub, Self::Index, Self::Repair];
+
+    /// What reports and metrics call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Get => "get",
+            Self::Commit => "commit",
+            Self::Reclaim => "reclaim",
+            Self::Scrub => "scrub",
+            Self::Index => "index",
+            Self::Repair => "repair",
+        }
+    }
+}
+
 /// One request to a device. Those in flight together may happen in any order.
 #[derive(Debug, Clone)]
 pub struct Io {
@@ -76,6 +111,8 @@ pub struct Io {
     pub command: Command,
     /// How soon.
     pub priority: Priority,
+    /// What for.
+    pub activity: Activity,
 }
 
 /// The outcome of one [`Io`].

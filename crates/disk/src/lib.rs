@@ -17,8 +17,8 @@ mod sim;
 
 pub use buffer::Buffer;
 pub use faults::Faults;
-pub use hdd::{DiskTime, Hdd, Head, Usage};
+pub use hdd::{DiskTime, Hdd, Usage, Work, WritePolicy};
 pub use image::Image;
-pub use io::{Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
+pub use io::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
 pub use real::{Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open};
 pub use sim::{Counters, SimDisk};

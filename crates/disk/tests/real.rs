@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cairn_disk::{
-    Command, Completion, Control, Device, Disk, Faults, Interface, Io, IoError, IoId, OpenError,
-    Options, Priority, Profile, SECTOR_BYTES, Sink, open,
+    Activity, Command, Completion, Control, Device, Disk, Faults, Interface, Io, IoError, IoId,
+    OpenError, Options, Priority, Profile, SECTOR_BYTES, Sink, open,
 };
 
 const SECTORS: usize = 2048;
@@ -23,11 +23,12 @@ const PLAIN: Options = Options {
 };
 const FAULTY: Options = Options { faults: true, ..PLAIN };
 const HDD: Options = Options { profile: Profile::Hdd, ..PLAIN };
-const EVERY_KIND: [Options; 5] = [
+const EVERY_KIND: [Options; 6] = [
     PLAIN,
     Options { interface: Interface::Threads, ..PLAIN },
     FAULTY,
     HDD,
+    Options { profile: Profile::HddWriteThrough, ..PLAIN },
     Options { faults: true, ..HDD },
 ];
 
@@ -49,7 +50,7 @@ impl Scratch {
         let sink: Sink = Arc::new(move |completion| sender.send(completion).unwrap());
         for (id, command) in (0..).map(IoId).zip(commands) {
             let priority = if id.0 % 3 == 2 { Priority::Background } else { Priority::Foreground };
-            self.disk.submit(Io { id, command, priority }, &sink);
+            self.disk.submit(Io { id, command, priority, activity: Activity::Get }, &sink);
         }
         completions
     }
@@ -94,7 +95,7 @@ fn read(sector: usize) -> Command {
 fn more_requests_than_fit_in_flight_each_complete_once_with_the_right_bytes() {
     for options in EVERY_KIND {
         let scratch = Scratch::new(&options);
-        let count = if options.profile == Profile::Hdd { 12 } else { 600 };
+        let count = if options.profile == Profile::Native { 600 } else { 12 };
         let expected: Vec<_> = (0..count).map(filled).collect();
         assert_eq!(scratch.run_all((0..count).map(|at| write(at, at))).len(), count);
         assert_eq!(scratch.run_all((0..count).map(read)), expected, "{options:?}");
@@ -129,7 +130,12 @@ fn a_file_that_shrinks_gives_errors_rather_than_zeros() {
 #[test]
 fn a_sink_may_submit_more_and_may_drop_the_disk() {
     fn chain(disk: Arc<Disk>, left: usize, done: mpsc::Sender<()>) {
-        let io = Io { id: IoId(0), command: write(left, 1), priority: Priority::Foreground };
+        let io = Io {
+            id: IoId(0),
+            command: write(left, 1),
+            priority: Priority::Foreground,
+            activity: Activity::Commit,
+        };
         let next = disk.clone();
         let sink: Sink = Arc::new(move |_| match left {
             0 => done.send(()).unwrap(),
@@ -181,10 +187,13 @@ fn what_is_missing_in_use_or_no_file_is_refused() {
 #[test]
 fn the_hdd_profile_is_never_faster_than_its_arithmetic() {
     let (scratch, started) = (Scratch::new(&HDD), Instant::now());
-    scratch.run_all((1..=20).map(|at| read(at * 2)).chain([Command::Flush]));
-    let usage = scratch.disk.usage().unwrap();
-    let spent = usage.foreground.total() + usage.background.total();
-    assert_eq!(spent, Duration::from_nanos(20 * (7_000_000 + 4096 * 5) + 8_000_000));
+    // Each of these crosses the whole stroke, which takes 15 ms.
+    (0..20).for_each(|nth| _ = scratch.run_all([read([SECTORS - 1, 0][nth % 2])]));
+    scratch.run_all([write(SECTORS - 1, 1)]);
+    scratch.run_all([Command::Flush]);
+    let work = scratch.disk.usage().unwrap().total();
+    assert_eq!((work.accesses, work.time.seek.as_millis()), (21, 21 * 15 - 1));
+    let spent = work.time.total();
     assert!(started.elapsed() >= spent);
 }
 
@@ -244,11 +253,11 @@ fn lifting_a_slowdown_releases_the_request_that_it_holds() {
 
 #[test]
 fn a_slowed_disk_takes_a_hundred_times_as_long() {
-    for (profile, least_millis) in [(Profile::Native, 9), (Profile::Hdd, 700)] {
+    for (profile, least_millis) in [(Profile::Native, 9), (Profile::Hdd, 1400)] {
         let scratch = Scratch::new(&Options { profile, ..FAULTY });
         scratch.control(100, Faults::default());
         let started = Instant::now();
-        scratch.run_all([read(5)]);
+        scratch.run_all([read(SECTORS - 1)]);
         assert!(started.elapsed() >= Duration::from_millis(least_millis));
     }
 }

@@ -3,10 +3,9 @@
 #![cfg(test)]
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_disk::{Command, Faults, Hdd, Head, Image, Io, IoError, IoId, Priority, SimDisk};
+use cairn_disk::{Activity, Command, Faults, Image, Io, IoError, IoId, Priority, SimDisk};
 use proptest::prelude::*;
 
 const SECTOR: usize = 16;
@@ -25,7 +24,7 @@ fn read(sector: usize) -> Command {
 
 fn submit(disk: &mut SimDisk, command: Command) -> IoId {
     let id = IoId(disk.counters().submitted);
-    disk.submit(Io { id, command, priority: Priority::Foreground });
+    disk.submit(Io { id, command, priority: Priority::Foreground, activity: Activity::Get });
     id
 }
 
@@ -189,40 +188,6 @@ fn rot_lasts_until_the_sector_is_rewritten_or_rolled_back() {
     assert_eq!(run(&mut disk, read(5)).unwrap(), sectors(&[4]));
     disk.roll_back(healthy);
     assert_eq!(run(&mut disk, read(5)).unwrap(), sectors(&[3]));
-}
-
-#[test]
-fn a_hard_disk_charges_for_seeks_bytes_and_flushes() {
-    let mut head = Head::default();
-    let mut millis = |command| head.serve(&command).total().as_secs_f64() * 1000.0;
-    let read = |offset| Command::Read { offset, len: 1_000_000 };
-    let times = [read(500), read(1_000_500), Command::Flush, read(2_000_500), read(500)];
-    assert_eq!(times.map(&mut millis), [12.0, 5.0, 8.0, 5.0, 12.0]);
-}
-
-fn queue(hdd: &mut Hdd<usize>, priority: Priority, sectors: impl Iterator<Item = usize>) {
-    for sector in sectors {
-        hdd.push(Io { id: IoId(0), command: read(sector), priority }, sector);
-    }
-}
-
-#[test]
-fn background_work_gets_an_eighth_of_a_saturated_hard_disk() {
-    let mut hdd = Hdd::default();
-    queue(&mut hdd, Priority::Background, (0..800).map(|_| 10));
-    queue(&mut hdd, Priority::Foreground, (0..800).map(|_| 20));
-    (0..800).for_each(|_| drop(hdd.pop()));
-    assert_eq!(hdd.usage().background.seek, Duration::from_millis(700));
-    assert_eq!(hdd.usage().foreground.seek, Duration::from_millis(4900));
-}
-
-#[test]
-fn a_sequential_run_overtakes_a_seek_but_not_for_ever() {
-    let mut hdd = Hdd::default();
-    queue(&mut hdd, Priority::Foreground, [usize::MAX / SECTOR / 2].into_iter().chain(0..100_000));
-    let order: Vec<_> = std::iter::from_fn(|| hdd.pop()).map(|(_, sector, _)| sector).collect();
-    let waited = order.iter().position(|&sector| sector > 100_000).unwrap();
-    assert_eq!(waited * SECTOR, 1_400_000, "as many bytes as pass during one seek");
 }
 
 proptest! {

@@ -1,7 +1,7 @@
 //! What every append stream needs: extents to write to, and the scheduler to write through.
 
 use bytes::Bytes;
-use cairn_disk::Priority;
+use cairn_disk::{Activity, Priority};
 
 use crate::Geometry;
 use crate::chunk::Sectors;
@@ -22,10 +22,11 @@ impl Medium {
         place: Place,
         data: Bytes,
         priority: Priority,
+        activity: Activity,
         after: Dependency,
     ) -> Dependency {
         debug_assert!(place.offset as usize + data.len() <= self.geometry.extent_bytes as usize);
-        self.scheduler.write(self.geometry.device_offset(place), data, priority, after)
+        self.scheduler.write(self.geometry.device_offset(place), data, priority, activity, after)
     }
 
     /// Reads the sectors that cover `start..end` of one extent.
@@ -38,7 +39,8 @@ impl Medium {
     ) {
         let (start, len) = Sectors::covering(start, end, &self.geometry);
         let offset = self.geometry.device_offset(start);
-        let read = Read { extent: start.extent, offset, len, priority, reader: (start, reading) };
+        let (extent, activity) = (start.extent, reading.activity(priority));
+        let read = Read { extent, offset, len, priority, activity, reader: (start, reading) };
         self.scheduler.read(read, after);
     }
 }

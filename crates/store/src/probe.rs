@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_disk::{Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
+use cairn_disk::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -39,7 +39,12 @@ impl<'a> Probe<'a> {
     pub async fn read(&mut self, offset: u64, len: usize) -> Result<Bytes, IoError> {
         self.next_io += 1;
         let command = Command::Read { offset, len };
-        let io = Io { id: IoId(self.next_io), command, priority: Priority::Foreground };
+        let io = Io {
+            id: IoId(self.next_io),
+            command,
+            priority: Priority::Foreground,
+            activity: Activity::Index,
+        };
         self.device.submit(io, &self.sink);
         self.completions.next().await.expect("the sink lives as long as the probe").result
     }

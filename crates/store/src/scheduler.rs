@@ -14,7 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_disk::{Command, Completion, Io, IoError, IoId, Priority};
+use cairn_disk::{Activity, Command, Completion, Io, IoError, IoId, Priority};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -41,6 +41,7 @@ pub struct Read<R> {
     pub offset: u64,
     pub len: usize,
     pub priority: Priority,
+    pub activity: Activity,
     pub reader: R,
 }
 
@@ -61,7 +62,7 @@ pub enum Notice<A, R> {
 /// What a node does once its prerequisites are durable.
 enum Action<A, R> {
     Join,
-    Write { offset: u64, data: Bytes, priority: Priority },
+    Write { offset: u64, data: Bytes, priority: Priority, activity: Activity },
     Read(Read<R>),
     Reset(ExtentId),
     Answer(A),
@@ -286,12 +287,13 @@ impl<A, R> Scheduler<A, R> {
         offset: u64,
         data: Bytes,
         priority: Priority,
+        activity: Activity,
         after: Dependency,
     ) -> Dependency {
         self.pending_bytes += data.len() as u64;
         // A write held back fills the window, and so must not wait for a flush that is not coming.
         self.want(after);
-        self.add(Action::Write { offset, data, priority }, &[after])
+        self.add(Action::Write { offset, data, priority, activity }, &[after])
     }
 
     /// Stands for whatever an earlier process wrote and did not flush.
@@ -323,7 +325,7 @@ impl<A, R> Scheduler<A, R> {
 
     /// Asks for a [`Notice::Resumed`] after others have had a turn, and a `rest`.
     pub fn yield_for(&mut self, rest: Duration) {
-        self.issue(Command::Yield(rest), Priority::Background, InFlight::Yield);
+        self.issue(Command::Yield(rest), Priority::Background, Activity::Index, InFlight::Yield);
     }
 
     /// Sees to it that `dependency` becomes durable, flushing as needed.
@@ -405,7 +407,7 @@ impl<A, R> Scheduler<A, R> {
             self.flushing = true;
             self.stats.flushes += 1;
             let flush = InFlight::Flush(std::mem::take(&mut self.unflushed));
-            self.issue(Command::Flush, Priority::Foreground, flush);
+            self.issue(Command::Flush, Priority::Foreground, Activity::Commit, flush);
         } else if self.flush_due.is_none() {
             self.elevator.end_idle_turn();
         }
@@ -469,8 +471,8 @@ impl<A, R> Scheduler<A, R> {
                 unreachable!("a node starts once");
             };
             match action {
-                Action::Write { offset, data, priority } => {
-                    self.issue_write(dependency, offset, data, priority);
+                Action::Write { offset, data, priority, activity } => {
+                    self.issue_write(dependency, offset, data, priority, activity);
                     continue;
                 }
                 Action::Join => {}
@@ -482,23 +484,40 @@ impl<A, R> Scheduler<A, R> {
         }
     }
 
-    fn issue(&mut self, command: Command, priority: Priority, in_flight: InFlight<R>) -> IoId {
+    fn issue(
+        &mut self,
+        command: Command,
+        priority: Priority,
+        activity: Activity,
+        in_flight: InFlight<R>,
+    ) -> IoId {
         let id = IoId(self.next_io);
         self.next_io += 1;
         self.in_flight.insert(id, in_flight);
-        self.elevator.push(Io { id, command, priority });
+        self.elevator.push(Io { id, command, priority, activity });
         id
     }
 
-    fn issue_write(&mut self, write: Dependency, offset: u64, data: Bytes, priority: Priority) {
+    fn issue_write(
+        &mut self,
+        write: Dependency,
+        offset: u64,
+        data: Bytes,
+        priority: Priority,
+        activity: Activity,
+    ) {
         let bytes = data.len() as u64;
         self.stats.writes += 1;
         self.stats.written_bytes += bytes;
         if priority != Priority::Background {
             self.writing_bytes += bytes;
         }
-        let io =
-            self.issue(Command::Write { offset, data }, priority, InFlight::Write(write, bytes));
+        let io = self.issue(
+            Command::Write { offset, data },
+            priority,
+            activity,
+            InFlight::Write(write, bytes),
+        );
         let node = self.node(write);
         node.progress = Progress::Writing(io, priority);
         if node.wanted {
@@ -506,11 +525,17 @@ impl<A, R> Scheduler<A, R> {
         }
     }
 
-    fn issue_read(&mut self, Read { extent, offset, len, priority, reader }: Read<R>) {
+    fn issue_read(&mut self, read: Read<R>) {
+        let Read { extent, offset, len, priority, activity, reader } = read;
         self.stats.reads += 1;
         self.stats.read_bytes += len as u64;
         self.readers.entry(extent).or_default().reads += 1;
-        self.issue(Command::Read { offset, len }, priority, InFlight::Read(extent, reader));
+        self.issue(
+            Command::Read { offset, len },
+            priority,
+            activity,
+            InFlight::Read(extent, reader),
+        );
     }
 
     fn end_read(&mut self, extent: ExtentId) {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use cairn_cluster::Host;
+use cairn_disk::Activity;
 use cairn_store::Stats;
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::collector::Collector;
@@ -144,12 +145,9 @@ fn disks(out: &mut DescriptorEncoder, disks: &[LocalDisk]) -> fmt::Result {
     let help = "Where the time of a disk on the hdd profile goes";
     let mut family = out.encode_descriptor("disk_busy_seconds", help, None, Counter)?;
     for (path, usage) in disks.iter().filter_map(|(path, disk)| Some((&**path, disk.usage?))) {
-        for (priority, time) in [("foreground", usage.foreground), ("background", usage.background)]
-        {
-            for (doing, time) in
-                [("seek", time.seek), ("transfer", time.transfer), ("flush", time.flush)]
-            {
-                let labels = [("disk", path), ("priority", priority), ("doing", doing)];
+        for activity in Activity::ALL {
+            for (doing, time) in usage.of(activity).time.parts() {
+                let labels = [("disk", path), ("activity", activity.name()), ("doing", doing)];
                 family
                     .encode_family(&labels)?
                     .encode_counter::<NoLabelSet, _, u64>(&time.as_secs_f64(), None)?;

@@ -50,8 +50,8 @@ pub struct DevArgs {
     /// Put the disks behind the fault layer: a SIGKILL then acts like a power cut
     #[arg(long)]
     faults: bool,
-    /// Make the disks as slow as hard disks
-    #[arg(long, value_name = "PROFILE", value_parser = ["native", "hdd"], default_value = "native")]
+    /// Make the disks as slow as hard disks, with their write cache on or (write-through) off
+    #[arg(long, value_name = "PROFILE", value_parser = ["native", "hdd", "hdd-write-through"], default_value = "native")]
     disk_profile: String,
     /// Keep the map in this etcd, and not in the folder
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]

@@ -28,7 +28,7 @@ pub use self::file::{OpenError, SECTOR_BYTES};
 use self::paced::Paced;
 use self::ring::Ring;
 use self::threads::Threads;
-use crate::{Command, Device, Io, Sink, Usage};
+use crate::{Command, Device, Io, Sink, Usage, WritePolicy};
 
 /// How to open a disk.
 #[derive(Debug, Clone, Copy, Default)]
@@ -45,13 +45,26 @@ pub struct Options {
 
 /// How fast a disk is.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Profile {
     /// As fast as it really is.
     #[default]
     Native,
-    /// No faster than an [`Hdd`](crate::Hdd).
+    /// No faster than an [`Hdd`](crate::Hdd) with its write cache on.
     Hdd,
+    /// The same with the cache off.
+    HddWriteThrough,
+}
+
+impl Profile {
+    /// That of its hard disk, if it models one.
+    pub fn write_policy(self) -> Option<WritePolicy> {
+        match self {
+            Self::Native => None,
+            Self::Hdd => Some(WritePolicy::WriteBack),
+            Self::HddWriteThrough => Some(WritePolicy::WriteThrough),
+        }
+    }
 }
 
 /// How requests reach the kernel.
@@ -91,11 +104,11 @@ pub fn open(path: &Path, options: &Options) -> Result<Arc<Disk>, OpenError> {
     let control = options.faults.then(|| Arc::new(ControlFile::beside(path)));
     let (driver, interface) = drive(file, control.clone(), options).map_err(failed)?;
     let mut description = format!("{interface}, {caching}");
-    let paced = match options.profile {
-        Profile::Native => None,
-        Profile::Hdd => {
+    let paced = match options.profile.write_policy() {
+        None => None,
+        Some(policy) => {
             description += ", hdd profile";
-            Some(Paced::start(driver.clone(), control).map_err(failed)?)
+            Some(Paced::start(driver.clone(), control, size_bytes, policy).map_err(failed)?)
         }
     };
     Ok(Arc::new(Disk { size_bytes, driver, paced, description, opened_at: Instant::now() }))

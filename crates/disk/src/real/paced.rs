@@ -1,8 +1,8 @@
-//! The `hdd` profile in real time.
+//! The `hdd` profiles in real time.
 //!
-//! The modelled disk has a timeline of its own: a request starts when the one before it was due
-//! to end, however late this thread woke, so errors of sleeping do not add up. The real I/O runs
-//! meanwhile, and a request completes when both are over.
+//! The real I/O runs while the modelled disk works, and a request completes when both are over.
+//! Under the fault layer it runs afterwards instead, so that a power cut can undo a write for as
+//! long as its flush is waiting.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -11,30 +11,40 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::Driver;
 use super::control::ControlFile;
-use crate::{Command, Completion, Hdd, Io, Sink, Usage};
+use crate::{Command, Completion, Hdd, Io, Sink, Usage, WritePolicy};
 
 pub(super) struct Paced(Arc<Shared>);
 
 struct Shared {
     driver: Arc<dyn Driver>,
     control: Option<Arc<ControlFile>>,
+    origin: Instant,
     state: Mutex<State>,
     work: Condvar,
 }
 
-#[derive(Default)]
 struct State {
-    hdd: Hdd<(Instant, Sink)>,
+    hdd: Hdd<Held>,
+    held: usize,
     closed: bool,
+}
+
+/// A request whose time has not come.
+enum Held {
+    Running(Arc<Gate>),
+    Waiting(Io, Sink),
 }
 
 impl Paced {
     pub fn start(
         driver: Arc<dyn Driver>,
         control: Option<Arc<ControlFile>>,
+        size_bytes: u64,
+        policy: WritePolicy,
     ) -> std::io::Result<Self> {
-        let shared = Shared { driver, control, state: Mutex::default(), work: Condvar::new() };
-        let shared = Arc::new(shared);
+        let state = Mutex::new(State { hdd: Hdd::new(size_bytes, policy), held: 0, closed: false });
+        let (origin, work) = (Instant::now(), Condvar::new());
+        let shared = Arc::new(Shared { driver, control, origin, state, work });
         let paced = Self(shared.clone());
         std::thread::Builder::new().name("disk-hdd".into()).spawn(move || shared.run())?;
         Ok(paced)
@@ -47,11 +57,24 @@ impl Paced {
 
 impl Driver for Paced {
     fn submit(&self, io: Io, sink: &Sink) {
+        let Shared { driver, control, origin, state, work } = &*self.0;
         if matches!(io.command, Command::Yield(_)) {
-            return self.0.driver.submit(io, sink);
+            return driver.submit(io, sink);
         }
-        self.0.state.lock().hdd.push(io, (Instant::now(), sink.clone()));
-        self.0.work.notify_one();
+        let hold = |held| {
+            let mut state = state.lock();
+            state.hdd.push(origin.elapsed(), io.clone(), held);
+            state.held += 1;
+            work.notify_one();
+        };
+        if control.is_some() {
+            return hold(Held::Waiting(io.clone(), sink.clone()));
+        }
+        let gate = Arc::new(Gate { sink: sink.clone(), state: Mutex::default() });
+        hold(Held::Running(gate.clone()));
+        let behind_gate: Sink =
+            Arc::new(move |completion| gate.update(|state| state.completion = Some(completion)));
+        driver.submit(io, &behind_gate);
     }
 }
 
@@ -64,32 +87,21 @@ impl Drop for Paced {
 
 impl Shared {
     fn run(&self) {
-        let mut free_at = Instant::now();
         let mut state = self.state.lock();
-        loop {
-            if let Some((io, (arrived_at, sink), time)) = state.hdd.pop() {
-                MutexGuard::unlocked(&mut state, || {
-                    let slowdown = self.control.as_ref().map_or(1, |file| file.current().slowdown);
-                    free_at = free_at.max(arrived_at) + time * slowdown.max(1);
-                    self.serve(io, sink, free_at);
+        while !(state.closed && state.held == 0) {
+            state.hdd.set_slowdown(self.control.as_ref().map_or(1, |it| it.current().slowdown));
+            if let Some(held) = state.hdd.poll(self.origin.elapsed()) {
+                state.held -= 1;
+                MutexGuard::unlocked(&mut state, || match held {
+                    Held::Running(gate) => gate.update(|state| state.open = true),
+                    Held::Waiting(io, sink) => self.driver.submit(io, &sink),
                 });
-            } else if state.closed {
-                return;
+            } else if let Some(at) = state.hdd.next_event() {
+                self.work.wait_until(&mut state, self.origin + at);
             } else {
                 self.work.wait(&mut state);
             }
         }
-    }
-
-    fn serve(&self, io: Io, sink: Sink, due: Instant) {
-        let gate = Arc::new(Gate { sink, state: Mutex::default() });
-        let behind_gate: Sink = Arc::new({
-            let gate = gate.clone();
-            move |completion| gate.update(|state| state.completion = Some(completion))
-        });
-        self.driver.submit(io, &behind_gate);
-        std::thread::sleep(due.saturating_duration_since(Instant::now()));
-        gate.update(|state| state.open = true);
     }
 }
 

@@ -48,13 +48,14 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::{Command, IoId};
+    use crate::{Activity, Command, IoId};
 
     #[test]
     fn background_work_neither_floods_the_device_nor_starves() {
         let (mut queue, sink): (_, Sink) = (Queue::default(), Arc::new(|_| {}));
         for priority in [[Priority::Background; 10], [Priority::Foreground; 10]].concat() {
-            queue.push(Io { id: IoId(0), command: Command::Flush, priority }, &sink);
+            let activity = Activity::Commit;
+            queue.push(Io { id: IoId(0), command: Command::Flush, priority, activity }, &sink);
         }
         let start = |queue: &mut Queue| queue.pop().map(|(io, _)| io.priority);
         for _ in 0..BACKGROUND_DEPTH {

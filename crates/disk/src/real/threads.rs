@@ -81,7 +81,7 @@ impl Pool {
     fn serve(&self) {
         let mut state = self.state.lock();
         loop {
-            if let Some((Io { id, command, priority }, sink)) = state.queue.pop() {
+            if let Some((Io { id, command, priority, .. }, sink)) = state.queue.pop() {
                 state.busy_threads += 1;
                 let result = MutexGuard::unlocked(&mut state, move || (self.execute)(&command));
                 state.busy_threads -= 1;

@@ -47,11 +47,9 @@ impl Reading {
             stats.iter().map(part).sum::<u64>() as f64 / stats.len() as f64
         };
         let rates = vec![
-            ("ms seeking", ms(|usage| usage.foreground.seek)),
-            ("ms transferring", ms(|usage| usage.foreground.transfer)),
-            ("ms flushing", ms(|usage| usage.foreground.flush + usage.background.flush)),
-            ("ms background seeking", ms(|usage| usage.background.seek)),
-            ("ms background transferring", ms(|usage| usage.background.transfer)),
+            ("ms seeking", ms(|usage| usage.total().time.seek)),
+            ("ms turning", ms(|usage| usage.total().time.rotation)),
+            ("ms transferring", ms(|usage| usage.total().time.transfer)),
             ("reads", mean(|stats| stats.io.reads)),
             ("MB read", mean(|stats| stats.io.read_bytes) / 1e6),
             ("MB put", mean(|stats| stats.put_bytes) / 1e6),

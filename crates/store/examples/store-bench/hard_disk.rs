@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
-use cairn_disk::{Device, DiskTime, Profile, Usage};
+use cairn_disk::{Device, Profile};
 use cairn_store::{Config, Handle, Policy};
 use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -100,10 +100,10 @@ async fn offer(
     });
     served.await?;
     Ok(format!(
-        "{gets:3} gets/s {}, {puts:2} puts/s {}; {}",
+        "{gets:3} gets/s {}, {puts:2} puts/s {}\n{}",
         percentiles(get_times.take()),
         percentiles(put_times.take()),
-        shares(before, disk.usage(), disk.now() - started)
+        disk.usage().since(&before).table(disk.now() - started)
     ))
 }
 
@@ -111,19 +111,4 @@ fn percentiles(mut times: Vec<Duration>) -> String {
     times.sort_unstable();
     let at = |percent| times.get(times.len() * percent / 100).map_or(0, Duration::as_millis);
     format!("p50 {:3} p99 {:4} ms", at(50), at(99))
-}
-
-fn shares(before: Usage, after: Usage, elapsed: Duration) -> String {
-    let percent = |time: Duration| 100.0 * time.div_duration_f64(elapsed);
-    let share = |part: fn(&DiskTime) -> Duration| {
-        let both = |usage: Usage| part(&usage.foreground) + part(&usage.background);
-        percent(both(after) - both(before))
-    };
-    format!(
-        "seeking {:2.0}%, transferring {:2.0}%, flushing {:2.0}% of the time ({:.0}% in background)",
-        share(|time| time.seek),
-        share(|time| time.transfer),
-        share(|time| time.flush),
-        percent(after.background.total() - before.background.total())
-    )
 }

@@ -18,21 +18,44 @@ pub struct SimulatedDisk(Mutex<State>);
 
 struct State {
     disk: SimDisk,
-    profile: Profile,
-    hdd: Hdd<Sink>,
-    flash: VecDeque<(Io, Sink)>,
+    /// Without one it is flash.
+    hdd: Option<Hdd<(IoId, Sink)>>,
+    /// In order, each with when it completes.
+    flash: VecDeque<(Duration, IoId, Sink)>,
     now: Duration,
     yields: VecDeque<(IoId, Sink)>,
-    serving: Option<(Duration, IoId, Sink)>,
     sleepers: BTreeMap<Duration, Vec<oneshot::Sender<()>>>,
     woken: bool,
 }
 
 impl State {
-    fn next_to_serve(&mut self) -> Option<(Io, Sink, Duration)> {
-        let Some((io, sink)) = self.flash.pop_front() else { return self.hdd.pop() };
-        let bytes = io.command.span().map_or(0, |span| span.end - span.start);
-        Some((io, sink, FLASH_LATENCY + Duration::from_micros(bytes / FLASH_BYTES_PER_MICROSECOND)))
+    /// The next request to complete, unless that would be after `limit`. Time moves on to it.
+    fn next_completion(&mut self, limit: Duration) -> Option<(IoId, Sink)> {
+        let Some(hdd) = &mut self.hdd else {
+            let (at, id, sink) = self.flash.pop_front_if(|next| next.0 <= limit)?;
+            self.now = at;
+            return Some((id, sink));
+        };
+        loop {
+            self.now = hdd.next_event().filter(|&at| at <= limit)?;
+            if let Some(complete) = hdd.poll(self.now) {
+                return Some(complete);
+            }
+        }
+    }
+
+    fn submit(&mut self, io: Io, sink: Sink) {
+        self.disk.submit(io.clone());
+        if matches!(io.command, Command::Yield(_)) {
+            self.yields.push_back((io.id, sink));
+        } else if let Some(hdd) = &mut self.hdd {
+            hdd.push(self.now, io.clone(), (io.id, sink));
+        } else {
+            let bytes = io.command.span().map_or(0, |span| span.end - span.start);
+            let time = FLASH_LATENCY + Duration::from_micros(bytes / FLASH_BYTES_PER_MICROSECOND);
+            let start = self.flash.back().map_or(self.now, |last| last.0);
+            self.flash.push_back((start + time, io.id, sink));
+        }
     }
 }
 
@@ -40,19 +63,17 @@ impl SimulatedDisk {
     pub fn new(size_bytes: u64, profile: Profile) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             disk: SimDisk::new(size_bytes, SECTOR_BYTES, 0),
-            profile,
-            hdd: Hdd::default(),
+            hdd: profile.write_policy().map(|policy| Hdd::new(size_bytes, policy)),
             now: Duration::ZERO,
             flash: VecDeque::new(),
             yields: VecDeque::new(),
-            serving: None,
             sleepers: BTreeMap::new(),
             woken: false,
         })))
     }
 
     pub fn usage(&self) -> Usage {
-        self.0.lock().hdd.usage()
+        self.0.lock().hdd.as_ref().map(Hdd::usage).unwrap_or_default()
     }
 
     pub async fn sleep_until(&self, time: Duration) {
@@ -76,18 +97,9 @@ impl SimulatedDisk {
 
     fn next_event(&self) {
         let mut state = self.0.lock();
-        if state.serving.is_none()
-            && state.yields.is_empty()
-            && let Some((io, sink, time)) = state.next_to_serve()
-        {
-            state.serving = Some((state.now + time, io.id, sink));
-        }
         let alarm = state.sleepers.keys().next().copied().unwrap_or(Duration::MAX);
-        let immediate = state.yields.pop_front().map(|(id, sink)| (state.now, id, sink));
-        if let Some((time, id, sink)) =
-            immediate.or_else(|| state.serving.take_if(|s| s.0 <= alarm))
+        if let Some((id, sink)) = state.yields.pop_front().or_else(|| state.next_completion(alarm))
         {
-            state.now = time;
             let completion = state.disk.complete(id);
             drop(state);
             sink(completion);
@@ -116,12 +128,6 @@ impl Device for SimulatedDisk {
     }
 
     fn submit(&self, io: Io, sink: &Sink) {
-        let mut state = self.0.lock();
-        state.disk.submit(io.clone());
-        match io.command {
-            Command::Yield(_) => state.yields.push_back((io.id, sink.clone())),
-            _ if state.profile == Profile::Hdd => state.hdd.push(io, sink.clone()),
-            _ => state.flash.push_back((io, sink.clone())),
-        }
+        self.0.lock().submit(io, sink.clone());
     }
 }

@@ -4,7 +4,7 @@
 //! sector in it costs nothing, and no part of the key space ever has to be given up as unknown.
 
 use bytes::Bytes;
-use cairn_disk::{Buffer, Priority};
+use cairn_disk::{Activity, Buffer, Priority};
 use serde::{Deserialize, Serialize};
 
 use crate::Geometry;
@@ -130,8 +130,13 @@ impl IndexStream {
             buffer.resize(padded as usize);
             let data = buffer.freeze();
             for place in [place, place.plus(half_bytes(&medium.geometry))] {
-                let copy =
-                    medium.write(place, data.clone(), Priority::Background, Dependency::NONE);
+                let copy = medium.write(
+                    place,
+                    data.clone(),
+                    Priority::Background,
+                    Activity::Index,
+                    Dependency::NONE,
+                );
                 self.written = medium.scheduler.and(self.written, copy);
             }
             self.place = Some(place.plus(padded));

@@ -8,7 +8,7 @@ mod replay;
 
 use std::collections::VecDeque;
 
-use cairn_disk::{Buffer, Priority};
+use cairn_disk::{Activity, Buffer, Priority};
 
 pub use self::batch::{FRAME_BYTES, Frame, Position, Record, Section};
 pub use self::replay::{Replayed, replay};
@@ -255,7 +255,13 @@ impl Log {
         let written = if self.barriers {
             write_with_barriers(medium, place, batch)
         } else {
-            medium.write(place, batch.freeze(), Priority::Foreground, Dependency::NONE)
+            medium.write(
+                place,
+                batch.freeze(),
+                Priority::Foreground,
+                Activity::Commit,
+                Dependency::NONE,
+            )
         };
         let earlier = medium.scheduler.edge(Edge::BatchBeforeBatch, self.dependency());
         medium.scheduler.keep(open.dependency, &[earlier, written]);
@@ -282,8 +288,14 @@ fn write_with_barriers(medium: &mut Medium, place: Place, batch: Buffer) -> Depe
     let frame = contents.split_to(sector_bytes as usize);
     let mut after = Dependency::NONE;
     if !contents.is_empty() {
-        after = medium.write(place.plus(sector_bytes), contents, Priority::Foreground, after);
+        after = medium.write(
+            place.plus(sector_bytes),
+            contents,
+            Priority::Foreground,
+            Activity::Commit,
+            after,
+        );
     }
-    after = medium.write(place, frame.clone(), Priority::Foreground, after);
-    medium.scheduler.write(root::SPARE_OFFSET, frame, Priority::Foreground, after)
+    after = medium.write(place, frame.clone(), Priority::Foreground, Activity::Commit, after);
+    medium.scheduler.write(root::SPARE_OFFSET, frame, Priority::Foreground, Activity::Commit, after)
 }

@@ -320,9 +320,9 @@ impl Elevator {
         }
         if reading && run.len() > 1 {
             let (offset, len) = (span.start, (span.end - span.start) as usize);
-            let Io { id, priority, .. } = run[0].io;
-            self.leaving.push_back(Io { id, command: Command::Read { offset, len }, priority });
-            self.merged.insert(id, (offset, run));
+            let lead = &run[0].io;
+            self.leaving.push_back(Io { command: Command::Read { offset, len }, ..*lead });
+            self.merged.insert(lead.id, (offset, run));
         } else {
             self.leaving.extend(run.into_iter().map(|waiting| waiting.io));
         }

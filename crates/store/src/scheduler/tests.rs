@@ -11,7 +11,7 @@ impl Bench {
     }
 
     fn write(&mut self, bytes: usize, priority: Priority, after: Dependency) -> Dependency {
-        self.scheduler.write(0, vec![0; bytes].into(), priority, after)
+        self.scheduler.write(0, vec![0; bytes].into(), priority, Activity::Commit, after)
     }
 
     /// What it issues now, a letter each, and their ids.
@@ -122,7 +122,14 @@ fn a_write_behind_a_barrier_is_issued_once_the_barrier_is_durable() {
 fn a_reset_waits_for_the_last_read_of_its_extent() {
     let mut bench = Bench::new();
     for extent in [ExtentId(1), ExtentId(1), ExtentId(2)] {
-        let read = Read { extent, offset: 0, len: 512, priority: Priority::Foreground, reader: () };
+        let read = Read {
+            extent,
+            offset: 0,
+            len: 512,
+            priority: Priority::Foreground,
+            activity: Activity::Get,
+            reader: (),
+        };
         bench.scheduler.read(read, Dependency::NONE);
     }
     assert!(!bench.scheduler.is_idle() && !bench.scheduler.is_busy());

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_disk::Priority;
+use cairn_disk::{Activity, Priority};
 
 use super::operation::Reply;
 use super::walks::Job;
@@ -191,9 +191,10 @@ impl Store {
             (checkpoints.label, medium.geometry, checkpoints.generation);
         let area = Root { label, geometry, generation, manifest }.encode_area();
         let [first, second] = root::area_offsets(geometry.disk_bytes);
-        let first = scheduler.write(first, area.clone(), Priority::Background, ready);
+        let first =
+            scheduler.write(first, area.clone(), Priority::Background, Activity::Index, ready);
         let after = if scheduler.keeps(Edge::RootBeforeRoot) { first } else { ready };
-        let second = scheduler.write(second, area, Priority::Background, after);
+        let second = scheduler.write(second, area, Priority::Background, Activity::Index, after);
         scheduler.keep(checkpoint.rooted, &[first, second]);
         scheduler.want(checkpoint.rooted);
         checkpoint.root_written = true;

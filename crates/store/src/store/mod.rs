@@ -30,7 +30,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_disk::{Completion, Io, Priority};
+use cairn_disk::{Activity, Completion, Io, Priority};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -62,6 +62,18 @@ pub enum Reading {
     Leaves(Load, Loader),
     Sweep(Purpose),
     IndexScrub,
+}
+
+impl Reading {
+    pub fn activity(&self, priority: Priority) -> Activity {
+        match self {
+            Self::Object(_) if priority == Priority::Background => Activity::Repair,
+            Self::Object(_) => Activity::Get,
+            Self::Leaves(..) => Activity::Index,
+            Self::Sweep(Purpose::Reclaim) => Activity::Reclaim,
+            Self::Sweep(Purpose::Scrub) | Self::IndexScrub => Activity::Scrub,
+        }
+    }
 }
 
 /// Who missed a leaf.
@@ -128,7 +140,7 @@ impl Store {
         let inherited = scheduler.inherited();
         let mut settled = scheduler.edge(Edge::RecoveryBeforeWrite, inherited);
         for (offset, area) in recovered.root_repairs {
-            settled = scheduler.write(offset, area, Priority::Foreground, settled);
+            settled = scheduler.write(offset, area, Priority::Foreground, Activity::Index, settled);
         }
         scheduler.want(settled);
 

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use cairn_disk::Buffer;
+use cairn_disk::{Activity, Buffer};
 
 use super::cushion::Cushion;
 use super::space::{Loan, Need};
@@ -349,6 +349,7 @@ impl Store {
             start,
             buffer.freeze(),
             self.housekeeping_priority(),
+            Activity::Reclaim,
             Dependency::NONE,
         );
         let earlier = self.reclaim.moves.back().map_or(Dependency::NONE, |moved| moved.written);

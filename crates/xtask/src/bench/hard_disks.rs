@@ -195,17 +195,16 @@ impl<'a> Hall<'a> {
         let rate = |name, labels: String| {
             (sum(&after, name, &labels) - sum(&before, name, &labels)) / disk_seconds
         };
-        let [clients, upkeep] = ["foreground", "background"].map(|priority| {
-            ["seek", "transfer", "flush"].map(|doing| {
-                1e3 * rate("disk_busy_seconds", format!(r#""{priority}",doing="{doing}""#))
-            })
-        });
-        let [seeks, transfer, flushes] = clients;
-        let upkeep: f64 = upkeep.iter().sum();
-        let idle = 1e3 - seeks - transfer - flushes - upkeep;
+        let spent = |activity: &&str| {
+            let parts = ["seek", "rotation", "transfer"].map(|doing| {
+                1e3 * rate("disk_busy_seconds", format!(r#""{activity}",doing="{doing}""#))
+            });
+            format!("{activity} {:.0}+{:.0}+{:.0}", parts[0], parts[1], parts[2])
+        };
+        let activities = ["get", "commit", "reclaim", "scrub", "index", "repair"];
         Ok(Verdict::figure(
-            "ms of a disk's second: seeks, transfer, flushes, reclamation and index, idle",
-            format!("{seeks:.0}, {transfer:.0}, {flushes:.0}, {upkeep:.0}, {idle:.0}"),
+            "ms of a disk's second, as seek+rotation+transfer",
+            activities.iter().map(spent).collect::<Vec<_>>().join(", "),
         ))
     }
 

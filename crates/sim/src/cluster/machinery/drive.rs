@@ -1,9 +1,10 @@
 //! A simulated disk that works by the simulator's clock, and outlives the processes that use it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_disk::{Command, Device, Hdd, Io, IoId, SimDisk, Sink, Usage};
+use cairn_disk::{Command, Device, Hdd, Io, IoId, SimDisk, Sink, Usage, WritePolicy};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::dice;
@@ -14,8 +15,10 @@ use super::executor::{self, Process};
 pub enum Timing {
     /// Requests overlap, and each takes any time up to this.
     Random(Duration),
-    /// One request at a time, at a hard disk's prices.
+    /// As a hard disk with its write cache on.
     Hdd,
+    /// The same with the cache off. A power cut may still undo what has not been flushed.
+    HddWriteThrough,
 }
 
 /// A handle to one drive.
@@ -44,10 +47,10 @@ struct Cable {
 /// Where to deliver a completion, and under which id.
 type Return = (IoId, Sink);
 
-#[derive(Default)]
 struct Queue {
-    hdd: Hdd<Return>,
-    busy: bool,
+    hdd: Hdd<(Io, Return)>,
+    /// The times for which a task is waiting, to poll it.
+    alarms: BTreeSet<Duration>,
 }
 
 impl Drive {
@@ -62,7 +65,13 @@ impl Drive {
 
     /// The device that `process` sees. Its requests complete only while the process runs.
     pub fn plug_into(&self, process: Process) -> Arc<dyn Device> {
-        Arc::new(Cable { drive: self.clone(), process, queue: Arc::default() })
+        let policy = match self.0.lock().timing {
+            Timing::HddWriteThrough => WritePolicy::WriteThrough,
+            _ => WritePolicy::WriteBack,
+        };
+        let hdd = Hdd::new(self.disk().size_bytes(), policy);
+        let queue = Arc::new(Mutex::new(Queue { hdd, alarms: BTreeSet::new() }));
+        Arc::new(Cable { drive: self.clone(), process, queue })
     }
 
     /// The disk itself, to do harm to.
@@ -101,15 +110,30 @@ impl Cable {
         sink(completion);
     }
 
+    /// Polls the hard disk at each of its events, until another task is due to do so first.
     async fn work_off_queue(self) {
-        loop {
-            let next = self.queue.lock().hdd.pop();
-            let Some((io, back, price)) = next else { break };
-            let usage = self.queue.lock().hdd.usage();
-            self.drive.0.lock().usage = usage;
-            self.serve(io, back, price).await;
+        while let Some(alarm) = self.set_alarm() {
+            executor::sleep(alarm.saturating_sub(executor::now())).await;
+            while let Some((io, back)) = self.poll() {
+                self.serve(io, back, Duration::ZERO).await;
+            }
+            self.queue.lock().alarms.remove(&alarm);
         }
-        self.queue.lock().busy = false;
+    }
+
+    fn set_alarm(&self) -> Option<Duration> {
+        let Queue { hdd, alarms } = &mut *self.queue.lock();
+        let next = hdd.next_event().filter(|next| alarms.first().is_none_or(|first| next < first));
+        alarms.extend(next);
+        next
+    }
+
+    fn poll(&self) -> Option<(Io, Return)> {
+        let (mut state, mut queue) = (self.drive.0.lock(), self.queue.lock());
+        queue.hdd.set_slowdown(state.slowdown);
+        let complete = queue.hdd.poll(executor::now());
+        state.usage = queue.hdd.usage();
+        complete
     }
 }
 
@@ -136,12 +160,9 @@ impl Device for Cable {
         let price = match (&io.command, state.timing) {
             (Command::Yield(rest), _) => Duration::from_micros(1) + *rest,
             (_, Timing::Random(longest)) => dice::up_to(longest),
-            (_, Timing::Hdd) => {
-                let mut queue = self.queue.lock();
-                queue.hdd.push(io, back);
-                if !std::mem::replace(&mut queue.busy, true) {
-                    self.process.spawn(cable.work_off_queue());
-                }
+            (_, Timing::Hdd | Timing::HddWriteThrough) => {
+                self.queue.lock().hdd.push(executor::now(), io.clone(), (io, back));
+                self.process.spawn(cable.work_off_queue());
                 return;
             }
         };

@@ -1,15 +1,20 @@
-use cairn_disk::{Head, IoError};
+use cairn_disk::{Activity, IoError};
 
 use super::*;
 
 const MIB: u64 = 1 << 20;
 const SECTOR: u64 = 4096;
 
+/// Every seek takes the same here, so that a test can count what fits into a turn.
+const SEEK: Duration = Duration::from_millis(7);
+const FLUSH: Duration = Duration::from_millis(8);
+const NANOS_PER_BYTE: u64 = 5;
+
 /// An elevator over a hard disk whose every byte is the number of its sector.
 #[derive(Default)]
 struct Bench {
     elevator: Elevator,
-    head: Head,
+    head: u64,
     last_id: u64,
 }
 
@@ -26,7 +31,12 @@ impl Bench {
 
     fn push(&mut self, command: Command, priority: Priority) -> IoId {
         self.last_id += 1;
-        self.elevator.push(Io { id: IoId(self.last_id), command, priority });
+        self.elevator.push(Io {
+            id: IoId(self.last_id),
+            command,
+            priority,
+            activity: Activity::Get,
+        });
         IoId(self.last_id)
     }
 
@@ -42,10 +52,17 @@ impl Bench {
         self.push(Command::Write { offset, data: vec![0; SECTOR as usize].into() }, priority)
     }
 
+    fn price(&mut self, command: &Command) -> Duration {
+        let Some(span) = command.span() else { return FLUSH };
+        let follows = std::mem::replace(&mut self.head, span.end) == span.start;
+        SEEK * u32::from(!follows) + Duration::from_nanos((span.end - span.start) * NANOS_PER_BYTE)
+    }
+
     /// Carries out the next request, and gives the completions that come of it.
     fn serve(&mut self) -> Vec<Completion> {
         let Io { id, command, .. } = self.elevator.pop().expect("something waits");
-        self.elevator.now += self.head.serve(&command).total();
+        let price = self.price(&command);
+        self.elevator.now += price;
         let span = command.span().filter(|_| matches!(command, Command::Read { .. }));
         let bytes = span.unwrap_or_default().map(|at| (at / SECTOR) as u8).collect();
         let completion = Completion { id, result: Ok(bytes) };
