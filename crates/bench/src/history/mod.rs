@@ -4,8 +4,11 @@
 //! [`cairn_model::register`]. This module only prepares the question: it splits a history by key,
 //! settles the writes whose outcome is unknown, and leaves out what cannot change the verdict. It
 //! does so without threads, clock or randomness, so a simulation can call [`check`].
+//!
+//! A key with conditional writes, or with writes that failed, has a search of its own.
 
 mod file;
+mod just_in_time;
 mod reduce;
 mod search;
 #[cfg(test)]
@@ -24,14 +27,20 @@ use search::Verdict;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ValueId(pub u64);
 
+/// What a conditional write asks of its key.
+pub type Condition = cairn_model::register::Condition<ValueId>;
+
 /// What a client learned about its write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// It took effect before the answer came.
     Acknowledged,
-    /// An error, a timeout or no answer: it may take effect at any later time, or never.
+    /// No answer came: it may take effect at any later time, or never.
     Unknown,
+    /// The answer was an error. It may still take effect, but not after an acknowledged write
+    /// that began after that answer.
+    Failed,
     /// It certainly had no effect, for instance because it was never sent whole.
     Refused,
 }
@@ -46,6 +55,55 @@ pub enum Action {
     Delete(Outcome),
     /// A get, head or listing that showed these bytes, or that the key is absent.
     Get(Option<ValueId>),
+    /// A put on a condition. One that lost a race, and was told so, is [`Outcome::Refused`].
+    PutIf(Condition, ValueId, Outcome),
+    /// A delete on a condition.
+    DeleteIf(Condition, Outcome),
+    /// A conditional write was told that its condition did not hold. Its bytes must never be seen.
+    Unmet(Condition),
+}
+
+impl Action {
+    /// What the client learned, if this is a write.
+    pub fn outcome(self) -> Option<Outcome> {
+        match self {
+            Self::Put(_, outcome)
+            | Self::Delete(outcome)
+            | Self::PutIf(.., outcome)
+            | Self::DeleteIf(_, outcome) => Some(outcome),
+            Self::Get(_) | Self::Unmet(_) => None,
+        }
+    }
+
+    /// The same write with another outcome. A read stays as it is.
+    #[must_use]
+    pub fn with_outcome(self, outcome: Outcome) -> Self {
+        match self {
+            Self::Put(value, _) => Self::Put(value, outcome),
+            Self::Delete(_) => Self::Delete(outcome),
+            Self::PutIf(condition, value, _) => Self::PutIf(condition, value, outcome),
+            Self::DeleteIf(condition, _) => Self::DeleteIf(condition, outcome),
+            Self::Get(_) | Self::Unmet(_) => self,
+        }
+    }
+
+    /// The bytes that it puts, if it is a put.
+    pub fn value_put(self) -> Option<ValueId> {
+        match self {
+            Self::Put(value, _) | Self::PutIf(_, value, _) => Some(value),
+            _ => None,
+        }
+    }
+
+    /// The condition that it was sent with.
+    pub fn condition(self) -> Option<Condition> {
+        match self {
+            Self::PutIf(condition, ..) | Self::DeleteIf(condition, _) | Self::Unmet(condition) => {
+                Some(condition)
+            }
+            Self::Put(..) | Self::Delete(_) | Self::Get(_) => None,
+        }
+    }
 }
 
 /// One line of a history.
@@ -74,6 +132,10 @@ pub fn check(history: &[Operation]) -> Result<(), Violation> {
     let mut history = history.to_vec();
     history.sort_by_key(|operation| (operation.key, operation.start));
     for of_key in history.chunk_by(|a, b| a.key == b.key) {
+        if !of_key.iter().all(|operation| is_plain(operation.action)) {
+            just_in_time::check(of_key)?;
+            continue;
+        }
         let essentials = reduce::essentials(of_key);
         for stretch in reduce::stretches(&essentials) {
             if !is_legal(stretch) {
@@ -82,6 +144,11 @@ pub fn check(history: &[Operation]) -> Result<(), Violation> {
         }
     }
     Ok(())
+}
+
+/// Whether [`reduce`], [`search`] and [`zones`] can deal with it.
+fn is_plain(action: Action) -> bool {
+    action.condition().is_none() && action.outcome() != Some(Outcome::Failed)
 }
 
 fn is_legal(stretch: &[Operation]) -> bool {
@@ -100,7 +167,22 @@ impl fmt::Display for Operation {
             Action::Delete(outcome) => write!(f, "delete ({outcome:?})"),
             Action::Get(Some(ValueId(value))) => write!(f, "get gave {value:#x}"),
             Action::Get(None) => write!(f, "get gave nothing"),
+            Action::PutIf(condition, ValueId(value), outcome) => {
+                write!(f, "put {value:#x} if {} ({outcome:?})", in_words(*condition))
+            }
+            Action::DeleteIf(condition, outcome) => {
+                write!(f, "delete if {} ({outcome:?})", in_words(*condition))
+            }
+            Action::Unmet(condition) => write!(f, "told that it is not {}", in_words(*condition)),
         }
+    }
+}
+
+fn in_words(condition: Condition) -> String {
+    match condition {
+        Condition::Absent => "absent".into(),
+        Condition::Present => "present".into(),
+        Condition::Is(ValueId(value)) => format!("{value:#x}"),
     }
 }
 

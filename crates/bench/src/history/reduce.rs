@@ -58,6 +58,7 @@ pub(super) fn essentials(history: &[Operation]) -> Vec<Operation> {
                 earliest_end_of_later_miss = operation.end;
                 operation.end
             }
+            _ => unreachable!("only plain operations come here"),
         };
         kept.push(Operation { end, ..operation });
     }
@@ -84,7 +85,7 @@ pub(super) fn stretches(history: &[Operation]) -> Vec<&[Operation]> {
                     begin = at;
                 }
             }
-            Action::Get(_) => {}
+            _ => {}
         }
         latest_end = latest_end.max(operation.end);
     }

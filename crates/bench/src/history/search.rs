@@ -71,6 +71,7 @@ fn step(action: Action) -> Step<ValueId> {
         Action::Delete(Outcome::Unknown) => Step::DeleteInDoubt,
         Action::Delete(_) => Step::Delete,
         Action::Get(seen) => Step::Get(seen),
+        _ => unreachable!("only plain operations come here"),
     }
 }
 
@@ -92,7 +93,7 @@ pub(super) fn witness(stretch: &[Operation], whole: &[Operation]) -> Vec<Operati
     shrink(gets.clone(), |action| match action {
         Action::Put(value, _) => !was_seen(Some(value)),
         Action::Delete(_) => !was_seen(None),
-        Action::Get(_) => false,
+        _ => false,
     })
 }
 

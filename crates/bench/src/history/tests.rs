@@ -3,25 +3,25 @@ use proptest::prelude::*;
 use super::Outcome::{Acknowledged, Refused, Unknown};
 use super::*;
 
-fn at(start: u64, end: u64, action: Action) -> Operation {
+pub(super) fn at(start: u64, end: u64, action: Action) -> Operation {
     Operation { key: 7, node: 0, start, end, action }
 }
 
-fn put(value: u64, outcome: Outcome) -> Action {
+pub(super) fn put(value: u64, outcome: Outcome) -> Action {
     Action::Put(ValueId(value), outcome)
 }
 
-fn got(value: u64) -> Action {
+pub(super) fn got(value: u64) -> Action {
     Action::Get(Some(ValueId(value)))
 }
 
-const MISS: Action = Action::Get(None);
+pub(super) const MISS: Action = Action::Get(None);
 
-fn one_after_another(actions: &[Action]) -> Vec<Operation> {
+pub(super) fn one_after_another(actions: &[Action]) -> Vec<Operation> {
     (0..).zip(actions).map(|(i, &action)| at(2 * i, 2 * i + 1, action)).collect()
 }
 
-fn passes(actions: &[Action]) -> bool {
+pub(super) fn passes(actions: &[Action]) -> bool {
     check(&one_after_another(actions)).is_ok()
 }
 
@@ -119,7 +119,7 @@ fn nearly_linearizable(length: usize, overlap: u64) -> impl Strategy<Value = Vec
             match action {
                 Action::Put(value, _) => values.push(Some(value)),
                 Action::Delete(_) => values.push(None),
-                Action::Get(_) => {}
+                _ => {}
             }
             at(overlap + 4 * i - before, overlap + 4 * i + after, action)
         };

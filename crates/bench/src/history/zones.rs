@@ -63,6 +63,7 @@ fn windows(history: &[Operation]) -> Option<Vec<Window>> {
                 let until = if outcome == Outcome::Unknown { NEVER } else { until };
                 windows.push(Window { kind: Kind::Delete, from, until });
             }
+            _ => unreachable!("only plain operations come here"),
         }
     }
 

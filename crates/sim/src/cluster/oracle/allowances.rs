@@ -253,7 +253,7 @@ impl Allowances {
             let (seen, outcome) = match write.action {
                 Action::Put(value, outcome) => (Action::Get(Some(value)), outcome),
                 Action::Delete(outcome) => (Action::Get(None), outcome),
-                Action::Get(_) => return false,
+                _ => return false,
             };
             let unacknowledged = outcome == Outcome::Unknown || write.end > destruction;
             seen == read.action && write.start < read.end && unacknowledged
