@@ -126,14 +126,14 @@ pub fn object(bucket: &Bucket, name: &str) -> Result<Key, Error> {
 }
 
 /// Where an upload is recorded.
-pub(crate) fn upload(bucket: &Bucket, name: &str, id: UploadId) -> Result<Key, Error> {
+pub fn upload(bucket: &Bucket, name: &str, id: UploadId) -> Result<Key, Error> {
     let mut tail = [0; UPLOAD_TAIL_BYTES];
     tail[1..].copy_from_slice(&id.0.to_be_bytes());
     named(bucket, Kind::Upload, name, &tail)
 }
 
 /// Where a part of the upload recorded at `upload` is kept.
-pub(crate) fn part(upload: &[u8], number: u16) -> Key {
+pub fn part(upload: &[u8], number: u16) -> Key {
     as_kind(&[upload, &number.to_be_bytes()].concat(), Kind::Part)
 }
 

@@ -34,10 +34,10 @@ pub use config::Config;
 pub use coordinator::{Body, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
 pub use follower::{Estranged, ProposeError};
-pub use message::Call;
+pub use message::{Call, Step};
 pub use node::Node;
 pub use replica::Replica;
 pub use upkeep::{
     Archive, DiskReport, DiskSpec, DiskState, FlushCounts, Format, Host, NodeReport, Operation,
-    OperationError, Setup, StartError, Upkeep, found,
+    OperationError, Setup, StartError, Upkeep, found, read_label,
 };

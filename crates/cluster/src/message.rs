@@ -378,7 +378,55 @@ pub(crate) trait Wire: Serialize + DeserializeOwned {
     }
 }
 
+/// The steps of the protocol that a simulation aims its faults at.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    /// A member is asked for its version of a key.
+    Vote,
+    /// A member is asked for an object.
+    Open,
+    /// A window of a streamed put is sent.
+    Append,
+    /// A write is sent.
+    Commit,
+    /// A member is told to copy a key.
+    Pull,
+    /// A member is asked what it has of a key that is damaged elsewhere.
+    Attest,
+    /// A round compares digests.
+    Compare,
+    /// A round lists keys.
+    List,
+    /// A node is asked to keep to a history of the map.
+    Vow,
+    /// A change to the map is on its way.
+    Propose,
+    /// The registry is to be rebuilt.
+    Refound,
+}
+
 impl Frame {
+    /// Which step a request is, if it is one of those.
+    pub fn step(&self) -> Option<Step> {
+        Some(match Call::decode(self.clone())?.request {
+            Request::Replica(_, Op::Stat { .. }) => Step::Vote,
+            Request::Replica(_, Op::Open { .. }) => Step::Open,
+            Request::Replica(_, Op::Append { .. }) => Step::Append,
+            Request::Replica(_, Op::Commit { .. }) => Step::Commit,
+            Request::Replica(_, Op::Pull { .. }) => Step::Pull,
+            Request::Replica(_, Op::Attest { .. }) => Step::Attest,
+            Request::Vow(_) => Step::Vow,
+            Request::Propose(..) => Step::Propose,
+            Request::Upkeep(question) => match *question {
+                Question::Compare { .. } => Step::Compare,
+                Question::List { .. } => Step::List,
+                Question::Refound { .. } => Step::Refound,
+                _ => return None,
+            },
+            _ => return None,
+        })
+    }
+
     /// A request in words, for traces. It starts with what is asked, such as `Commit` or `Stat`.
     pub fn describe_request(&self) -> Option<String> {
         Some(match Call::decode(self.clone())?.request {

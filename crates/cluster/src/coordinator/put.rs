@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cairn_map::Bucket;
-use cairn_store::{Attributes, BLOCK_BYTES, Block, Key};
+use cairn_store::{Attributes, BLOCK_BYTES, Block, Key, Version};
 
 use super::feed::Feed;
 use crate::budget::Share;
@@ -41,9 +41,9 @@ impl Node {
     }
 
     /// Writes a tombstone, whether or not the key has a value: replicas that agree that it has
-    /// none may be about to be lost, and the third may still hold one.
-    pub async fn delete(self: &Arc<Self>, bucket: &Bucket, name: &str) -> Result<(), Error> {
-        self.erase(&key::object(bucket, name)?).await
+    /// none may be about to be lost, and the third may still hold one. Gives its version.
+    pub async fn delete(self: &Arc<Self>, bucket: &Bucket, name: &str) -> Result<Version, Error> {
+        self.write(&key::object(bucket, name)?, Content::Tombstone, 0).await
     }
 
     pub(crate) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {

@@ -73,7 +73,9 @@ async fn tags_that_come_late_undo_neither_a_put_nor_its_tags() {
 async fn tags_that_come_late_do_not_bring_a_deleted_object_back() {
     let stage = Stage::new().await;
     stage.put("k", &body(1, 10)).await.unwrap();
-    stage.set_tags_late(async { stage.client.delete(&stage.bucket, "k").await.unwrap() }).await;
+    stage
+        .set_tags_late(async { stage.client.delete(&stage.bucket, "k").await.map(drop).unwrap() })
+        .await;
     assert_eq!(stage.tags().await, Err(Error::NoSuchKey));
     assert_eq!(stage.objects_on(1).await, 1);
     stage.await_sweeps().await;

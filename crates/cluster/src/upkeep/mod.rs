@@ -19,7 +19,7 @@ mod settings;
 mod sync;
 
 pub use archive::{Archive, FlushCounts};
-pub use disk::{DiskSpec, DiskState, Format};
+pub use disk::{DiskSpec, DiskState, Format, read_label};
 pub use host::{Host, Setup, StartError};
 pub use operate::{Operation, OperationError};
 pub(crate) use peer::{Answer, Question};

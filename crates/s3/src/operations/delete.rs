@@ -17,7 +17,7 @@ const DELETES_IN_FLIGHT: usize = 128;
 
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<()> {
-        self.node.delete(request.permit.bucket(), &request.key).await.or_s3_error()
+        self.node.delete(request.permit.bucket(), &request.key).await.map(drop).or_s3_error()
     }
 
     pub(super) async fn delete_objects(
@@ -62,6 +62,6 @@ impl Operations {
         if version_id.as_ref().is_some_and(|version| version != text::NULL_VERSION) {
             return Err(s3_error!(NotImplemented, "versions are not implemented"));
         }
-        self.node.delete(bucket, key).await.or_s3_error()
+        self.node.delete(bucket, key).await.map(drop).or_s3_error()
     }
 }

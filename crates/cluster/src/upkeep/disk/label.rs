@@ -10,8 +10,8 @@ pub(super) fn write(cluster: ClusterId, disk: DiskId) -> Label {
     Label(label)
 }
 
-/// `None` if it is another cluster's.
-pub(super) fn read(label: Label, cluster: ClusterId) -> Option<DiskId> {
+/// The disk that `label` names; `None` if it is another cluster's.
+pub fn read(label: Label, cluster: ClusterId) -> Option<DiskId> {
     let rest = label.0.strip_prefix(&cluster.0.to_le_bytes())?;
     Some(DiskId(u32::from_le_bytes(*rest.first_chunk()?)))
 }

@@ -23,6 +23,7 @@ use cairn_map::DiskId;
 use cairn_store::Geometry;
 
 use self::admit::{Admission, Setback};
+pub use self::label::read as read_label;
 use self::serving::Ending;
 pub(super) use self::serving::ServingDisk;
 use super::Host;

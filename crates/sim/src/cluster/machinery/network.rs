@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::{Call, Frame, Lane, Node, Transport, Unreachable};
+use cairn_cluster::{Call, Frame, Lane, Node, Step, Transport, Unreachable};
 use cairn_map::{Map, NodeId};
 use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
@@ -59,7 +59,9 @@ pub struct Message<'a> {
     pub from: NodeId,
     /// Who is asked; perhaps the [`REGISTRY`].
     pub to: NodeId,
-    /// The request, as the trace shows it. It is costly, so look at the rest first.
+    /// Which step of the protocol it is. It is costly, so look at the addresses first.
+    pub step: &'a dyn Fn() -> Option<Step>,
+    /// The request, as the trace shows it. It costs still more.
     pub text: &'a dyn Fn() -> String,
 }
 
@@ -172,10 +174,11 @@ impl Network {
         &self,
         from: NodeId,
         to: NodeId,
+        step: impl Fn() -> Option<Step>,
         text: impl Fn() -> String,
     ) -> bool {
         let released = self.0.lock().traps.iter_mut().flatten().find_map(|trap| {
-            (trap.catches)(&Message { from, to, text: &text }).then(|| {
+            (trap.catches)(&Message { from, to, step: &step, text: &text }).then(|| {
                 let (release, released) = oneshot::channel();
                 trap.caught.push(release);
                 released
@@ -193,7 +196,7 @@ impl Network {
     async fn exchange(&self, from: NodeId, to: NodeId, request: Frame) -> Option<Frame> {
         let request = self.forged(request);
         let text = || request.describe_request().unwrap_or_default();
-        self.carry_request(from, to, text).await.then_some(())?;
+        self.carry_request(from, to, || request.step(), text).await.then_some(())?;
         let (process, node) = self.0.lock().servers.get(&to).cloned()?;
         let response =
             process.perform(async move { Some(node.serve(Call::decode(request)?).await) }).await?;

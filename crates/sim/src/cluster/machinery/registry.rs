@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_cluster::Step;
 use cairn_map::registry::{
     Answer, Call, Entry, Error, Registry, Reply, Service, State, WATCH_PATIENCE,
 };
@@ -188,7 +189,8 @@ impl SimRegistry {
 
     async fn exchange(self, from: NodeId, call: Call) -> Option<Result<Answer, Error>> {
         let network = &self.0.network;
-        network.carry_request(from, REGISTRY, || describe(&call)).await.then_some(())?;
+        let step = || matches!(call, Call::Append { .. }).then_some(Step::Propose);
+        network.carry_request(from, REGISTRY, step, || describe(&call)).await.then_some(())?;
         if let Call::Watch { after } = call
             && self.0.contents.lock().state.head() == Some(after)
         {

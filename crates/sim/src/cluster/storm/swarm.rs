@@ -5,6 +5,9 @@
 
 use std::rc::Rc;
 
+use cairn_cluster::Step::{
+    self, Attest, Commit, Compare, List, Open, Propose, Pull, Refound, Vote, Vow,
+};
 use cairn_map::NodeId;
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -15,21 +18,9 @@ use crate::cluster::World;
 use crate::cluster::layout::ms;
 use crate::cluster::machinery::{REGISTRY, dice, executor, trace};
 
-/// How the requests begin that are worth striking at.
-const STEPS: [&str; 12] = [
-    "Commit",
-    "Commit",
-    "Received",
-    "Pull",
-    "Open",
-    "Attest",
-    "Compare",
-    "List",
-    "Vow",
-    "Propose",
-    "Append after",
-    "Refound",
-];
+/// The steps that are worth striking at; the likeliest to go wrong, twice.
+const STEPS: [Step; 12] =
+    [Commit, Commit, Vote, Pull, Open, Attest, Compare, List, Vow, Propose, Propose, Refound];
 
 impl Storm {
     /// Swarms over the whole cluster, and is done when every fault has been lifted.
@@ -63,7 +54,7 @@ impl Storm {
             }
             let (step, (tell, mut told)) = (dice::one_of(STEPS), mpsc::unbounded());
             let _lookout = self.world.network.hold(move |message| {
-                if (message.text)().starts_with(step) {
+                if (message.step)() == Some(step) {
                     tell.unbounded_send([message.from, message.to]).ok();
                 }
                 false

@@ -1,5 +1,6 @@
 //! Faults of the network and of the registry.
 
+use cairn_cluster::Step::{self, Append, Commit, Compare, List, Open, Propose, Pull, Vote};
 use cairn_map::NodeId;
 use cairn_map::registry::State;
 
@@ -8,9 +9,9 @@ use crate::cluster::layout::ms;
 use crate::cluster::machinery::{REGISTRY, Weather, dice};
 use crate::cluster::operator;
 
-/// How the requests begin that are worth holding back; the likeliest to do harm, several times.
-const STEPS: [&str; 10] =
-    ["Commit", "Commit", "Commit", "Stat", "Open", "Pull", "Append", "Compare", "Compare", "List"];
+/// The steps that are worth holding back; the likeliest to do harm, several times.
+const STEPS: [Step; 11] =
+    [Commit, Commit, Commit, Vote, Open, Pull, Append, Propose, Compare, Compare, List];
 
 impl Storm {
     /// One node is cut off from the others, and perhaps from the registry.
@@ -52,9 +53,9 @@ impl Storm {
         let spared = dice::pick(self.world.addresses()).filter(|_| dice::chance(0.5));
         let step = dice::one_of(STEPS);
         let hold = self.world.network.hold(move |message| {
-            message.from == from && Some(message.to) != spared && (message.text)().starts_with(step)
+            message.from == from && Some(message.to) != spared && (message.step)() == Some(step)
         });
-        tracing::info!("{step} from n{} is held back, but not to {spared:?}", from.0);
+        tracing::info!("{step:?} from n{} is held back, but not to {spared:?}", from.0);
         self.endure().await;
         hold.release();
     }
