@@ -38,7 +38,8 @@ pub trait Runtime: Send + Sync + 'static {
     /// The time, for timeouts. No answer's correctness depends on it.
     fn now(&self) -> Instant;
 
-    /// Milliseconds since 1970, for showing to people. It may jump either way.
+    /// Milliseconds since 1970, for showing to people. It may be wrong, and jump either way, so
+    /// decisions go by [`Node::cluster_time`](crate::Node::cluster_time).
     fn wall_ms(&self) -> u64;
 
     /// Done after `duration`.

@@ -241,7 +241,7 @@ mod tests {
                 id,
                 name: "b".into(),
                 created_ms,
-                created_at: cairn_map::Epoch(0),
+                opened_at: cairn_map::Epoch(0),
                 grouping_depth,
                 closing: None,
                 cors: Bytes::new(),

@@ -9,6 +9,7 @@ mod api;
 mod backoff;
 mod budget;
 mod cache;
+mod clock;
 mod config;
 mod coordinator;
 mod counters;
@@ -30,6 +31,7 @@ mod turns;
 mod upkeep;
 
 pub use api::*;
+pub use clock::ClusterTime;
 pub use config::Config;
 pub use coordinator::{Body, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};

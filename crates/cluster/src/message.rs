@@ -63,6 +63,8 @@ pub(crate) enum Request {
     Vow(Landmark),
     /// Gives [`Reply::Upkeep`].
     Upkeep(Box<Question>),
+    /// What the node's wall clock shows. Gives [`Reply::Clock`].
+    Clock,
 }
 
 /// Which disk is asked, and under which map.
@@ -201,6 +203,8 @@ pub(crate) enum Reply {
     /// With a position that has the changes which were made.
     Verdicts(Position, Verdicts),
     Upkeep(Box<Answer>),
+    /// In milliseconds since 1970.
+    Clock(u64),
 }
 
 /// The start of what a replica has opened.
@@ -339,7 +343,7 @@ impl Request {
         let op = match self {
             Self::Replica(_, op) => op,
             Self::Upkeep(question) if !question.is_bulky() => return Lane::Small,
-            Self::Propose(..) | Self::Vow(_) => return Lane::Small,
+            Self::Propose(..) | Self::Vow(_) | Self::Clock => return Lane::Small,
             Self::Upkeep(_) | Self::Deltas(_) => return Lane::Bulk,
         };
         match op {
@@ -437,6 +441,7 @@ impl Frame {
             Request::Propose(_, changes) => format!("Propose {changes:?}"),
             Request::Vow(landmark) => format!("Vow {}", landmark.epoch),
             Request::Upkeep(question) => format!("{question:?}"),
+            Request::Clock => "Clock".into(),
         })
     }
 

@@ -219,6 +219,7 @@ impl Node {
             Request::Vow(landmark) => {
                 Box::pin(async move { node.endorse(landmark).await.map(|()| Reply::Done) })
             }
+            Request::Clock => Box::pin(async move { Ok(Reply::Clock(node.env.runtime.wall_ms())) }),
             Request::Upkeep(question) => Box::pin(async move {
                 let host = node.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
                 host.answer(*question).await.map(|answer| Reply::Upkeep(answer.into()))

@@ -128,6 +128,7 @@ impl Change {
                 | Self::StartMove { .. }
                 | Self::Reseat { .. }
                 | Self::CreateBucket { .. }
+                | Self::ReopenBucket { .. }
                 | Self::RemoveBucket { .. }
                 | Self::SetPublicRead { .. }
                 | Self::PutAccessKey(_)

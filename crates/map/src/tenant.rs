@@ -14,8 +14,9 @@ pub struct Bucket {
     pub name: String,
     /// In milliseconds since 1970.
     pub created_ms: u64,
-    /// It takes no requests until this epoch is ratified, as its id could name another bucket too.
-    pub created_at: Epoch,
+    /// When it was created or last reopened. It takes no requests until this epoch is ratified, as
+    /// in another history of the map its id could name another bucket, or its removal go through.
+    pub opened_at: Epoch,
     /// Keys that share this many leading path segments share a partition. Zero spreads every key.
     pub grouping_depth: u8,
     /// Since when it takes no writes, while somebody checks that it is empty and may be removed.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::Epoch;
+use cairn_map::{BucketId, Epoch};
 
 use crate::backoff::Backoff;
 use crate::counters::Event;
@@ -25,13 +25,15 @@ pub(super) struct Attempts<'a> {
     backoff: Backoff,
     /// The epoch that the last stale attempt was told to reach.
     sought: Option<Epoch>,
+    /// If the last route is into a bucket that is closed, which that is and since when.
+    pub closed: Option<(BucketId, Epoch)>,
 }
 
 impl<'a> Attempts<'a> {
     pub fn new(node: &'a Arc<Node>, limit: Duration) -> Self {
         let longest = node.config.behind_after;
         let backoff = Backoff::new(longest / 32, longest);
-        Self { node, deadline: node.now() + limit, backoff, sought: None }
+        Self { node, deadline: node.now() + limit, backoff, sought: None, closed: None }
     }
 
     /// Where the next attempt goes.
@@ -43,13 +45,14 @@ impl<'a> Attempts<'a> {
                 let map = self.node.peek_map();
                 let bucket = map.bucket(bucket);
                 let open = bucket.is_some_and(|b| b.closing == confirmed || b.closing.is_none());
-                let ratified = bucket.is_some_and(|b| b.created_at <= map.ratified());
+                let ratified = bucket.is_some_and(|b| b.opened_at <= map.ratified());
+                self.closed = bucket.and_then(|b| Some((b.id, b.closing?)));
                 (open, Route::of(&map, key).filter(|_| ratified), map.epoch())
             };
             match route {
                 _ if !open => confirmed = Box::pin(self.node.settle_bucket(bucket, access)).await?,
                 Some(route) => return Ok(route),
-                // The first placement or the bucket's ratification is yet to come.
+                // The first placement or the ratification of the bucket's opening is yet to come.
                 None => self.recover(Refusal::Stale(Epoch(epoch.0 + 1))).await?,
             }
         }

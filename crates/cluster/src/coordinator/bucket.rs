@@ -66,6 +66,7 @@ impl Node {
     ///
     /// The bucket is closed to writes, seen to be empty, and removed only if it has stayed closed.
     /// An acknowledged put has reached a quorum before the closing did, so the listing sees it.
+    /// A put that failed may show up later, but a read reopens the bucket before it shows an object.
     pub async fn delete_bucket(self: &Arc<Self>, id: BucketId) -> Result<(), Error> {
         let bucket = self.latest_map().await?.bucket(id).cloned().ok_or(Error::NoSuchBucket)?;
         // A bucket that is in use must not be closed just to find that out.
@@ -74,7 +75,7 @@ impl Node {
         let closing = map.bucket(bucket.id).ok_or(Error::NoSuchBucket)?.closing;
         let closing = closing.ok_or(Error::Unavailable)?;
         if let Err(error) = self.require_empty(&bucket).await {
-            self.change(Change::ReopenBucket { bucket: bucket.id, closing }).await.ok();
+            self.reopen_bucket(bucket.id, closing).await.ok();
             return Err(error);
         }
         self.change(Change::RemoveBucket { bucket: bucket.id, closing }).await.map(drop)
@@ -104,9 +105,21 @@ impl Node {
         let ended = self.map_where(|map| map.bucket(id).is_none_or(|b| b.closing != Some(closing)));
         if self.env.runtime.within(self.config.quorum_timeout / 2, ended).await.is_none() {
             // Whoever closed it has probably died. If not, its removal is refused.
-            self.change(Change::ReopenBucket { bucket: id, closing }).await?;
+            self.reopen_bucket(id, closing).await?;
         }
         Ok(None)
+    }
+
+    /// Ends a `closing`, unless it has ended already. This node's map then says how it did.
+    pub(super) async fn reopen_bucket(
+        self: &Arc<Self>,
+        bucket: BucketId,
+        closing: Epoch,
+    ) -> Result<(), Error> {
+        match self.reshape(Change::ReopenBucket { bucket, closing }).await {
+            Ok(_) | Err(ProposeError::Refused(_)) => Ok(()),
+            Err(_) => Err(Error::Unavailable),
+        }
     }
 
     async fn latest_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {

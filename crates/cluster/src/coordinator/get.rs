@@ -133,7 +133,13 @@ impl Node {
             match outcome {
                 Ok(finding) => {
                     place.served(self.now());
-                    return Ok(finding);
+                    let shows_object = access == Access::Read
+                        && finding.holding.is_some_and(|stat| stat.object.is_some());
+                    match attempts.closed.filter(|_| shows_object && key::is_object(key)) {
+                        // A put that had failed may have spread since the bucket was seen empty.
+                        Some((id, closing)) => Box::pin(self.reopen_bucket(id, closing)).await?,
+                        None => return Ok(finding),
+                    }
                 }
                 Err(refusal) => {
                     drop(place);

@@ -28,8 +28,8 @@ impl Node {
         name: &str,
         metadata: Bytes,
     ) -> Result<UploadId, Error> {
-        let runtime = &self.env.runtime;
-        let id = UploadId(u128::from(runtime.wall_ms()) << 64 | u128::from(runtime.random()));
+        let created_ms = self.cluster_time().await?.latest_ms;
+        let id = UploadId(u128::from(created_ms) << 64 | u128::from(self.env.runtime.random()));
         let (upload, empty) = (key::upload(bucket, name, id)?, Source::Inline(Vec::new()));
         self.write_object(&upload, Default::default(), metadata, empty, 0).await?;
         Ok(id)

@@ -109,7 +109,12 @@ impl Survey {
                 tally.record(seat, at.map(|at| entries[at].1).filter(|it| counts(it, route.floor)));
             }
         }
-        tally.least(&route).filter(|least| tally.is_held(&route, least))
+        // An object in a closed bucket is read singly, which calls off the bucket's removal.
+        let may_show = |least: &Holding| {
+            least.is_none_or(|stat| stat.object.is_none())
+                || !key::is_in_closing_bucket(&self.first.map, key)
+        };
+        tally.least(&route).filter(|least| tally.is_held(&route, least) && may_show(least))
     }
 }
 

@@ -14,7 +14,7 @@ mod write;
 
 use std::sync::Arc;
 
-use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
+use cairn_map::{DiskId, Epoch, Landmark, Map, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Sight, Stat, Version};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -268,8 +268,15 @@ impl Visit<'_> {
         let (floor, admitted_in, found) = self.admit(key, ask).await?;
         let found = found.await?;
         // A read that had to wait sees the index as it is afterwards, and no drain waits for it. By
-        // then the disk may have left the partition, and forgotten the key.
-        if found.is_none() && self.node.peek_map().epoch() > admitted_in {
+        // then the disk may have left the partition, and forgotten the key. Or the key's bucket may
+        // have been closed and seen empty, before a copy arrived.
+        let may_mislead = |map: &Map| {
+            found.is_none()
+                || key::is_in_closing_bucket(map, key)
+                || key::is_in_removed_bucket(map, key)
+        };
+        let map = self.node.peek_map();
+        if map.epoch() > admitted_in && may_mislead(&map) {
             self.check(key)?;
         }
         Ok(found.filter(|found| counts(stat_of(found), floor)))

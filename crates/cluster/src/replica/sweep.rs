@@ -5,13 +5,14 @@
 use std::sync::Arc;
 
 use cairn_map::{BucketId, Map};
-use cairn_store::{Error, Key, Stat};
+use cairn_store::{Key, Version};
 use futures::future::try_join_all;
 
 use super::Replica;
 use crate::Node;
 use crate::counters::Event;
 use crate::key::{self, Kind, Parsed};
+use crate::message::Refusal;
 
 const PAGE_ENTRIES: usize = 256;
 
@@ -30,7 +31,7 @@ impl Node {
             while self.serves(&replica) {
                 let removed = self.peek_map().removed_buckets().len();
                 if let Err(error) = self.sweep(&replica).await {
-                    tracing::debug!(disk = ?replica.disk, %error, "a sweep was cut short");
+                    tracing::debug!(disk = ?replica.disk, ?error, "a sweep was cut short");
                 }
                 // The jitter keeps a partition's replicas from all expiring the same uploads.
                 let jitter = config.sweep_every.mul_f64(runtime.random() as f64 / u64::MAX as f64);
@@ -42,18 +43,18 @@ impl Node {
     }
 
     /// Visits each bucket that has keys on the disk, skipping the objects of those that exist.
-    async fn sweep(self: &Arc<Self>, replica: &Replica) -> Result<(), Error> {
+    async fn sweep(self: &Arc<Self>, replica: &Replica) -> Result<(), Refusal> {
         let mut next = Some(key::bucket_start(BucketId(1)));
         while let Some(start) = next {
             let page = replica.store.scan(start, None, PAGE_ENTRIES).await?;
             next = page.next;
             let map = self.map();
-            let mut forgotten = Vec::new();
+            let mut removed = Vec::new();
             let mut last_upload = None;
             for (key, stat) in page.entries {
                 let Some(parsed) = Parsed::of(&key) else { continue };
                 if map.removed_buckets().contains(&parsed.bucket) {
-                    forgotten.push(replica.store.forget(key.clone(), stat.version));
+                    removed.push((key, stat.version));
                 } else if parsed.kind == Kind::Object {
                     next = next.map(|next| next.max(key::beyond(&key[..key::HEAD_BYTES])));
                 } else if parsed.kind == Kind::Salvage {
@@ -66,25 +67,42 @@ impl Node {
                     }
                 } else if last_upload != parsed.upload() && stat.object.is_some() {
                     last_upload = parsed.upload();
-                    self.review_upload(&key, &stat).await;
+                    self.review_upload(&key).await;
                 }
             }
-            try_join_all(forgotten).await?;
+            self.drop_removed(replica, &map, removed).await?;
         }
         Ok(())
     }
 
     /// Whatever fails here is tried again by the next sweep.
-    async fn review_upload(self: &Arc<Self>, key: &Key, stat: &Stat) {
+    async fn review_upload(self: &Arc<Self>, key: &Key) {
         let Some(parsed) = Parsed::of(key) else { return };
-        let written_ms = stat.object.map_or(0, |object| object.attributes.modified_ms);
-        let age_ms = u128::from(self.env.runtime.wall_ms().saturating_sub(written_ms));
         if parsed.kind == Kind::Part {
             self.remove_parts_if_orphaned(key::upload_of(key)).await;
-        } else if age_ms > self.config.upload_lifetime.as_millis()
+        } else if let Some(upload) = parsed.upload()
+            && let Ok(now) = self.cluster_time().await
+            && now.has_passed(upload.created_ms(), self.config.upload_lifetime)
             && self.remove_upload(key.clone()).await.is_ok()
         {
             self.counters.note(Event::Expiry);
         }
+    }
+
+    /// Drops `entries`, which are of buckets that `map` has as removed.
+    ///
+    /// A registry that is rebuilt may lack a removal until that is ratified and saved. The bucket
+    /// would then be back without these tombstones, and a member that missed a delete would undo it.
+    async fn drop_removed(
+        &self,
+        replica: &Replica,
+        map: &Map,
+        entries: Vec<(Key, Version)>,
+    ) -> Result<(), Refusal> {
+        if !entries.is_empty() {
+            self.secure(map.shape()).await?;
+        }
+        let forget = |(key, version)| replica.store.forget(key, version);
+        Ok(try_join_all(entries.into_iter().map(forget)).await.map(drop)?)
     }
 }

@@ -18,12 +18,12 @@ impl Map {
         require(self.bucket_named(name).is_none(), Refusal::BucketExists)?;
         self.last_bucket.0 += 1;
         let id = self.last_bucket;
-        let (access, created_at) = (access.clone(), self.epoch);
+        let (access, opened_at) = (access.clone(), self.epoch);
         let bucket = Bucket {
             id,
             name: name.into(),
             created_ms,
-            created_at,
+            opened_at,
             grouping_depth,
             closing: None,
             access,
@@ -47,7 +47,9 @@ impl Map {
     }
 
     pub(super) fn reopen_bucket(&mut self, id: BucketId, closing: Epoch) -> Applied {
-        Arc::make_mut(self.closed_bucket(id, closing)?).closing = None;
+        let epoch = self.epoch;
+        let bucket = Arc::make_mut(self.closed_bucket(id, closing)?);
+        (bucket.closing, bucket.opened_at) = (None, epoch);
         // Replicas that took the bucket for removed, in another history, must refuse its writes.
         self.fenced_at = self.epoch;
         Ok(())

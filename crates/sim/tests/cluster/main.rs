@@ -1,7 +1,9 @@
 //! The cluster under simulation: staged situations, and seeds.
 
 mod availability;
+mod bucket_removal;
 mod catching_up;
+mod clocks;
 mod commands;
 mod counterexamples;
 mod failed_puts;

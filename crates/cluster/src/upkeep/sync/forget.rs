@@ -46,9 +46,8 @@ impl Host {
 
         let mut from = worthwhile.then(Key::new);
         while let Some(start) = from {
-            if !entry.leftover.is_empty() {
-                self.node.secure(map.shape()).await.ok()?;
-            }
+            // A floor rests on the shape too, since rounds pass over the keys of removed buckets.
+            self.node.secure(map.shape()).await.ok()?;
             self.node.archive_through(map.epoch()).await.ok()?;
             let page = self.browse(disk, None, start, |_| true).await.ok()?;
             // An earlier word that they were forgotten may have reached the map only now, and the

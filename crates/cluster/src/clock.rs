@@ -1,0 +1,85 @@
+//! The time of day, for decisions that must not rest on one node's clock.
+//!
+//! Whatever expires is dated with [`ClusterTime::latest_ms`], and its age is judged by
+//! [`ClusterTime::earliest_ms`]. One wrong clock then makes nothing expire early, whichever way it
+//! is wrong and whenever.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_map::{NodeId, Presence};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::message::{Reply, Request};
+use crate::{Error, Node};
+
+/// How many clocks are asked, this node's included.
+const CLOCKS: usize = 5;
+/// Once most of them are this close, the rest are not waited for.
+const AGREEMENT_MS: u64 = 1000;
+
+/// Bounds on the time at which some clocks were read, in milliseconds since 1970.
+///
+/// They are the lower and the upper median of two or more readings. So they hold if fewer than half
+/// of those are wrong, or one of two.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ClusterTime {
+    /// No later than a clock that is right.
+    pub earliest_ms: u64,
+    /// No earlier than a clock that is right.
+    pub latest_ms: u64,
+}
+
+impl ClusterTime {
+    fn of(sorted_ms: &[u64]) -> Option<Self> {
+        let count = sorted_ms.len();
+        (count >= 2).then(|| Self {
+            earliest_ms: sorted_ms[(count - 1) / 2],
+            latest_ms: sorted_ms[count / 2],
+        })
+    }
+
+    /// Whether more than `age` has surely passed since `since_ms`.
+    pub fn has_passed(self, since_ms: u64, age: Duration) -> bool {
+        Duration::from_millis(self.earliest_ms.saturating_sub(since_ms)) > age
+    }
+}
+
+impl Node {
+    /// Reads the clocks of a few nodes. It fails if no other node answers.
+    pub async fn cluster_time(self: &Arc<Self>) -> Result<ClusterTime, Error> {
+        let read = |peer| self.call(peer, Request::Clock);
+        let mut peers = self.timekeepers().into_iter().map(read);
+        let mut calls: FuturesUnordered<_> = peers.by_ref().take(CLOCKS - 1).collect();
+        let majority = calls.len().div_ceil(2) + 1;
+        let mut readings = vec![self.env.runtime.wall_ms()];
+        let mut alarm = self.now() + self.config.behind_after;
+        let deadline = self.now() + self.config.quorum_timeout;
+        while !readings.windows(majority).any(|it| it[majority - 1] - it[0] <= AGREEMENT_MS) {
+            match self.env.runtime.within(alarm - self.now(), calls.next()).await {
+                Some(Some(Ok(Reply::Clock(wall_ms)))) => {
+                    readings.push(wall_ms);
+                    readings.sort_unstable();
+                }
+                Some(Some(_)) => calls.extend(peers.next()),
+                None if readings.len() < 2 && alarm < deadline => {
+                    calls.extend(peers.next());
+                    alarm = alarm + self.config.behind_after;
+                }
+                Some(None) | None => break,
+            }
+        }
+        ClusterTime::of(&readings).ok_or(Error::Unavailable)
+    }
+
+    /// The other nodes from a random one on, with those that have a disk in service first.
+    fn timekeepers(&self) -> Vec<NodeId> {
+        let map = self.map();
+        let mut peers: Vec<_> = map.node_ids().filter(|&id| id != self.id).collect();
+        let first = self.env.runtime.random() as usize % peers.len().max(1);
+        peers.rotate_left(first);
+        peers.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
+        peers
+    }
+}
