@@ -1,11 +1,12 @@
 """An audit of Cairn's promises from outside: see docs/promises.md.
 
-    python3 audit target/debug/cairn --seconds 300 --seed 1
+    python3 audit target/debug/cairn [--short]
 
 Exits with 0 only if every scenario ran to its end and every promise held.
 """
 
 import argparse
+import importlib
 import json
 import os
 import re
@@ -18,15 +19,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import doctored
-import forks  # noqa: F401 (these four add scenarios)
 import history
-import races  # noqa: F401
-import shortcuts  # noqa: F401
-import thieves  # noqa: F401
 from client import BUCKET, Client, wait_for_late_reads
 from judge import PROMISES, judge
 from rig import GaveUp, Rig
 from scenarios import SCENARIOS
+
+for module in ("conditions", "failed_writes", "forks", "last_copies", "machines", "outages", "races", "shortcuts", "thieves"):
+    importlib.import_module(module)  # It adds its scenarios.
 
 # Counters that show which rare paths a run reached. They restart with their node, so they are too low.
 REACHED = ["disk_moved_bytes", "repairs", "write_backs", "resumed_streams", "fetched_parts", "epoch_restarts", "s3_turned_away"]
@@ -35,13 +35,16 @@ REACHED = ["disk_moved_bytes", "repairs", "write_backs", "resumed_streams", "fet
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=lambda path: Path(path).resolve(strict=True))
-    parser.add_argument("--seconds", type=int, default=300, help="of each run of random faults")
+    parser.add_argument("--short", action="store_true", help="run a few scenarios for each promise, as CI does")
+    parser.add_argument("--seconds", type=int, help="of each run of random faults: 300, or 45 with --short")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--only", default="", help="run the scenarios whose names match this pattern")
-    parser.add_argument("--jobs", type=int, default=5, help="clusters at a time")
+    parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0)) // 4), help="clusters at a time")
     parser.add_argument("--dir", type=Path, help="for disks (about 9 GB) and, after a failure, the evidence")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    arguments.seconds = arguments.seconds or (45 if arguments.short else 300)
+    return arguments
 
 
 def play(arguments):
@@ -54,6 +57,8 @@ def play(arguments):
     reached = Counter()
     try:
         rig.start_all()
+        if scenario.production:
+            rig.stop_formatting_unasked()
         client = Client(rig.cluster, rig.recorder, seed)
         rig.wait_for("the bucket is made", lambda: client.call(0, "PUT", BUCKET).status in (200, 409))
         scenario.play(rig, client, arguments.seconds)
@@ -76,6 +81,7 @@ def play(arguments):
 
 def run_apart(arguments, folder):
     folder.mkdir()
+    start = history.now()
     unshare = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     unshare += ["--map-root-user"] if os.geteuid() else []
     command = [sys.executable, "-B", Path(__file__).parent, arguments.binary, "--inside", folder]
@@ -88,7 +94,7 @@ def run_apart(arguments, folder):
     if SCENARIOS[folder.name].beyond_the_limits:
         verdict = "caught" if summary["broken"].get("P2") else "MISSED"
         summary.update(broken={}, checked={})
-    print(f"{verdict:8} {folder.name}: {sum(summary['requests'].values())} requests", flush=True)
+    print(f"{verdict:8} {folder.name}: {sum(summary['requests'].values())} requests in {history.now() - start:.0f} s", flush=True)
     for promise, cases in summary["broken"].items():
         print(f"  {promise}, {len(cases)} times: {cases[0]['why']}", flush=True)
     if verdict.islower():
@@ -118,7 +124,8 @@ def main():
         return play(arguments)
     print("The search agrees with brute force, rejecting %d of %d made-up histories." % doctored.compare_with_brute_force(arguments.seed))
     root = Path(tempfile.mkdtemp(prefix="audit-", dir=arguments.dir)).resolve()
-    folders = [root / name for name in SCENARIOS if re.search(arguments.only, name)]
+    names = [name for name, scenario in SCENARIOS.items() if scenario.short or not arguments.short]
+    folders = [root / name for name in names if re.search(arguments.only, name)]
     with ThreadPoolExecutor(arguments.jobs) as threads:
         summaries = list(threads.map(lambda folder: run_apart(arguments, folder), folders))
     report([summary for summary in summaries if summary])

@@ -19,9 +19,18 @@ from history import POOL_BYTES, body, now
 
 BUCKET = "audit"
 PART_BYTES = 5 << 20
+COPIED = "copied"
 TIMEOUT_S = 12
 # No fault of the audit keeps a node paused for half as long.
 HANG_S = 60
+
+
+@dataclass
+class Upload:
+    key: str
+    id: str
+    value: dict
+    completion: bytes
 
 
 @dataclass
@@ -52,6 +61,14 @@ class Answer:
         if self.status in (200, 204) and self.complete and b"<Error>" not in self.data:
             return "acknowledged"
         return "refused" if not self.sent or self.status // 100 == 4 or self.status == 501 else "unknown"
+
+
+def conditional(condition):
+    """The headers that ask for ("is", etag), for ("is", None), which is absence, or for ("is-not", None)."""
+    if not condition:
+        return {}
+    relation, etag = condition
+    return {"if-match": f'"{etag}"'} if etag else {"if-none-match" if relation == "is" else "if-match": "*"}
 
 
 def wait_for_late_reads():
@@ -135,16 +152,16 @@ class Client:
         self.recorder.event("late-read" if stirred else "hung-read", node=node, key=key)
 
     def record(self, op, node, key, start, answer, **details):
-        return self.recorder.add(op=op, node=node, key=key, start=start, end=now(), error=answer.error, **details)
+        return self.recorder.add(op=op, node=node, key=key, start=start, end=now(), error=answer.error, answered=answer.complete, **details)
 
     def new_value(self, size, offset=None):
         offset = self.random.randrange(POOL_BYTES - size) if offset is None else offset
         return {"offset": offset, "size": size, "etag": hashlib.md5(body(offset, size)).hexdigest()}
 
-    def put(self, node, key, size, spoil=None, offset=None, tagged=False, midway=None):
+    def put(self, node, key, size, spoil=None, offset=None, tagged=False, midway=None, condition=None):
         """`spoil` makes a put that must be refused: "short" withholds a byte, "digest" gives a wrong one."""
         value = self.new_value(size, offset)
-        headers = {"x-amz-meta-offset": value["offset"]}
+        headers = {"x-amz-meta-offset": value["offset"], **conditional(condition)}
         if tagged:
             value["tag"] = value["etag"]
             headers["x-amz-tagging"] = f"mark={value['tag']}"
@@ -153,17 +170,38 @@ class Client:
         start = now()
         answer = self.call(node, "PUT", key, None, headers, body(value["offset"], size), withhold=int(spoil == "short"), midway=midway)
         outcome = "refused" if spoil else answer.outcome()
-        return self.record("put", node, key, start, answer, outcome=outcome, spoil=spoil, **value)
+        return self.record("put", node, key, start, answer, outcome=outcome, spoil=spoil, condition=condition, **value)
 
-    def copy(self, node, key, source):
+    def copy(self, node, key, source, condition=None):
         """`source` is the record of the only put that its key will ever have."""
         start = now()
-        answer = self.call(node, "PUT", key, headers={"x-amz-copy-source": quote(source["key"])})
+        answer = self.call(node, "PUT", key, headers={"x-amz-copy-source": quote(source["key"]), **conditional(condition)})
         value = {name: source[name] for name in ("offset", "size", "etag")}
-        return self.record("put", node, key, start, answer, outcome=answer.outcome(), how="copy", **value)
+        return self.record("put", node, key, start, answer, outcome=answer.outcome(), how="copy", condition=condition, **value)
 
-    def upload(self, key, size, pick_node, abort_within_s=None):
+    def copy_onto_itself(self, node, key):
+        """Changes only the metadata, so the judge passes over it: whatever else it changes has no explanation."""
+        headers = {"x-amz-copy-source": quote(key), "x-amz-metadata-directive": "REPLACE", "x-amz-meta-offset": COPIED}
+        start = now()
+        answer = self.call(node, "PUT", key, headers=headers)
+        outcome = "absent" if answer.error == "NoSuchKey" else answer.outcome()
+        return self.record("copy-onto-itself", node, key, start, answer, outcome=outcome)
+
+    def upload(self, key, size, pick_node, abort_within_s=None, condition=None):
         """A multipart put, each step through another node. Only the completion may change the key."""
+        if not (upload := self.send_parts(key, size, pick_node)):
+            return None
+        if abort_within_s:
+            rival = Client(self.cluster, self.recorder, upload.id)
+            abort = threading.Timer(self.random.random() * abort_within_s, rival.abort, (pick_node(), key, upload.id))
+            abort.name = "hold"
+            abort.start()
+            time.sleep(self.random.random() * abort_within_s)
+        entry = self.complete(pick_node(), upload, condition)
+        self.abort(pick_node(), key, upload.id)  # If the object owns its parts by now, this must not harm it.
+        return entry
+
+    def send_parts(self, key, size, pick_node):
         value = self.new_value(size)
         begun = self.call(pick_node(), "POST", key, {"uploads": ""}, {"x-amz-meta-offset": value["offset"]})
         if not (upload := begun.xml().findtext("{*}UploadId")):
@@ -179,27 +217,29 @@ class Client:
             digests += hashlib.md5(part).digest()
             parts += f'<Part><PartNumber>{number}</PartNumber><ETag>"{digests[-16:].hex()}"</ETag></Part>'
         value["etag"] = f"{hashlib.md5(digests).hexdigest()}-{number}"
-        if abort_within_s:
-            rival = Client(self.cluster, self.recorder, upload)
-            threading.Timer(self.random.random() * abort_within_s, rival.abort, (pick_node(), key, upload)).start()
-            time.sleep(self.random.random() * abort_within_s)
-        node, start = pick_node(), now()
-        request = f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode()
-        answer = self.call(node, "POST", key, {"uploadId": upload}, data=request)
-        entry = self.record("put", node, key, start, answer, outcome=answer.outcome(), how="multipart", **value)
-        self.abort(pick_node(), key, upload)  # The object owns its parts by now, so this must not harm it.
-        return entry
+        return Upload(key, upload, value, f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode())
+
+    def complete(self, node, upload, condition=None):
+        start = now()
+        answer = self.call(node, "POST", upload.key, {"uploadId": upload.id}, conditional(condition), upload.completion)
+        details = {"how": "multipart", "upload": upload.id, "condition": condition, **upload.value}
+        return self.record("put", node, upload.key, start, answer, outcome=answer.outcome(), **details)
 
     def abort(self, node, key, upload):
-        self.call(node, "DELETE", key, {"uploadId": upload})
-
-    def delete(self, node, key):
         start = now()
-        answer = self.call(node, "DELETE", key)
-        return self.record("delete", node, key, start, answer, outcome=answer.outcome())
+        answer = self.call(node, "DELETE", key, {"uploadId": upload})
+        return self.record("abort", node, key, start, answer, outcome=answer.outcome(), upload=upload)
 
-    def get(self, node, key, span=None, head=False, stale=False, dawdle_s=0, must=False):
-        """`span` is the first and last byte wanted, and `dawdle_s` the pause after each MiB."""
+    def delete(self, node, key, condition=None):
+        start = now()
+        answer = self.call(node, "DELETE", key, headers=conditional(condition))
+        return self.record("delete", node, key, start, answer, outcome=answer.outcome(), condition=condition)
+
+    def get(self, node, key, span=None, head=False, stale=False, dawdle_s=0, must=False, given_up=False):
+        """`span` is the first and last byte wanted, and `dawdle_s` the pause after each MiB.
+
+        `given_up` says that an operator has given up the key's latest write.
+        """
         headers = {"range": "bytes=%d-%d" % span} if span else {}
         if stale:
             headers["x-cairn-read"] = "possibly-stale"
@@ -211,14 +251,14 @@ class Client:
             details = {
                 "outcome": "found",
                 "etag": got.get("etag", "").strip('"'),
-                "offset": int(got.get("x-amz-meta-offset", -1)),
+                "offset": None if got.get("x-amz-meta-offset") == COPIED else int(got.get("x-amz-meta-offset", -1)),
                 "size": int(got.get("content-range", got["content-length"]).split("/")[-1]),
                 "received": len(answer.data),
                 "crc": zlib.crc32(answer.data),
                 "complete": answer.complete,
             }
         op = "head" if head else "get"
-        return self.record(op, node, key, start, answer, span=span, stale=stale, must=must, **details)
+        return self.record(op, node, key, start, answer, span=span, stale=stale or given_up, must=must, **details)
 
     def set_tags(self, node, key, clear=False):
         tag = None if clear else f"{self.random.getrandbits(64):x}"
@@ -226,13 +266,13 @@ class Client:
         start = now()
         answer = self.call(node, "DELETE" if clear else "PUT", key, {"tagging": ""}, data=request)
         outcome = "absent" if answer.status == 404 else answer.outcome()
-        return self.record("set-tags", node, key, start, answer, outcome=outcome, tag=tag, stale=False)
+        return self.record("set-tags", node, key, start, answer, outcome=outcome, tag=tag)
 
     def get_tags(self, node, key):
         start = now()
         answer = self.call(node, "GET", key, {"tagging": ""})
         outcome = {200: "tagged", 404: "absent"}.get(answer.status, "failed") if answer.complete else "failed"
-        return self.record("get-tags", node, key, start, answer, outcome=outcome, tag=answer.xml().findtext(".//{*}Value"), stale=False)
+        return self.record("get-tags", node, key, start, answer, outcome=outcome, tag=answer.xml().findtext(".//{*}Value"))
 
     def list(self, node, prefix, delimited=False, page=1000, must=False):
         """All the pages of a listing, as one request."""

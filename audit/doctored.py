@@ -5,32 +5,44 @@ import math
 import random
 
 from judge import judge
-from linearize import ABSENT, Step, linearizable
+from linearize import ABSENT, Step, Value, first_unexplained
 
 
-def has_order(steps, value=ABSENT):
-    """The definition of linearizability, tried every way."""
-    if all(step.end == math.inf for step in steps):
-        return True
-    return any(
-        has_order(steps[:index] + steps[index + 1 :], step.value)
-        for index, step in enumerate(steps)
-        if (step.writes or step.value == value) and all(other.end >= step.start for other in steps)
+def has_order(steps, value=Value()):
+    """The definition of strict linearizability, tried every way."""
+    due = [step for step in steps if not step.failed]
+    return not due or any(
+        has_order([other for other in steps if other is not step and not step.shuts_out(other)], step.after(value))
+        for step in steps
+        if step.fits(value) and all(other.end >= step.start for other in due)
     )
 
 
-def compare_with_brute_force(seed, count=6000):
+def made_up_history(chance):
+    etags = [chance.choice([f"v{n}", f"v{n}", ABSENT]) for n in range(chance.randint(1, 5))]
+    plain = chance.random() < 0.5
+
+    def needs():
+        seen = ("is", chance.choice([*etags, ABSENT]))
+        return seen if plain else chance.choice([seen, seen, ("is-not", seen[1]), ("tagged", chance.choice(["t", None]))])
+
+    def step(needs, gives=()):
+        start, failed = chance.random(), bool(gives) and chance.random() < 0.4
+        return Step(start, math.inf if failed and chance.random() < 0.3 else start + chance.random() * span, needs, gives, failed)
+
+    span = chance.choice([0.1, 0.6])
+    steps = [step(() if plain or chance.random() < 0.6 else needs(), ("value", etag, None)) for etag in etags]
+    steps += [step(("is-not", ABSENT), ("tag", "t"))] * (not plain and chance.random() < 0.4)
+    return steps + [step(needs()) for _ in range(chance.randint(1, 4))]
+
+
+def compare_with_brute_force(seed, count=20_000):
     """Returns how many random histories were rejected, having checked that those are the right ones."""
     chance, rejected = random.Random(seed), 0
     for _ in range(count):
-        values = [chance.choice([f"v{n}", f"v{n}", ABSENT]) for n in range(chance.randint(1, 5))]
-        steps = []
-        for writes, value in [(True, v) for v in values] + [(False, chance.choice([*values, ABSENT])) for _ in range(4)]:
-            start = chance.random()
-            unknown = writes and chance.random() < 0.25
-            steps.append(Step(writes, value, start, math.inf if unknown else start + chance.random() * 0.6))
+        steps = made_up_history(chance)
         expected = has_order(steps)
-        assert expected == linearizable(steps), f"the search is wrong about {steps}"
+        assert expected == (not first_unexplained(steps)), f"the search is wrong about {steps}"
         rejected += not expected
     return rejected, count
 
@@ -46,7 +58,7 @@ def forgeries(entries):
     for key, story in by_key.items():
         writes = [entry for entry in story if entry["op"] != "get"]
         found = [entry for entry in story if entry["outcome"] == "found" and not entry["stale"]]
-        if not found or any(write["outcome"] != "acknowledged" for write in writes):
+        if not found or any(write["outcome"] != "acknowledged" or write.get("condition") or "upload" in write for write in writes):
             continue
         read, last = found[0], writes[-1]
         put = next(write for write in writes if write.get("etag") == read["etag"])
@@ -59,11 +71,17 @@ def forgeries(entries):
         yield "a read before its put", "P2", [*story, {**read, "start": -2, "end": -1}]
         yield "an error where a value is due", "P1", [*story, {**read, "outcome": "failed", "must": True}]
         if len(writes) == 1 and "tag" in put:
-            tagging = {"op": "set-tags", "node": 0, "key": key, "outcome": "acknowledged", "tag": "new", "start": end - 2, "end": end - 1}
+            tagging = {"op": "set-tags", "node": 0, "key": key, "outcome": "acknowledged", "tag": "new", "answered": True, "start": end - 2, "end": end - 1}
             yield "tags that revert", "T", [put, tagging, {**tagging, "op": "get-tags", "outcome": "tagged", "tag": put["tag"], **late}]
         if len(writes) == 1:
             yield "a false 404", "P1", [*story, {**read, "outcome": "absent", **late}]
             yield "a listing that lacks a key", "L", [*story, listing]
+            delete = {**put, "op": "delete", "etag": ABSENT, "tag": None, "start": end - 2, "end": end - 1}
+            yield "a failed put that undoes a delete", "R3", [{**put, "outcome": "unknown"}, delete, {**read, **late}]
+            yield "a second creation", "R4", [put, {**put, "etag": "other", "condition": ["is", ABSENT], **late}]
+            refusal = {"outcome": "refused", "error": "PreconditionFailed", "condition": ["is", put["etag"]]}
+            yield "a condition that fails though it holds", "R4", [put, {**delete, **refusal}]
+            yield "an abort of a completed upload", "R4", [{**put, "upload": "u"}, {**delete, "op": "abort", "upload": "u"}]
         elif put["end"] < last["start"] and last["op"] == "put":
             yield "an old value", "P6", [*story, {**read, **late}]
         elif all(write["end"] < last["start"] for write in writes[:-1]) and last["op"] == "delete":

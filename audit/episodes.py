@@ -236,7 +236,7 @@ def one_returns_with_a_copy_of_anothers_disk(rig):
 
 @episode
 def one_is_drained_while_others_crash(rig):
-    name = rig.cluster["nodes"][rig.random.choice(rig.nodes)]["name"]
+    name = rig.name(*some(rig, 1))
     for command in ("drain", "undrain"):
         rig.order(command, node=name)
         for node in some(rig, 2):
@@ -253,7 +253,7 @@ def one_is_declared_lost_while_it_sleeps(rig, commands=("declare-lost", "give-up
     rig.pause(node)
     time.sleep(6)
     command = rig.random.choice(commands)
-    obeyed = rig.order(command, via=other, node=rig.cluster["nodes"][node]["name"])
+    obeyed = rig.order(command, via=other, node=rig.name(node))
     linger(rig)
     rig.cut([node], [REGISTRY])
     rig.resume(node)
@@ -267,7 +267,7 @@ def replace_lost_disks(rig, node, via):
     """They may never be used again, so an operator has to. With nodes to spare, the rebuild must not wait for that."""
     if len(rig.nodes) > 3:
         rig.wait_whole()
-    name = rig.cluster["nodes"][node]["name"]
+    name = rig.name(node)
     for disk in rig.disks(node):
         rig.wait_for("a lost disk is out of use, and is replaced", lambda: rig.order("replace", via=via, node=name, disk=str(disk)))
 

@@ -63,7 +63,6 @@ def the_backup_takes_the_survivor_of_two_wiped_disks_for_current(rig, client, _s
     rig.back_up_registry()
     later_writes(rig)
     rig.kill(A, B)
-    rig.recorder.event("two-lost")
     rig.wipe(rig.disks(A) + rig.disks(B))
     rig.restore_registry()
     rig.cut([A, B], [C, REGISTRY])

@@ -10,12 +10,13 @@ from client import BUCKET, PART_BYTES, Client
 from history import Recorder, now
 
 HOT_NAMES = ["a", "b", "folder/x", "folder/y"]
-# Hot keys are replaced this often. A delete of unknown outcome can excuse one 404 for ever after, so
+# Hot keys are replaced this often. A delete that got no answer can excuse one 404 for ever after, so
 # keys that had collected many would prove little.
 HOT_LIFE_S = 5
 TAGGED_LIFE_S = 0.25
 BIG_KEYS = 8
 LEAST_BYTES = 64
+COUNTER = f"{BUCKET}/counter"
 
 
 def sized(client, most):
@@ -107,6 +108,40 @@ def tagged(client, node, _name):
         yield client.get_tags(node, chance.choice(keys))
 
 
+def conditional(client, node, _name):
+    """Every kind of conditional write races plain ones, each client naming the value that it saw last."""
+    chance, keys = client.random, []
+    while True:
+        time.sleep(TAGGED_LIFE_S - now() % TAGGED_LIFE_S)
+        keys.append(key := f"{BUCKET}/conditional/{int(now() / TAGGED_LIFE_S)}")
+        yield (source := client.put(node, f"{key}-source-{chance.getrandbits(32):x}", sized(client, 20_000)))
+        sources, seen = [source] * (source["outcome"] == "acknowledged"), None
+        for _ in range(6):
+            condition, size = ("is", seen), sized(client, 20_000)
+            entry = chance.choices(*zip(
+                (lambda: client.get(node, key), 25),
+                (lambda: client.put(node, key, size, condition=condition), 30),
+                (lambda: client.put(node, key, (1 << 20) + size, condition=condition), 1),
+                (lambda: client.upload(key, size, lambda: node, chance.choice([None, 0.01]), condition), 6),
+                (lambda: client.copy(node, key, sources.pop(), condition), 6 * len(sources)),
+                (lambda: client.delete(node, key, condition if seen else ("is-not", None)), 10),
+                (lambda: client.put(node, key, size), 8),
+                (lambda: client.delete(node, key), 4),
+            ))[0]()
+            if entry and entry["outcome"] in ("found", "absent", "acknowledged"):
+                seen = entry.get("etag")
+            yield entry
+        yield client.get(node, chance.choice(keys))
+
+
+def counter(client, node, _name):
+    """Adds one to the size of an object, if nobody else has meanwhile."""
+    while True:
+        yield (read := client.get(node, COUNTER))
+        if read["outcome"] == "found":
+            yield client.put(node, COUNTER, read["size"] + 1, condition=("is", read["etag"]))
+
+
 def fresh(client, node, name):
     """Reads what was put a moment ago, through any node. The size stays, so only the bytes tell the values apart."""
     chance = client.random
@@ -131,7 +166,9 @@ def run_clients(cluster, folder, node, name, seed, kinds, stop):
         for entry in kind(Client(cluster, recorder, f"{seed}/{name}"), node, name):
             if stop.is_set():
                 return
-            time.sleep(0.1 if entry is None or entry["outcome"] in ("failed", "unknown", "refused") else 0.002)
+            lost_a_race = entry and entry.get("condition") and entry["outcome"] == "refused" and entry["answered"]
+            troubled = entry is None or entry["outcome"] in ("failed", "unknown", "refused")
+            time.sleep(0.1 if troubled and not lost_a_race else 0.002)
 
     def failed(arguments):
         recorder.event("expect", promise="S", holds=False, that=f"a client understands its answer: {arguments.exc_value!r}")

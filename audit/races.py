@@ -94,7 +94,7 @@ def the_power_fails_while_puts_that_are_being_read_wait_for_hard_disks(rig, clie
         conclude(rig, client)
 
 
-@scenario(rebuild_after_s=600, upload_lifetime="1s")
+@scenario(rebuild_after_s=600, settings={"upload_lifetime": "1s"})
 def tags_race_puts_and_deletes(rig, client, _seconds):
     """And the sweep, which runs once in an upload's lifetime. At the end every pair of disks is asked for the tags."""
     with load.running(rig, kinds=(load.tagged,) * 2):

@@ -21,6 +21,7 @@ from history import Recorder, now
 
 REGISTRY = "registry"
 PATIENCE_S = 240
+GUEST_LINK = "guest"
 
 
 class GaveUp(Exception):
@@ -39,10 +40,17 @@ def copy_sparse(source, target):
     subprocess.run(["cp", "-aT", "--sparse=always", source, target], check=True)
 
 
+def with_clock_ahead(seconds):
+    """The environment of a process whose time of day is wrong. Its timers run as usual."""
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": f"{seconds:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
 class Rig:
     def __init__(self, binary, folder, seed, scenario):
-        self.folder, self.random = folder, random.Random(seed)
+        self.binary, self.folder, self.random = binary, folder, random.Random(seed)
         self.recorder = Recorder(folder, "faults")
+        self.clock_ahead_s = {}  # By node, from its next start.
         self.nodes, self.down, self.rebuild_after_s = list(range(scenario.nodes)), set(), scenario.rebuild_after_s
         if scenario.real_flushes:
             (folder / "data").symlink_to(tempfile.mkdtemp(prefix="audit-", dir="/var/tmp"))
@@ -60,14 +68,15 @@ class Rig:
 
     def wait_for(self, what, condition):
         deadline = now() + PATIENCE_S
-        while not condition():
+        while not (result := condition()):
             if now() > deadline:
                 raise GaveUp(f"{what}: not within {PATIENCE_S} s; {self.admin(self.nodes[0], '/health/whole')}")
             time.sleep(0.05)
+        return result
 
-    def spawn(self, command, log):
+    def spawn(self, command, log, environment=None):
         with (self.folder / log).open("a") as file:
-            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
+            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment)
 
     def start_all(self, meanwhile=lambda: None):
         description = self.folder / "data/cluster.json"
@@ -79,6 +88,50 @@ class Rig:
             raise GaveUp("dev ended: see dev.log")
         self.cluster = json.loads(description.read_text())
         self.down.clear()
+
+    def stop_formatting_unasked(self):
+        """`dev` founds a cluster by formatting whatever it finds. From here on its nodes are set as in production."""
+        self.command += ["--set", "storage.format_unasked=false"]
+        self.wait_whole()
+        self.kill(*self.nodes, cleanly=True)
+        for node in self.nodes:
+            self.configure(self.home(node), "format_unasked = true", "format_unasked = false")
+        self.start(*self.nodes)
+        self.wait_whole()
+
+    def configure(self, home, old, new):
+        file = home / "cairn.toml"
+        assert old in file.read_text(), f"{file} has no {old}"
+        file.write_text(file.read_text().replace(old, new))
+
+    def cairn(self, *words):
+        return subprocess.run([self.binary, *words], stdin=subprocess.DEVNULL, capture_output=True, text=True, check=False)
+
+    def operate(self, *words):
+        """Runs `cairn admin`, as an operator would. Returns whether it succeeded."""
+        done = self.cairn("admin", "--cluster", self.folder / "data", *words)
+        self.recorder.event("refused-command" if done.returncode else words[0], words=words, answer=done.stdout + done.stderr)
+        return not done.returncode
+
+    def status(self, node):
+        def ask():
+            status, text = self.admin(node, "/v1/status")
+            return status == 200 and json.loads(text)
+
+        return self.wait_for("a node tells its status", ask)
+
+    def disk_ids(self, via):
+        """Of the disks that are up, by node and path. A disk that is formatted gets a new one."""
+        nodes = self.status(via)["nodes"]
+        return {(node["name"], disk["path"]): disk["id"] for node in nodes for disk in node["disks"] if disk["state"] == "up"}
+
+    def locate(self, key):
+        """The key's partition, and the nodes of its disks."""
+        place = json.loads(self.cairn("admin", "--cluster", self.folder / "data", "locate", *key.split("/", 1), "--json").stdout)
+        return place["partition"], {node for node in self.nodes for replica in place["replicas"] if replica["node"] == self.name(node)}
+
+    def name(self, node):
+        return self.cluster["nodes"][node]["name"]
 
     def admin(self, node, path, command=None):
         token = {"Authorization": f"Bearer {self.cluster['admin_token']}", "Content-Type": "application/json"}
@@ -151,7 +204,8 @@ class Rig:
     def start(self, *nodes):
         for node in nodes:
             description = self.cluster["nodes"][node]
-            Path(description["pid_file"]).write_text(str(self.spawn(description["command"], f"node-{node}.log").pid))
+            environment = with_clock_ahead(self.clock_ahead_s[node]) if node in self.clock_ahead_s else None
+            Path(description["pid_file"]).write_text(str(self.spawn(description["command"], f"node-{node}.log", environment).pid))
             self.down.discard(node)
         self.recorder.event("start", targets=nodes)
 
@@ -172,8 +226,11 @@ class Rig:
 
     def block(self, links, only="", layer="cuts"):
         """Replaces a layer's rules by ones that drop the packets of these (from, to) pairs."""
-        rules = "".join(f"ip saddr {self.address(a)} ip daddr {self.address(b)} {only} drop\n" for a, b in links)
-        script = f"table ip {layer}\nflush table ip {layer}\ntable ip {layer} {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
+        rules = [f"ip saddr {self.address(a)} ip daddr {self.address(b)} {only} drop\n" for a, b in links]
+        script = f"table ip {layer}\nflush table ip {layer}\n"
+        for hook, where in (("input", ""), ("output", f'oifname "{GUEST_LINK}"')):
+            script += f"add chain ip {layer} {hook} {{ type filter hook {hook} priority 0; }}\n"
+            script += "".join(f"add rule ip {layer} {hook} {where} {rule}" for rule in rules)
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
         self.recorder.event("partition" if links else "heal", links=links, only=only)
 
@@ -185,12 +242,12 @@ class Rig:
         """Short calls pass, so a put gets its version and then fails to deliver its bytes."""
         self.block(links, only="tcp dport 9001-9099 meta length > 8000", layer="bodies")
 
-    def block_last_words(self, node):
+    def block_last_words(self, *nodes):
         """The kernel goes on sending what a killed node had written. A machine without power would not."""
-        sockets = subprocess.check_output(["ss", "-Htan", "src", self.address(node)], text=True)
-        ports = [" . ".join(pair) for pair in re.findall(r":(\d+) +\S+:(\d+)", sockets)]
+        sockets = "".join(subprocess.check_output(["ss", "-Htan", "src", self.address(node)], text=True) for node in nodes)
+        ports = {" . ".join(pair) for pair in re.findall(r":(\d+) +\S+:(\d+)", sockets)}
         if ports:
-            links = [(node, other) for other in (*self.others(node), REGISTRY)]
+            links = [(node, other) for node in nodes for other in (*self.others(node), REGISTRY)]
             self.block(links, only=f"tcp sport . tcp dport {{ {', '.join(ports)} }}", layer="dead")
 
     def cut(self, side, other_side):
@@ -207,6 +264,27 @@ class Rig:
     def disks(self, node):
         return [Path(path) for path in self.cluster["nodes"][node]["disks"]]
 
+    def home(self, node):
+        return self.disks(node)[0].parent
+
+    def blank(self, *nodes):
+        """Swaps their drives for new ones. A node takes a disk that is merely missing for one that may return."""
+        for disk in (disk for node in nodes for disk in self.disks(node)):
+            size = disk.stat().st_size
+            os.truncate(disk, 0)
+            os.truncate(disk, size)
+        self.recorder.event("blank", targets=nodes)
+
+    def intact_keys(self, *nodes):
+        """The names, without their bucket, of the objects that can be read from these stopped nodes' disks."""
+        names, export = set(), self.folder / "export"
+        for disk in (disk for node in nodes for disk in self.disks(node)):
+            self.cairn("check-disk", disk, "--export", export)
+            if export.exists():
+                names |= {json.loads(line)["key"] for line in (export / "objects.jsonl").open()}
+                shutil.rmtree(export)
+        return names
+
     def wipe(self, disks):
         for disk in disks:
             disk.unlink()
@@ -219,13 +297,13 @@ class Rig:
         running = node not in self.down
         if running:
             self.pause(node)
-        copy_sparse(self.disks(node)[0].parent, copy)
+        copy_sparse(self.home(node), copy)
         if running:
             self.resume(node)
 
     def roll_back(self, node, disks=None):
         """Puts back these disks or, with none named, all that the node keeps beside them too."""
-        copy, home = self.folder / f"snapshot-{node}", self.disks(node)[0].parent
+        copy, home = self.folder / f"snapshot-{node}", self.home(node)
         for path in disks or [home / path.name for path in copy.iterdir() if path.name != "log"]:
             copy_sparse(copy / path.name, path)
         shutil.rmtree(copy)
@@ -290,6 +368,31 @@ class Rig:
                         hits += 1
         self.recorder.event("aimed-rot", node=node, hits=hits)
         return hits
+
+    def give_own_file_system(self, node):
+        """The mount is seen only by this scenario, and ends with it."""
+        self.kill(node, cleanly=True)
+        self.snapshot(node)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={256 * len(self.disks(node)) + 16}m", "host", self.home(node)], check=True)
+        self.roll_back(node)
+        self.start(node)
+
+    @contextlib.contextmanager
+    def file_system_full(self, node):
+        filler = self.home(node) / "filler"
+        with filler.open("wb", buffering=0) as file, contextlib.suppress(OSError):
+            while True:
+                file.write(bytes(1 << 20))
+        self.recorder.event("file-system-full", node=node)
+        yield
+        filler.unlink()
+
+    @contextlib.contextmanager
+    def all_misbehaving(self, nodes, control):
+        with contextlib.ExitStack() as stack:
+            for disk in (disk for node in nodes for disk in self.disks(node)):
+                stack.enter_context(self.misbehaving(disk, control))
+            yield
 
     @contextlib.contextmanager
     def misbehaving(self, disk, control):

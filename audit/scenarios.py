@@ -3,7 +3,7 @@
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from threading import local
 from typing import Callable
 
@@ -22,20 +22,22 @@ SCENARIOS = {}
 @dataclass
 class Scenario:
     play: Callable
-    nodes: int
-    disks: int
-    rebuild_after_s: int
-    profile: str
-    cache: str
-    settings: dict
-    fault_layer: bool  # Without it a kill is not a power cut, and the disks are driven as in service.
-    real_flushes: bool  # The disks lie in /var/tmp, wherever the others do.
-    beyond_the_limits: bool  # Wrong answers are expected, and the audit must find them.
+    nodes: int = 3
+    disks: int = 1
+    rebuild_after_s: int = 6
+    profile: str = "native"
+    cache: str = "4MiB"
+    settings: dict = field(default_factory=dict)  # More of the `[cluster]` table.
+    production: bool = False  # Nothing is formatted unasked.
+    fault_layer: bool = True  # Without it a kill is not a power cut, and the disks are driven as in service.
+    real_flushes: bool = False  # The disks lie in /var/tmp, wherever the others do.
+    beyond_the_limits: bool = False  # Wrong answers are expected, and the audit must find them.
+    short: bool = False  # It is part of `--short`.
 
 
-def scenario(nodes=3, disks=1, rebuild_after_s=6, profile="native", cache="4MiB", fault_layer=True, real_flushes=False, beyond_the_limits=False, **settings):
+def scenario(**options):
     def register(play):
-        SCENARIOS[play.__name__] = Scenario(play, nodes, disks, rebuild_after_s, profile, cache, settings, fault_layer, real_flushes, beyond_the_limits)
+        SCENARIOS[play.__name__] = Scenario(play, **options)
         return play
 
     return register
@@ -103,6 +105,10 @@ def put_all(rig, node, keys, size=20_000):
     in_parallel(rig, lambda client, key: insist(rig, lambda: client.put(node, key, size)), keys)
 
 
+def delete_all(rig, node, keys):
+    in_parallel(rig, lambda client, key: insist(rig, lambda: client.delete(node, key)), keys)
+
+
 def first_writes(rig):
     put_all(rig, A, KEPT + REPLACED + DELETED)
     rig.wait_whole()
@@ -110,17 +116,34 @@ def first_writes(rig):
 
 def later_writes(rig, node=A):
     put_all(rig, node, REPLACED + ADDED)
-    in_parallel(rig, lambda client, key: insist(rig, lambda: client.delete(node, key)), DELETED)
+    delete_all(rig, node, DELETED)
+
+
+def cut_the_power(rig, *nodes):
+    rig.kill(*nodes)
+    rig.start(*nodes)
+
+
+def make_grouped_bucket(rig, client, depth):
+    rig.wait_for("a bucket is removed", lambda: client.remove_bucket(A, BUCKET)["error"] in (None, "NoSuchBucket"))
+    rig.wait_for("a bucket is made", lambda: client.call(A, "PUT", BUCKET, headers={"x-cairn-grouping-depth": depth}).status in (200, 409))
 
 
 def destroy(rig, *nodes):
     rig.kill(*nodes)
-    rig.recorder.event("two-lost")
     for node in nodes:
         rig.wipe(rig.disks(node))
 
 
-def random_faults(rig, client, seconds, kinds=(*load.USUAL, load.tagged)):
+def roll_back_once_reported(rig, *nodes):
+    """To their snapshots, when the registry has had time to hear how far they had come. They are left down."""
+    time.sleep(4)
+    rig.kill(*nodes)
+    for node in nodes:
+        rig.roll_back(node)
+
+
+def random_faults(rig, client, seconds, kinds=(*load.USUAL, load.tagged, load.conditional)):
     deck, deadline = [], now() + seconds
     with load.running(rig, kinds):
         put_all(rig, A, [f"{BUCKET}/ballast/{n}" for n in range(400)], size=300_000)
@@ -139,7 +162,7 @@ def random_on_three(rig, client, seconds):
     random_faults(rig, client, seconds)
 
 
-@scenario(nodes=5, disks=2)
+@scenario(nodes=5, disks=2, short=True)
 def random_on_five(rig, client, seconds):
     random_faults(rig, client, seconds)
 
@@ -147,8 +170,7 @@ def random_on_five(rig, client, seconds):
 @scenario(nodes=4, disks=2, profile="hdd")
 def random_on_hard_disks_in_a_grouped_bucket(rig, client, seconds):
     """The stores put their requests in order, and listings of hot and of write-once folders ask only three disks."""
-    rig.wait_for("a bucket is removed", lambda: client.remove_bucket(A, BUCKET)["error"] in (None, "NoSuchBucket"))
-    rig.wait_for("a bucket is made", lambda: client.call(A, "PUT", BUCKET, headers={"x-cairn-grouping-depth": 2}).status in (200, 409))
+    make_grouped_bucket(rig, client, 2)
     random_faults(rig, client, seconds)
 
 
@@ -279,7 +301,7 @@ def doubt_is_an_error(rig, client):
     probe(rig, client, WITNESSES, rig.nodes, rig.rebuild_after_s + 6)
     fresh = witnesses("fresh")
     put_all(rig, B, fresh + REPLACED[:8])
-    in_parallel(rig, lambda c, key: insist(rig, lambda: c.delete(A, key)), KEPT[:8])
+    delete_all(rig, A, KEPT[:8])
     read_all(rig, fresh + REPLACED[:8], rig.nodes, must=True)
     probe(rig, client, WITNESSES, rig.nodes, 8)  # Long enough for the tombstones to be dropped.
     rig.kill(*rig.nodes)
@@ -309,11 +331,7 @@ def roll_two_back_while_the_third_is_stopped(rig):
     rig.snapshot(B)
     rig.kill(C, cleanly=True)
     later_writes(rig)
-    time.sleep(4)  # Until the flush counts have been reported.
-    rig.kill(A, B)
-    rig.recorder.event("two-lost")
-    rig.roll_back(A)
-    rig.roll_back(B)
+    roll_back_once_reported(rig, A, B)
     rig.start(A, B, C)
 
 
@@ -429,9 +447,9 @@ def puts_reach_only_one_disk(rig, client, _seconds):
     conclude(rig, client)
 
 
-@scenario(rebuild_after_s=600)
+@scenario(rebuild_after_s=600, short=True)
 def completions_race_aborts(rig, client, _seconds):
-    """One that is refused must have left nothing, whichever two disks are asked."""
+    """At most one of the two succeeds. A completion that is refused must have left nothing, whichever two disks are asked."""
 
     def race(c, key):
         c.upload(key, 20_000, lambda: c.random.choice(rig.nodes), c.random.choice([0.002, 0.01, 0.05]))
@@ -458,7 +476,6 @@ def everything_rots(rig, client, _seconds):
             for node in rig.nodes:
                 rig.flip_bits(node, 1500)
                 rig.misplace_sectors(node, 50)
-        rig.recorder.event("two-lost")
     read_all(rig, written_keys(rig), [A])
 
 
@@ -478,12 +495,12 @@ def the_disks_fill_up(rig, client, _seconds):
     with load.running(rig, kinds=(load.hot, load.once)):
         for round_ in range(3):
             rig.random.shuffle(keys)
-            in_parallel(rig, lambda c, key: insist(rig, lambda: c.delete(A, key)), keys[:40])
+            delete_all(rig, A, keys[:40])
             keys = keys[40:] + fill(f"again-{round_}")
             victims = rig.random.sample(rig.nodes, round_ + 1)
             rig.kill(*victims)
             rig.start(*victims)
-    in_parallel(rig, lambda c, key: insist(rig, lambda: c.delete(A, key)), keys[:80])
+    delete_all(rig, A, keys[:80])
     conclude(rig, client)
 
 
@@ -590,6 +607,27 @@ def a_roll_back_goes_unnoticed_and_the_other_holder_returns(rig, client, _second
     conclude(rig, client)
 
 
-@scenario(beyond_the_limits=True)
+@scenario(short=True)
 def a_roll_back_goes_unnoticed_and_the_other_holder_is_given_up(rig, client, _seconds):
+    """B still has the writes, so A and C must not answer without it, however long it is away."""
     roll_back_unnoticed(rig, client)
+    rig.heal()
+    conclude(rig, client)
+
+
+@scenario(beyond_the_limits=True, short=True)
+def every_machine_and_the_registry_go_back_together(rig, client, _seconds):
+    """The first limit: nothing is left that knows of the later writes. This shows that the audit can see them go."""
+    first_writes(rig)
+    rig.kill(*rig.nodes, cleanly=True)
+    rig.back_up_registry()
+    for node in rig.nodes:
+        rig.snapshot(node)
+    rig.start(*rig.nodes)
+    later_writes(rig)
+    rig.kill(*rig.nodes)
+    rig.restore_registry()
+    for node in rig.nodes:
+        rig.roll_back(node)
+    rig.start_all()
+    conclude(rig, client)

@@ -14,7 +14,8 @@ from history import body, now
 from judge import served
 from scenarios import (
     ADDED, DELETED, KEPT, REPLACED, WITNESSES, A, B, C,
-    conclude, destroy, first_writes, in_parallel, insist, later_writes, probe, put_all, read_all, scenario, witnesses, written_keys,
+    conclude, cut_the_power, delete_all, destroy, first_writes, in_parallel, insist, later_writes, probe, put_all, read_all,
+    roll_back_once_reported, scenario, witnesses, written_keys,
 )  # fmt: skip
 
 BUSY = (load.hot, load.hot, *[load.once] * 4)
@@ -25,15 +26,6 @@ def leave_only(rig, survivor):
     destroy(rig, *rig.others(survivor))
     rig.start(*rig.down)
     rig.wait_whole()
-
-
-def cut_the_power(rig, *nodes):
-    rig.kill(*nodes)
-    rig.start(*nodes)
-
-
-def delete_all(rig, node, keys):
-    in_parallel(rig, lambda client, key: insist(rig, lambda: client.delete(node, key)), keys)
 
 
 def lose_the_two_that_flushed(rig, before=lambda: None, after=lambda: None):
@@ -122,11 +114,7 @@ def two_old_disks_hand_what_they_have_to_the_survivor(rig, client, _seconds):
     rig.snapshot(A)
     rig.snapshot(B)
     put_all(rig, A, KEPT[:8])
-    time.sleep(4)  # Until the flush counts have been reported.
-    rig.kill(A, B)
-    rig.recorder.event("two-lost")
-    rig.roll_back(A)
-    rig.roll_back(B)
+    roll_back_once_reported(rig, A, B)
     rig.start(A, B, C)
     for node in (C, A, C, B):
         probe(rig, client, WITNESSES, rig.nodes, rig.random.uniform(0.2, 1.5))

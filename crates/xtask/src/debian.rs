@@ -1,10 +1,11 @@
 //! Programs that come from Debian's packages.
 
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{run, succeeds, take_turn};
+use crate::{install_once, run, succeeds, take_turn};
 
 /// A package, and a command that succeeds once it is installed.
 struct Package {
@@ -17,11 +18,27 @@ const PACKAGES: &[Package] = &[
     Package { name: "etcd-server", probe: "etcd --version" },
     Package { name: "chromium", probe: "chromium --version" },
     Package { name: "prometheus", probe: "promtool --version" },
-    Package { name: "nftables", probe: "nft --version" },
-    Package { name: "iproute2", probe: "ip -Version" },
+    NFTABLES,
+    IPROUTE,
     Package { name: "rclone", probe: "rclone version" },
     Package { name: "restic", probe: "restic version" },
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },
+];
+
+const NFTABLES: Package = Package { name: "nftables", probe: "nft --version" };
+const IPROUTE: Package = Package { name: "iproute2", probe: "ip -Version" };
+
+const FOR_THE_AUDIT: &[Package] = &[
+    NFTABLES,
+    IPROUTE,
+    Package { name: "python3", probe: "python3 --version" },
+    Package { name: "libfaketime", probe: "ls /usr/lib/*/faketime/libfaketimeMT.so.1" },
+];
+
+const FOR_A_VIRTUAL_MACHINE: &[Package] = &[
+    Package { name: "qemu-system-x86", probe: "qemu-system-x86_64 --version" },
+    Package { name: "qemu-utils", probe: "qemu-img --version" },
+    Package { name: "busybox-static", probe: "busybox true" },
 ];
 
 const FIO: Package = Package { name: "fio", probe: "fio --version" };
@@ -40,6 +57,24 @@ pub fn search_path() -> String {
 /// Installs what the tests need.
 pub fn install() -> Result<()> {
     provide(PACKAGES)
+}
+
+/// Installs what the audit injects its faults with.
+pub fn install_for_the_audit() -> Result<()> {
+    provide(FOR_THE_AUDIT)
+}
+
+/// Installs QEMU, and returns a folder with a kernel for its guests. The host's `/boot` is left alone.
+pub fn guest_kernel() -> Result<PathBuf> {
+    const KERNEL: &str = "linux-image-cloud-amd64";
+    provide(FOR_A_VIRTUAL_MACHINE)?;
+    install_once("kernel", KERNEL, |home| {
+        run(apt_get().arg("update"))?;
+        let image = format!("apt-cache depends {KERNEL} | grep -o 'linux-image-[0-9].*'");
+        let unpack =
+            format!("apt-get download $({image}) && dpkg-deb --extract *.deb . && rm *.deb");
+        run(Command::new("sh").args(["-c", &unpack]).current_dir(home))
+    })
 }
 
 /// Installs what the benchmark measures the device with.

@@ -1,5 +1,6 @@
 //! `cargo xtask`: the project's chores.
 
+mod audit;
 mod bench;
 mod compare;
 mod store;
@@ -29,6 +30,8 @@ enum Task {
     Compare(compare::Compare),
     /// Runs random faults against real processes under load, and checks every promise.
     Soak(Soak),
+    /// Checks every promise from outside, with a harness that shares no code with Cairn.
+    Audit(audit::Audit),
 }
 
 #[derive(Parser)]
@@ -54,6 +57,7 @@ fn main() -> Result<()> {
         Task::Bench(bench) => bench.run(),
         Task::Compare(compare) => compare.run(),
         Task::Soak(options) => debian::install().and_then(|()| soak(options)),
+        Task::Audit(audit) => audit.run(),
     }
 }
 

@@ -53,8 +53,12 @@ pub fn cores(eighths: Range<usize>) -> Result<String> {
 /// Builds Cairn for release, and says where the binary is.
 pub fn build_cairn() -> Result<PathBuf> {
     run(cargo().args(["build", "--release", "--bin", "cairn"]))?;
-    let target = std::env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into());
-    Ok(repository().join(target).join("release/cairn"))
+    Ok(target().join("release/cairn"))
+}
+
+/// Where Cargo puts what it builds.
+pub fn target() -> PathBuf {
+    repository().join(std::env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into()))
 }
 
 impl Store {

@@ -1,0 +1,76 @@
+"""Scenarios about requests that read and then write."""
+
+import time
+
+import history
+import load
+from episodes import EPISODES
+from history import now
+from scenarios import A, B, C, conclude, in_parallel, insist, scenario, witnesses
+
+# The episodes that destroy nothing, and so need no disk to be formatted.
+KILLS_AND_CUTS = [episode for episode in EPISODES if any(word in episode.__name__ for word in ("kill", "cut_off", "paused", "links", "splits", "overlap", "stutter"))]
+
+
+@scenario(nodes=4, production=True, short=True)
+def sixteen_clients_add_to_a_counter(rig, client, seconds):
+    insist(rig, lambda: client.put(A, load.COUNTER, load.LEAST_BYTES))
+    deadline = now() + seconds
+    with load.running(rig, (*[load.counter] * 4, load.conditional)):
+        while now() < deadline:
+            rig.random.choice(KILLS_AND_CUTS)(rig)
+            rig.wait_whole()
+            time.sleep(1)
+    conclude(rig, client)
+    writes = [entry for entry in history.load(rig.folder) if entry.get("condition")]
+    added = [entry["outcome"] for entry in writes if entry["key"] == load.COUNTER]
+    count, acknowledged = client.get(A, load.COUNTER, must=True).get("size", 0) - load.LEAST_BYTES, added.count("acknowledged")
+    rig.expect("R4", acknowledged <= count <= acknowledged + added.count("unknown"), f"{acknowledged} increments were acknowledged, and the counter is at {count}")
+    for kind in ("put", "copy", "multipart", "delete"):
+        rig.expect("S", any(e.get("how", e["op"]) == kind and e["outcome"] == "acknowledged" for e in writes), f"a conditional {kind} succeeds")
+
+
+def race(rig, key, *steps):
+    """Each step is given a client of its own, and begins after a random delay."""
+
+    def run(client, step):
+        time.sleep(client.random.choice([0, 0.002, 0.02]) * client.random.random())
+        step(client, client.random.choice(rig.nodes), key)
+
+    in_parallel(rig, run, steps)
+
+
+def overwrite_or_delete(client, node, key):
+    return client.put(node, key, 5000) if client.random.random() < 0.5 else client.delete(node, key)
+
+
+@scenario(rebuild_after_s=600, production=True, short=True)
+def copies_onto_themselves_race_puts_and_deletes(rig, client, _seconds):
+    with load.running(rig, (load.hot,)):
+        for key in witnesses("copied", 120):
+            insist(rig, lambda: client.put(A, key, rig.random.choice([5000, 5000, 3 << 20])))
+            race(rig, key, type(client).copy_onto_itself, overwrite_or_delete)
+            client.get(B, key)
+            client.delete(C, key)
+    conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600, production=True)
+def completions_are_repeated_around_later_writes(rig, client, _seconds):
+    """A client that has timed out sends the completion again, perhaps while the first is still at work."""
+
+    def complete(c, node, _key):
+        c.complete(node, upload)
+
+    def complete_and_write(c, node, key):
+        if c.complete(node, upload)["outcome"] == "acknowledged":
+            overwrite_or_delete(c, node, key)
+
+    for slow in rig.nodes:
+        with rig.all_misbehaving([slow], {"slowdown": 30}):
+            for key in witnesses(f"repeated-{slow}", 100):
+                if upload := client.send_parts(key, 20_000, lambda: rig.random.choice(rig.nodes)):
+                    race(rig, key, complete_and_write, complete, complete, complete)
+                    client.complete(B, upload)
+                    client.get(C, key)
+    conclude(rig, client)
