@@ -1,7 +1,8 @@
 //! Starting and stopping the stores that are measured.
 
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -83,8 +84,20 @@ impl Store {
 
     /// Starts it with no data in `folder`, which must not exist.
     pub fn start(&self, folder: &Path, cores: &str) -> Result<Started> {
+        self.start_on(folder, &[], cores)
+    }
+
+    /// The same, with the disks of each of Cairn's nodes on block `devices`.
+    pub fn start_on(&self, folder: &Path, devices: &[&[PathBuf]], cores: &str) -> Result<Started> {
         ensure!(!folder.exists(), "{} is in the way; remove it", folder.display());
         let mut started = self.in_folder(folder, false);
+        for (node, devices) in (1..).zip(devices) {
+            let home = folder.join(format!("n{node}"));
+            DirBuilder::new().recursive(true).mode(0o700).create(&home)?;
+            for (disk, device) in (1..).zip(*devices) {
+                symlink(device, home.join(format!("disk{disk}")))?;
+            }
+        }
         match self {
             Self::Running(file) => started.cluster_file.clone_from(file),
             Self::Script(script) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::measure::{Kind, Measurements, Sample, Success, Window};
@@ -110,7 +110,7 @@ impl Worker {
         result
     }
 
-    /// The rank is drawn evenly, so rank is independent of age, and deletes pick evenly.
+    /// The rank is drawn at random, so it is independent of age.
     async fn put_at_any_rank(&self, client: &mut Client) -> Result<Success, Failure> {
         let key = self.run.population.new_key();
         let result = self.put(client, key, 0).await;
@@ -118,7 +118,7 @@ impl Worker {
             self.run.strays.lock().push(key);
         }
         let success = result?;
-        let rank = self.random.borrow_mut().random_range(0..self.run.population.len());
+        let rank = self.run.sampler.displaced_rank(&mut *self.random.borrow_mut());
         self.displaced.borrow_mut().push(self.run.population.displace(rank, key));
         Ok(success)
     }

@@ -30,6 +30,9 @@ pub struct Workload {
     /// How gets and overwrites pick their keys
     #[arg(long, value_enum, default_value = "zipf")]
     popularity: Popularity,
+    /// Which objects are deleted
+    #[arg(long, value_enum, default_value = "even")]
+    lifetimes: Lifetimes,
     /// Send this percentage of all gets to one key
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     hot_key: u32,
@@ -55,6 +58,14 @@ enum Popularity {
     Zipf,
     /// All alike
     Uniform,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Lifetimes {
+    /// Any, whatever its age
+    Even,
+    /// Nine deletes in ten hit a tenth of the ranks, whose objects therefore die young
+    Skewed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +134,9 @@ impl Workload {
         if self.popularity == Popularity::Uniform {
             parts.push("uniform popularity".into());
         }
+        if self.lifetimes == Lifetimes::Skewed {
+            parts.push("skewed lifetimes".into());
+        }
         if self.hot_key > 0 {
             parts.push(format!("{}% of gets on one key", self.hot_key));
         }
@@ -156,6 +170,22 @@ impl Sampler {
         match self.workload.popularity {
             Popularity::Zipf => (random.sample(self.zipf) as usize).clamp(1, objects) - 1,
             Popularity::Uniform => random.random_range(0..objects),
+        }
+    }
+
+    /// The rank that a new object takes. The one that had it is to be deleted.
+    pub fn displaced_rank(&self, random: &mut impl Rng) -> usize {
+        let objects = self.workload.objects as usize;
+        if self.workload.lifetimes == Lifetimes::Even || objects < 10 {
+            return random.random_range(0..objects);
+        }
+        // One of each ten, so that the short-lived are about as popular as the rest.
+        let short_lived = random.random_ratio(9, 10);
+        loop {
+            let rank = random.random_range(0..objects);
+            if (rank % 10 == 5) == short_lived {
+                return rank;
+            }
         }
     }
 
@@ -232,6 +262,16 @@ mod tests {
         ];
         for (share, sizes) in shares {
             assert_share(share, |random| sizes.contains(&sampler.size_bytes(random)));
+        }
+    }
+
+    #[test]
+    fn skewed_lifetimes_send_nine_deletes_in_ten_to_a_tenth_of_the_ranks() {
+        for (lifetimes, shares) in [("even", [0.01, 0.01]), ("skewed", [0.09, 0.1 / 90.0])] {
+            let sampler = sampler(&format!("--objects 100 --lifetimes {lifetimes}"));
+            for (rank, share) in [95, 99].into_iter().zip(shares) {
+                assert_share(share, |random| sampler.displaced_rank(random) == rank);
+            }
         }
     }
 

@@ -6,12 +6,10 @@ use anyhow::Result;
 use cairn_disk::Profile;
 use cairn_store::{Config, Fill, Policy, Stats};
 
-use crate::simulated::SimulatedDisk;
-use crate::workload::{GIB, IN_FLIGHT, KIB, Population, Skew, closed_loop, format};
+use crate::subject::Subject;
+use crate::workload::{IN_FLIGHT, KIB, Population, Skew, closed_loop};
 
-/// Its extents have 4 MiB, of which a hundredth is 41 KiB.
-pub const DISK_BYTES: u64 = 4 * GIB;
-pub const LIVE_BYTES: u64 = DISK_BYTES * 85 / 100;
+pub const LIVE_PERCENT: u64 = 85;
 pub const OBJECT_BYTES: Range<u64> = 20 * KIB..40 * KIB;
 const THUMBNAIL_BYTES: Range<u64> = 4 * KIB..32 * KIB;
 
@@ -20,12 +18,14 @@ pub const AGEING_TURNOVERS: u64 = 6;
 const MEASURED_TURNOVERS: u64 = 3;
 const PUTS_BETWEEN_PICTURES: u64 = 1000;
 
-pub fn run() -> Result<()> {
-    println!("Bytes written per byte put: 4 GiB, 85% live, index and log records included");
+pub fn run(subject: Subject) -> Result<()> {
+    println!("Bytes written per byte put: 85% live, index and log records included");
     for sizes in [OBJECT_BYTES, THUMBNAIL_BYTES] {
-        for profile in [Profile::Native, Profile::Hdd] {
+        for profile in [Profile::Native, subject.hard_disk()] {
             println!(" {} to {} KiB, {profile:?}", sizes.start / KIB, sizes.end / KIB);
-            compare_policies(|policy, skew| measure(profile, policy, skew, sizes.clone()))?;
+            compare_policies(|policy, skew| {
+                measure(subject, profile, policy, skew, sizes.clone())
+            })?;
         }
     }
     Ok(())
@@ -48,11 +48,18 @@ pub fn compare_policies(report: impl Fn(Policy, Skew) -> Result<String> + Sync) 
     })
 }
 
-fn measure(profile: Profile, policy: Policy, skew: Skew, sizes: Range<u64>) -> Result<String> {
-    let disk = SimulatedDisk::new(DISK_BYTES, profile);
+fn measure(
+    subject: Subject,
+    profile: Profile,
+    policy: Policy,
+    skew: Skew,
+    sizes: Range<u64>,
+) -> Result<String> {
+    let disk = subject.disk(profile);
     disk.block_on(async {
-        let store = format(disk.clone(), Config { policy, ..Config::default() }).await?;
-        let mut population = Population::fill(&store, LIVE_BYTES, sizes, skew).await?;
+        let store = subject.format(&disk, Config { policy, ..subject.config() }).await?;
+        let mut population =
+            Population::fill(&store, subject.bytes(LIVE_PERCENT), sizes, skew).await?;
         population.turn_over(&store, AGEING_TURNOVERS).await?;
 
         let (before, mut cells) = (store.stats(), Vec::new());

@@ -4,17 +4,16 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
-use cairn_disk::{Device, Profile};
+use cairn_disk::Device;
 use cairn_store::{Config, Handle, Policy};
 use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 
-use crate::amplification::{
-    AGEING_TURNOVERS, DISK_BYTES, LIVE_BYTES, OBJECT_BYTES, compare_policies,
-};
+use crate::amplification::{AGEING_TURNOVERS, LIVE_PERCENT, OBJECT_BYTES, compare_policies};
 use crate::simulated::SimulatedDisk;
-use crate::workload::{KIB, Population, Skew, closed_loop, format, get, rng};
+use crate::subject::Subject;
+use crate::workload::{KIB, Population, Skew, closed_loop, get, rng};
 
 /// Requests a second, as Poisson arrivals.
 #[derive(Clone, Copy)]
@@ -24,22 +23,22 @@ struct Load {
     seconds: f64,
 }
 
-pub fn run() -> Result<()> {
+pub fn run(subject: Subject) -> Result<()> {
     println!("Chained commits against barriers: hdd profile, 10% full, 4 to 32 KiB");
     for barriers in [false, true] {
         println!("  {}", if barriers { "barriers" } else { "chained" });
-        commits(Config { barriers, ..Config::default() })?;
+        commits(subject, Config { barriers, ..subject.config() })?;
     }
     println!("Reclamation policies: hdd profile, aged at 85% live, 20 to 40 KiB");
-    compare_policies(reclamation)
+    compare_policies(|policy, skew| reclamation(subject, policy, skew))
 }
 
-fn commits(config: Config) -> Result<()> {
-    let disk = SimulatedDisk::new(DISK_BYTES, Profile::Hdd);
+fn commits(subject: Subject, config: Config) -> Result<()> {
+    let disk = subject.disk(subject.hard_disk());
     disk.block_on(async {
-        let store = format(disk.clone(), config).await?;
+        let store = subject.format(&disk, config).await?;
         let mut population =
-            Population::fill(&store, DISK_BYTES / 10, 4 * KIB..32 * KIB, Skew::Uniform).await?;
+            Population::fill(&store, subject.bytes(10), 4 * KIB..32 * KIB, Skew::Uniform).await?;
         for (gets, puts) in [(0.0, 1.0), (25.0, 17.0), (50.0, 33.0), (75.0, 50.0), (100.0, 67.0)] {
             let load = Load { gets, puts, seconds: 300.0 };
             println!("    {}", offer(&disk, &store, &mut population, load).await?);
@@ -54,11 +53,12 @@ fn commits(config: Config) -> Result<()> {
     })
 }
 
-fn reclamation(policy: Policy, skew: Skew) -> Result<String> {
-    let disk = SimulatedDisk::new(DISK_BYTES, Profile::Hdd);
+fn reclamation(subject: Subject, policy: Policy, skew: Skew) -> Result<String> {
+    let disk = subject.disk(subject.hard_disk());
     disk.block_on(async {
-        let store = format(disk.clone(), Config { policy, ..Config::default() }).await?;
-        let mut population = Population::fill(&store, LIVE_BYTES, OBJECT_BYTES, skew).await?;
+        let store = subject.format(&disk, Config { policy, ..subject.config() }).await?;
+        let mut population =
+            Population::fill(&store, subject.bytes(LIVE_PERCENT), OBJECT_BYTES, skew).await?;
         population.turn_over(&store, AGEING_TURNOVERS).await?;
         let started = disk.now();
         population.turn_over(&store, 1).await?;

@@ -8,6 +8,7 @@ mod costs;
 mod hard_disk;
 mod index;
 mod simulated;
+mod subject;
 mod throughput;
 mod workload;
 
@@ -15,6 +16,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+
+use crate::subject::Subject;
 
 /// Measures the store of one disk. With no subcommand it runs all but `huge-index`.
 #[derive(Parser)]
@@ -33,9 +36,9 @@ enum Section {
     /// Large puts against fio.
     Throughput,
     /// Bytes written per byte put at 85% live, for each reclamation policy.
-    Amplification,
+    Amplification(Subject),
     /// Latency on a hard disk: chained commits against barriers, and each reclamation policy.
-    HardDisk,
+    HardDisk(Subject),
     /// Memory and restart with 5 million objects. Needs 4 GB of disk.
     Index,
     /// 45 million objects with a cache a tenth of the index's size. Needs 25 GB of disk, and
@@ -56,15 +59,16 @@ enum Section {
 fn main() -> Result<()> {
     use Section::*;
     let Arguments { dir, only } = Arguments::parse();
-    let all = || vec![Costs, Throughput, Amplification, HardDisk, Index];
+    let usual = Subject::default();
+    let all = || vec![Costs, Throughput, Amplification(usual), HardDisk(usual), Index];
     for section in only.map_or_else(all, |section| vec![section]) {
         let scratch = tempfile::tempdir_in(&dir)?;
         let path = scratch.path().join("disk");
         match section {
             Costs => costs::run(),
             Throughput => throughput::run(&path),
-            Amplification => amplification::run(),
-            HardDisk => hard_disk::run(),
+            Amplification(subject) => amplification::run(subject),
+            HardDisk(subject) => hard_disk::run(subject),
             Index => index::resident(&path),
             HugeIndex { objects } => index::huge(&path, objects),
             Restart { path, hdd } => index::restart(&path, hdd),

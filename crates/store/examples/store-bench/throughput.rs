@@ -2,19 +2,25 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::LazyLock;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use cairn_disk::Options;
-use cairn_store::{Config, Handle, IoStats};
+use cairn_store::{Block, Config, Handle, IoStats};
 use futures::executor::block_on;
+use rand::Rng;
 
-use crate::workload::{GIB, MIB, body, closed_loop, format, header};
+use crate::workload::{GIB, MIB, closed_loop, format, header, rng};
 
 const DISK_BYTES: u64 = 4 * GIB;
 const RUN_BYTES: u64 = 3 * GIB;
 const OBJECT_BYTES: u64 = 256 * MIB;
 const ROUNDS: usize = 5;
+
+/// A real device might be quicker with zeros.
+static NOISE: LazyLock<Bytes> = LazyLock::new(|| rng(0).random_iter().take(MIB as usize).collect());
 
 pub fn run(path: &Path) -> Result<()> {
     println!("Puts of 256 MiB, against fio with the same writes and flushes, in MB/s");
@@ -51,7 +57,7 @@ fn put_large(path: &Path, uploads: usize) -> Result<(f64, IoStats)> {
 async fn upload(store: &Handle, object: u64) -> Result<()> {
     let mut upload = store.upload(OBJECT_BYTES).await?;
     for _ in 0..OBJECT_BYTES / MIB {
-        upload.append(body(MIB)).await?;
+        upload.append(Block::split(NOISE.clone()).collect()).await?;
     }
     upload.commit(header(object, 1)).await?;
     Ok(())

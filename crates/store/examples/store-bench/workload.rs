@@ -22,8 +22,10 @@ pub const GIB: u64 = 1 << 30;
 /// How many overwrites are under way while a disk is aged.
 pub const IN_FLIGHT: usize = 32;
 
-static NOISE: LazyLock<Bytes> =
-    LazyLock::new(|| rng(0).random_iter().take(BLOCK_BYTES).collect::<Vec<u8>>().into());
+/// A simulated disk need not store zeros, so bodies are of those but for their first bytes.
+static BLOCK: LazyLock<Bytes> = LazyLock::new(|| {
+    rng(0).random_iter().take(16).chain(std::iter::repeat(0)).take(BLOCK_BYTES).collect()
+});
 
 pub fn rng(seed: u64) -> Xoshiro256PlusPlus {
     Xoshiro256PlusPlus::seed_from_u64(seed)
@@ -31,6 +33,14 @@ pub fn rng(seed: u64) -> Xoshiro256PlusPlus {
 
 pub async fn format(device: Arc<dyn Device>, config: Config) -> Result<Handle> {
     let geometry = Geometry::new(device.size_bytes(), None);
+    format_as(device, geometry, config).await
+}
+
+pub async fn format_as(
+    device: Arc<dyn Device>,
+    geometry: Geometry,
+    config: Config,
+) -> Result<Handle> {
     let start = Start::Format { label: Label([0; 32]), geometry };
     Ok(Handle::start(device, start, config, 1, drop).await?.0)
 }
@@ -65,7 +75,7 @@ pub fn header(object: u64, counter: u64) -> Header {
 
 pub fn body(size_bytes: u64) -> Vec<Block> {
     let starts = (0..size_bytes as usize).step_by(BLOCK_BYTES);
-    starts.map(|at| Block::new(NOISE.slice(..BLOCK_BYTES.min(size_bytes as usize - at)))).collect()
+    starts.map(|at| Block::new(BLOCK.slice(..BLOCK_BYTES.min(size_bytes as usize - at)))).collect()
 }
 
 pub async fn put(store: &Handle, object: u64, counter: u64, size_bytes: u64) -> Result<()> {

@@ -17,7 +17,7 @@ const USUAL: usize = 70;
 
 const DISK_BYTES: usize = 4 << 30;
 const EXTENT_BYTES: usize = DISK_BYTES / 1024;
-const MEAN_OBJECT_BYTES: usize = 227_700;
+pub const MEAN_OBJECT_BYTES: usize = 227_700;
 /// Of every 256 operations, 40 are puts.
 pub const PUT_BYTES_PER_OPERATION: f64 = MEAN_OBJECT_BYTES as f64 * 40.0 / 256.0;
 
@@ -188,24 +188,7 @@ impl<'a> Hall<'a> {
 
     /// Says where the time of the first `nodes` goes for a `period`.
     fn watch(&self, nodes: usize, period: Duration) -> Result<Verdict> {
-        let (before, began) = (self.scrape(nodes)?, Instant::now());
-        sleep(period);
-        let after = self.scrape(nodes)?;
-        let disk_seconds = began.elapsed().as_secs_f64() * (nodes * self.disks_per_node) as f64;
-        let rate = |name, labels: String| {
-            (sum(&after, name, &labels) - sum(&before, name, &labels)) / disk_seconds
-        };
-        let spent = |activity: &&str| {
-            let parts = ["seek", "rotation", "transfer"].map(|doing| {
-                1e3 * rate("disk_busy_seconds", format!(r#""{activity}",doing="{doing}""#))
-            });
-            format!("{activity} {:.0}+{:.0}+{:.0}", parts[0], parts[1], parts[2])
-        };
-        let activities = ["get", "commit", "reclaim", "scrub", "index", "repair"];
-        Ok(Verdict::figure(
-            "ms of a disk's second, as seek+rotation+transfer",
-            activities.iter().map(spent).collect::<Vec<_>>().join(", "),
-        ))
+        watch(&self.cluster, (nodes, self.disks_per_node), period)
     }
 
     fn room(&self) -> Result<Room> {
@@ -222,11 +205,35 @@ impl<'a> Hall<'a> {
     }
 
     fn scrape(&self, nodes: usize) -> Result<String> {
-        (0..nodes).map(|node| self.cluster.metrics(node)).collect()
+        self.cluster.scraper(nodes)?()
     }
 }
 
-fn sum(metrics: &str, name: &str, labels: &str) -> f64 {
+/// Says where the time of disks on the `hdd` profile goes for a `period`.
+pub fn watch(cluster: &Cluster, shape: (usize, usize), period: Duration) -> Result<Verdict> {
+    let (nodes, disks_per_node) = shape;
+    let scrape = cluster.scraper(nodes)?;
+    let (before, began) = (scrape()?, Instant::now());
+    sleep(period);
+    let after = scrape()?;
+    let disk_seconds = began.elapsed().as_secs_f64() * (nodes * disks_per_node) as f64;
+    let rate = |name, labels: String| {
+        (sum(&after, name, &labels) - sum(&before, name, &labels)) / disk_seconds
+    };
+    let spent = |activity: &&str| {
+        let parts = ["seek", "rotation", "transfer"].map(|doing| {
+            1e3 * rate("disk_busy_seconds", format!(r#""{activity}",doing="{doing}""#))
+        });
+        format!("{activity} {:.0}+{:.0}+{:.0}", parts[0], parts[1], parts[2])
+    };
+    let activities = ["get", "commit", "reclaim", "scrub", "index", "repair"];
+    Ok(Verdict::figure(
+        "ms of a disk's second, as seek+rotation+transfer",
+        activities.iter().map(spent).collect::<Vec<_>>().join(", "),
+    ))
+}
+
+pub fn sum(metrics: &str, name: &str, labels: &str) -> f64 {
     values(metrics, name, labels).sum()
 }
 

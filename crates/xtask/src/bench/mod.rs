@@ -4,7 +4,9 @@ mod fio;
 mod hard_disks;
 mod large_object;
 mod many_objects;
+mod mechanical;
 mod overload;
+mod platter;
 mod report;
 mod rig;
 mod ssd;
@@ -61,8 +63,12 @@ const FLASH: &[Scenario] = &[
     ("hot-key", overload::hot_key),
 ];
 
-/// These take longer than all the others together, and run only if they are named.
-const ON_REQUEST: &[Scenario] = &[("many-objects", many_objects::run)];
+/// These run only if they are named: the first takes an hour, and the others have options.
+const ON_REQUEST: &[Scenario] = &[
+    ("many-objects", many_objects::run),
+    ("platter", mechanical::on_platter),
+    ("hdd-model", mechanical::on_the_model),
+];
 
 fn names() -> impl Iterator<Item = &'static str> {
     [AGED, HARD_DISKS, FLASH, ON_REQUEST].into_iter().flatten().map(|(name, _)| *name)
@@ -70,7 +76,7 @@ fn names() -> impl Iterator<Item = &'static str> {
 
 #[derive(clap::Args)]
 pub struct Bench {
-    /// The scenarios to run [default: all but many-objects].
+    /// The scenarios to run [default: all but many-objects, platter and hdd-model].
     #[arg(value_parser = PossibleValuesParser::new(names()))]
     scenarios: Vec<String>,
     /// Measure this build of Cairn, and do not make one.
@@ -83,7 +89,8 @@ pub struct Bench {
     /// Holds the disks while a scenario runs, and then `results.md` and each run's JSON report.
     #[arg(long, default_value = "target/bench")]
     dir: PathBuf,
-    /// Holds the 48 GiB of `hdd-full`, which age fastest in memory.
+    /// Holds the 48 GiB of `hdd-full`, which age fastest in memory, and the disks of `platter`
+    /// and `hdd-model`.
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     aged_dir: PathBuf,
     /// How many objects `many-objects` puts. Each takes about 1,100 bytes of disk and 300 of memory.
@@ -95,6 +102,8 @@ pub struct Bench {
     /// The first of the six ports that the nodes use.
     #[arg(long, default_value = "9000")]
     port: u16,
+    #[command(flatten)]
+    setting: mechanical::Setting,
 }
 
 impl Bench {

@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use super::fio::{self, Bandwidth};
+use super::mechanical::Setting;
 use super::report::Report;
 use super::{Ageing, Sitting};
 use crate::store::{Started, Store, cores, pinned};
@@ -31,8 +32,10 @@ pub struct Rig {
     cairn: PathBuf,
     pub peers: Vec<Store>,
     pub objects: u64,
+    pub setting: Setting,
     dir: PathBuf,
     populations: Option<PathBuf>,
+    aged_dir: PathBuf,
     /// Where a cluster keeps its disks.
     data: PathBuf,
     port: u16,
@@ -73,6 +76,8 @@ impl Rig {
             cairn: sitting.cairn.clone(),
             peers: options.peers.iter().map(|peer| Store::other(peer)).collect(),
             objects: options.objects,
+            setting: options.setting.clone(),
+            aged_dir: std::path::absolute(&options.aged_dir)?,
             dir,
             populations: options.populations.as_ref().map(std::path::absolute).transpose()?,
             data,
@@ -86,8 +91,23 @@ impl Rig {
 
     /// Runs `cairn dev` with `options` until the result is dropped.
     pub fn cluster(&self, options: &str) -> Result<Cluster<'_>> {
+        self.start(&self.dev(options))
+    }
+
+    /// The same with its folder in memory, and on each node's `devices` if there are any.
+    pub fn cluster_in_memory(&self, options: &str, devices: &[&[PathBuf]]) -> Result<Cluster<'_>> {
+        let folder = self.in_memory("cluster");
+        self.around(self.dev(options).start_on(&folder, devices, &self.server_cores)?)
+    }
+
+    /// A path in memory that no run on another port uses.
+    pub fn in_memory(&self, name: &str) -> PathBuf {
+        self.aged_dir.join(format!("cairn-{}-{name}", self.port))
+    }
+
+    fn dev(&self, options: &str) -> Store {
         let options = format!("--port {} {options}", self.port);
-        self.start(&Store::Cairn { name: "Cairn".into(), binary: self.cairn.clone(), options })
+        Store::Cairn { name: "Cairn".into(), binary: self.cairn.clone(), options }
     }
 
     /// The same for the `nth` of two that run at once. It is kept, if the user has said where.
@@ -162,14 +182,15 @@ impl Cluster<'_> {
         Ok(serde_json::from_slice(&output.stdout)?)
     }
 
-    /// A node's metrics, as it gives them.
-    pub fn metrics(&self, node: usize) -> Result<String> {
-        self.fetch(node, "/metrics")
+    /// A function that gives the metrics of the first `nodes` together, on any thread.
+    pub fn scraper(&self, nodes: usize) -> Result<impl Fn() -> Result<String> + use<>> {
+        let addresses: Vec<_> = (0..nodes).map(|node| self.address(node)).collect::<Result<_>>()?;
+        Ok(move || addresses.iter().map(|address| fetch(address, "/metrics")).collect())
     }
 
     /// Whether a node finds every partition with three synced replicas.
     pub fn is_whole(&self, node: usize) -> Result<bool> {
-        Ok(self.fetch(node, "/health/whole")?.split(' ').nth(1) == Some("200"))
+        Ok(fetch(&self.address(node)?, "/health/whole")?.split(' ').nth(1) == Some("200"))
     }
 
     /// How long a node takes over a full page of the benchmark's bucket, from `after` on.
@@ -189,11 +210,10 @@ impl Cluster<'_> {
         Ok(Duration::try_from_secs_f64(seconds.parse()?)?)
     }
 
-    fn fetch(&self, node: usize, path: &str) -> Result<String> {
+    /// That of a node's admin endpoint.
+    fn address(&self, node: usize) -> Result<String> {
         let admin = self.manifest["nodes"][node]["admin"].as_str().context("no such node")?;
-        let mut stream = TcpStream::connect(admin.trim_start_matches("http://"))?;
-        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
-        Ok(std::io::read_to_string(stream)?)
+        Ok(admin.trim_start_matches("http://").into())
     }
 
     pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
@@ -254,6 +274,12 @@ impl Cluster<'_> {
     fn pid_file(&self, node: usize) -> Result<&str> {
         self.manifest["nodes"][node]["pid_file"].as_str().context("no such node")
     }
+}
+
+fn fetch(address: &str, path: &str) -> Result<String> {
+    let mut stream = TcpStream::connect(address)?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    Ok(std::io::read_to_string(stream)?)
 }
 
 impl Load {

@@ -43,10 +43,13 @@ pub struct Load {
 /// Apart from the simulator's dice, so that two builds meet the same requests.
 pub type Random = Xoshiro256PlusPlus;
 
-/// By rank.
-pub fn first_sizes(workload: &Workload, random: &mut Random) -> Vec<u64> {
-    let sampler = workload.sampler();
-    (0..workload.objects).map(|_| sampler.size_bytes(random)).collect()
+/// By rank: as many as make up `bytes`, or else the workload's number.
+pub fn first_sizes(workload: &Workload, bytes: Option<u64>, random: &mut Random) -> Vec<u64> {
+    let (sampler, mut sizes, mut sum) = (workload.sampler(), Vec::new(), 0);
+    while bytes.map_or((sizes.len() as u64) < workload.objects, |bytes| sum < bytes) {
+        sum += *sizes.push_mut(sampler.size_bytes(random));
+    }
+    sizes
 }
 
 impl Load {
@@ -121,7 +124,9 @@ impl Load {
                     Choice::Overwrite { rank } => {
                         load.put(load.key_at(rank), load.sampler.size_bytes(&mut random)).await;
                     }
-                    Choice::Turnover if random.random() => load.displace(&mut random).await,
+                    Choice::Turnover if load.displaced.borrow().is_empty() => {
+                        load.displace(&mut random).await
+                    }
                     Choice::Turnover => load.delete_displaced().await,
                 }
             });
@@ -149,19 +154,21 @@ impl Load {
         let key = self.next_serial();
         if self.put(key, self.sampler.size_bytes(random)).await {
             let mut ranks = self.ranks.borrow_mut();
-            let rank = random.random_range(0..ranks.len());
+            let rank = self.sampler.displaced_rank(random);
             self.displaced.borrow_mut().push_back(std::mem::replace(&mut ranks[rank], key));
         }
     }
 
-    /// With none to delete it deletes a key that never was, which costs as much.
     async fn delete_displaced(&self) {
-        let key = self.displaced.borrow_mut().pop_front().unwrap_or_else(|| self.next_serial());
+        let Some(key) = self.displaced.borrow_mut().pop_front() else { return };
         let bucket = self.world.bucket.clone();
-        self.ask(Node::admits_write, async move |node| {
+        let deleted = self.ask(Node::admits_write, async move |node| {
             node.delete(&bucket, &key.to_string()).await
-        })
-        .await;
+        });
+        // Or an overloaded cluster would grow fuller than it was meant to be.
+        if deleted.await.is_none() {
+            self.displaced.borrow_mut().push_back(key);
+        }
     }
 
     async fn put_patiently(&self, key: u64, size_bytes: u64) {

@@ -1,8 +1,8 @@
 //! A cluster of hard disks under an open loop, in simulated time: the shipped code with its default
-//! settings, at the prices of the `hdd` profile. Computing takes no time here, and a busy machine
+//! settings, on the model of the `hdd` profile. Computing takes no time here, and a busy machine
 //! cannot disturb the figures.
 //!
-//! `cargo run --release --example hard_disks -- --workload archive --objects 7500 --phase 142x30`
+//! `cargo run --release --bin hard-disks -- --workload archive --full 10 --phase 142x30`
 
 mod load;
 mod report;
@@ -15,15 +15,25 @@ use cairn_cluster::{Config, Upkeep};
 use cairn_disk::Faults;
 use cairn_map::{DiskId, NodeId};
 use cairn_sim::cluster::machinery::{Timing, executor};
-use cairn_sim::cluster::{Crash, Layout, Machine, World};
+use cairn_sim::cluster::{Crash, Layout, Machine, NEVER, World};
 use cairn_sim::{Run, Violation};
-use cairn_store::Geometry;
+use cairn_store::{Geometry, ScaleModel};
 use clap::Parser;
+use futures::future::join;
 use rand::SeedableRng;
 
 use self::load::{Load, Random};
 use self::report::Reading;
 
+/// Every read and write allocates, and the system's allocator would map fresh pages for each.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const COPIES: u64 = 3;
+/// How many times in a phase the free room is noted.
+const SAMPLES: u32 = 10;
+
+/// Runs a cluster of hard disks under an open loop, in simulated time.
 #[derive(Parser)]
 struct Args {
     #[arg(long, default_value_t = 3)]
@@ -33,12 +43,33 @@ struct Args {
     disks: usize,
     #[arg(long, default_value_t = 4)]
     disk_gib: u64,
+    /// Give the disks the extents and reserves of 16 TB ones. Use 16 GiB or more
+    #[arg(long)]
+    like_16tb: bool,
+    /// Another size of extent than the disks would get
+    #[arg(long)]
+    extent_mib: Option<u32>,
+    /// The drives' own
+    #[arg(long, default_value = "off", value_parser = ["on", "off"])]
+    write_cache: String,
+    /// Store as many objects as fill this much of the disks
+    #[arg(long, value_name = "PERCENT", conflicts_with = "objects")]
+    full: Option<u64>,
+    /// Do not scrub. Otherwise one pass follows another, as it does on a large disk
+    #[arg(long)]
+    no_scrub: bool,
+    /// Merge each disk's whole index this often, beside the merges that fall due
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    merge_every_seconds: Option<u64>,
     /// All caches together, as a share of the live bytes, each object counted once
     #[arg(long, default_value_t = 2.0)]
     cache_percent: f64,
     /// First replace this share of the objects, as fast as the disks allow
     #[arg(long, default_value_t = 0)]
     age_percent: u64,
+    /// Or as many as write over the spare room this many times. At 85% full, 3 is enough
+    #[arg(long, conflicts_with = "age_percent")]
+    age_turnovers: Option<f64>,
     /// Operations a second a disk, and for how long. Each phase is reported by itself
     #[arg(long = "phase", value_name = "RATExSECONDS", value_parser = phase, required = true)]
     phases: Vec<(u32, u64)>,
@@ -69,6 +100,24 @@ struct Args {
     workload: Workload,
 }
 
+impl Args {
+    /// The size against which a disk's fill is measured.
+    fn disk_bytes(&self) -> u64 {
+        self.disk_gib << 30
+    }
+
+    /// What the disks could hold, each object counted once.
+    fn room_bytes(&self) -> u64 {
+        u64::from(self.nodes) * self.disks as u64 * self.disk_bytes() / COPIES
+    }
+
+    /// The share of the objects that is replaced before the first phase.
+    fn age(&self, live_bytes: u64) -> f64 {
+        let spare = self.room_bytes() as f64 / live_bytes as f64 - 1.0;
+        self.age_turnovers.map_or(self.age_percent as f64 / 100.0, |turnovers| turnovers * spare)
+    }
+}
+
 fn phase(text: &str) -> Result<(u32, u64), &'static str> {
     let parse = |(rate, seconds): (&str, &str)| rate.parse().ok().zip(seconds.parse().ok());
     text.split_once('x').and_then(parse).ok_or("give a rate and seconds, such as 142x30")
@@ -79,28 +128,54 @@ fn main() {
     executor::run(Run::quiet(args.seed), run(args)).expect("every answer is right");
 }
 
-async fn run(args: Args) -> Result<(), Violation> {
+async fn run(mut args: Args) -> Result<(), Violation> {
     let random = &mut Random::seed_from_u64(args.seed);
-    let sizes = load::first_sizes(&args.workload, random);
-    let world = World::found(layout(&args, sizes.iter().sum())).await?;
+    let wanted_bytes = args.full.map(|percent| args.room_bytes() * percent / 100);
+    let sizes = load::first_sizes(&args.workload, wanted_bytes, random);
+    let live_bytes = sizes.iter().sum();
+    args.workload.objects = sizes.len() as u64;
+    let world = World::found(layout(&args, live_bytes)).await?;
     let doors = args.nodes - u32::from(args.kill_in.or(args.pause_in).or(args.slow_in).is_some());
     let load = Rc::new(Load::new(world.clone(), &args.workload, doors));
     load.fill(sizes).await;
-    load.age(args.workload.objects * args.age_percent / 100, random).await;
+    load.age((args.workload.objects as f64 * args.age(live_bytes)) as u64, random).await;
     load.fill_one(victims(&args, &world)[0], args.failed_disk_gb * 1_000_000_000, random).await;
     // Filling at full speed leaves some disks behind.
     if let Err(Violation(trouble)) = world.until_whole().await {
         println!("not whole: {trouble}");
     }
+    if let Some(seconds) = args.merge_every_seconds {
+        executor::spawn(keep_merging(world.clone(), Duration::from_secs(seconds)));
+    }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
         strike(&args, &world, nth);
-        let before = Reading::of(&world);
+        let duration = Duration::from_secs(seconds);
         let total_rate = f64::from(rate * args.nodes) * args.disks as f64;
-        load.offer(total_rate, Duration::from_secs(seconds), random).await;
+        let ((), readings) =
+            join(load.offer(total_rate, duration, random), watch(&world, duration)).await;
         println!("{rate} operations a second a disk for {seconds} s");
-        report::print(load.take_latencies(), &before, &Reading::of(&world));
+        load.take_latencies().print();
+        report::print_disks(&world, args.disk_bytes(), &readings);
     }
     Ok(())
+}
+
+async fn watch(world: &World, duration: Duration) -> Vec<Reading> {
+    let mut readings = vec![Reading::of(world)];
+    for _ in 0..SAMPLES {
+        executor::sleep(duration / SAMPLES).await;
+        readings.push(Reading::of(world));
+    }
+    readings
+}
+
+async fn keep_merging(world: Rc<World>, every: Duration) {
+    loop {
+        executor::sleep(every).await;
+        for machine in world.machines() {
+            machine.replicas().iter().for_each(|replica| replica.store.compact());
+        }
+    }
 }
 
 /// Begins or ends the fault, if phase `nth` is the one for that.
@@ -158,14 +233,22 @@ async fn time_the_rebuild(world: Rc<World>, lost: Vec<DiskId>) {
 
 fn layout(args: &Args, live_bytes: u64) -> Layout {
     let cache_bytes = live_bytes as f64 * args.cache_percent / 100.0 / f64::from(args.nodes);
+    let model = ScaleModel { nominal_bytes: args.disk_bytes() };
+    let (mut geometry, store) = match args.like_16tb {
+        true => (model.geometry(), model.config()),
+        false => (Geometry::new(args.disk_bytes(), None), cairn_store::Config::default()),
+    };
+    geometry.extent_bytes = args.extent_mib.map_or(geometry.extent_bytes, |mib| mib << 20);
     let mut layout = Layout {
         drives: args.disks,
-        geometry: Geometry::new(args.disk_gib << 30, None),
-        timing: Timing::Hdd,
+        geometry,
+        store,
+        timing: if args.write_cache == "on" { Timing::Hdd } else { Timing::HddWriteThrough },
         config: Config { cache_bytes: cache_bytes as u64, ..Config::default() },
         upkeep: Upkeep {
             first_nodes: args.nodes as usize,
             rebuild_after: Duration::from_secs(args.rebuild_after_seconds),
+            scrub_every: if args.no_scrub { NEVER } else { Duration::from_secs(1) },
             ..Upkeep::default()
         },
         ..Layout::plain(args.nodes)
