@@ -180,7 +180,7 @@ impl Geometry {
 
     /// What reclamation can be sure to pack into an extent. Emptying one that holds less gains room.
     pub(crate) fn packed_bytes(&self) -> u32 {
-        let padded_writes = self.extent_bytes * 4 / 3 / self.sweep_bytes() + 2;
+        let padded_writes = (self.extent_bytes + self.extent_bytes / 3) / self.sweep_bytes() + 2;
         self.extent_bytes - self.chunk_footprint() - padded_writes * self.sector_bytes
     }
 }
@@ -208,7 +208,8 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// A batch is cut when it holds this much.
     pub batch_bytes: u32,
-    /// Writers wait while this much is on its way to being durable.
+    /// Writers wait while this much is on its way to being durable. Checkpoints and merges wait
+    /// while they have half of it.
     pub window_bytes: u64,
     /// How many index entries background work visits before it lets others in.
     pub slice_entries: usize,

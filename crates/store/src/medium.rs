@@ -14,9 +14,19 @@ pub struct Medium {
     pub extents: Extents,
     /// Each read is tagged with where it starts.
     pub scheduler: Scheduler<Answer, (Place, Reading)>,
+    /// The writes of the index that may not be durable yet, and their sizes.
+    index_writes: Vec<(Dependency, u64)>,
 }
 
 impl Medium {
+    pub fn new(
+        geometry: Geometry,
+        extents: Extents,
+        scheduler: Scheduler<Answer, (Place, Reading)>,
+    ) -> Self {
+        Self { geometry, extents, scheduler, index_writes: Vec::new() }
+    }
+
     pub fn write(
         &mut self,
         place: Place,
@@ -27,6 +37,23 @@ impl Medium {
     ) -> Dependency {
         debug_assert!(place.offset as usize + data.len() <= self.geometry.extent_bytes as usize);
         self.scheduler.write(self.geometry.device_offset(place), data, priority, activity, after)
+    }
+
+    /// Writes part of the index, in the background.
+    pub fn write_index(&mut self, place: Place, data: Bytes) -> Dependency {
+        let bytes = data.len() as u64;
+        let written =
+            self.write(place, data, Priority::Background, Activity::Index, Dependency::NONE);
+        self.index_writes.retain(|(write, _)| !self.scheduler.is_durable(*write));
+        self.index_writes.push((written, bytes));
+        written
+    }
+
+    /// Whether the index has its whole share of the window, which leaves the rest to puts. The
+    /// share is what makes the scheduler flush unasked, so nobody waits for it for ever.
+    pub fn is_index_backlogged(&self) -> bool {
+        let pending = self.index_writes.iter().filter(|(it, _)| !self.scheduler.is_durable(*it));
+        self.scheduler.is_worth_a_flush(pending.map(|(_, bytes)| bytes).sum())
     }
 
     /// Reads the sectors that cover `start..end` of one extent.

@@ -200,6 +200,11 @@ impl<A, R> Scheduler<A, R> {
         self.pending_bytes < self.window_bytes
     }
 
+    /// Whether so many written bytes are flushed although nobody wants them: half the window.
+    pub fn is_worth_a_flush(&self, bytes: u64) -> bool {
+        bytes * 2 >= self.window_bytes
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_empty()
     }
@@ -377,7 +382,7 @@ impl<A, R> Scheduler<A, R> {
                 if !matches!(was, Progress::Writing(_, Priority::Background)) {
                     self.writing_bytes -= bytes;
                 }
-                if wanted || self.unflushed.bytes * 2 >= self.window_bytes {
+                if wanted || self.is_worth_a_flush(self.unflushed.bytes) {
                     self.flush_soon();
                 }
             }

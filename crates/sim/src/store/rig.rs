@@ -18,10 +18,15 @@ use super::Crash;
 #[derive(Clone)]
 pub struct Rig(Arc<Mutex<State>>);
 
+type Choice = dyn Fn(&Io) -> bool + Send;
+
 struct State {
     disk: SimDisk,
     /// What is in flight, by when it is due.
     due: BinaryHeap<Reverse<(u64, IoId)>>,
+    /// Which requests do not complete for now, and those of them that have fallen due.
+    holds_back: Option<Box<Choice>>,
+    held: Vec<IoId>,
     sink: Option<Sink>,
     now: u64,
     /// Counts processes, so that one that has crashed can do no more.
@@ -30,6 +35,19 @@ struct State {
     /// Without one no time passes, as far as a store can tell.
     clock: Option<Clock>,
     rng: Xoshiro256PlusPlus,
+}
+
+impl State {
+    fn next_due(&mut self) -> Option<(u64, IoId)> {
+        loop {
+            let Reverse((due, id)) = self.due.pop()?;
+            let picks = |which: &Choice| self.disk.in_flight().any(|io| io.id == id && which(io));
+            if !self.holds_back.as_deref().is_some_and(picks) {
+                return Some((due, id));
+            }
+            self.held.push(id);
+        }
+    }
 }
 
 /// The time of a hard disk. It has quick spells too, so that a store changes its mind about it.
@@ -58,6 +76,8 @@ impl Rig {
         Self(Arc::new(Mutex::new(State {
             disk: SimDisk::new(geometry.disk_bytes, geometry.sector_bytes as usize, seed),
             due: BinaryHeap::new(),
+            holds_back: None,
+            held: Vec::new(),
             sink: None,
             now: 0,
             process: 0,
@@ -82,10 +102,23 @@ impl Rig {
         Arc::new(Cable { rig: self.clone(), process: self.0.lock().process })
     }
 
+    /// Leaves the requests that `which` picks in flight, until they are [released](Self::release).
+    /// It replaces any earlier choice, but what is held already stays so.
+    pub fn hold_back(&self, which: impl Fn(&Io) -> bool + Send + 'static) {
+        self.0.lock().holds_back = Some(Box::new(which));
+    }
+
+    /// Lets the requests that were held back complete.
+    pub fn release(&self) {
+        let State { due, holds_back, held, now, .. } = &mut *self.0.lock();
+        *holds_back = None;
+        due.extend(held.drain(..).map(|id| Reverse((*now, id))));
+    }
+
     /// Completes the next I/O. Returns whether there was one.
     pub fn step(&self) -> bool {
         let mut state = self.0.lock();
-        let Some(Reverse((due, id))) = state.due.pop() else { return false };
+        let Some((due, id)) = state.next_due() else { return false };
         state.now = due;
         if let State { clock: Some(clock), rng, .. } = &mut *state {
             clock.pass_request(rng);
@@ -114,6 +147,7 @@ impl Rig {
         let mut state = self.0.lock();
         state.process += 1;
         state.due.clear();
+        state.held.clear();
         match crash {
             Crash::Process => state.disk.kill_process(),
             Crash::Power => state.disk.lose_power(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_disk::Priority;
+use cairn_disk::{Activity, Command, Io, Priority};
 use cairn_sim::store::{Crash, Rig};
 use cairn_store::*;
 use parking_lot::Mutex;
@@ -41,6 +41,10 @@ pub fn body(seed: u64, len: usize) -> Bytes {
 
 pub fn blocks(body: &Bytes) -> Vec<Block> {
     Block::split(body.clone()).collect()
+}
+
+pub fn is_index_write(io: &Io) -> bool {
+    io.activity == Activity::Index && matches!(io.command, Command::Write { .. })
 }
 
 impl Fixture {

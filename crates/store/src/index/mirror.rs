@@ -4,7 +4,7 @@
 //! sector in it costs nothing, and no part of the key space ever has to be given up as unknown.
 
 use bytes::Bytes;
-use cairn_disk::{Activity, Buffer, Priority};
+use cairn_disk::Buffer;
 use serde::{Deserialize, Serialize};
 
 use crate::Geometry;
@@ -130,13 +130,7 @@ impl IndexStream {
             buffer.resize(padded as usize);
             let data = buffer.freeze();
             for place in [place, place.plus(half_bytes(&medium.geometry))] {
-                let copy = medium.write(
-                    place,
-                    data.clone(),
-                    Priority::Background,
-                    Activity::Index,
-                    Dependency::NONE,
-                );
+                let copy = medium.write_index(place, data.clone());
                 self.written = medium.scheduler.and(self.written, copy);
             }
             self.place = Some(place.plus(padded));

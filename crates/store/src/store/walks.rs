@@ -4,6 +4,9 @@
 //! than one slice. That is enough for writers, who leave their requests and go. A reader waits for
 //! the store several times, and holds up its thread meanwhile, so with readers about the slices are
 //! short, and the store rests between them.
+//!
+//! Checkpoints and merges make leaves faster than a disk takes them. They get no slice while the
+//! index has its share of the write window, or their output would fill memory and stop every put.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -15,6 +18,7 @@ use super::sweep::Purpose;
 use super::{Loader, Outcome, Store};
 use crate::entry::Entry;
 use crate::index::{Layers, Load, Pocket, Stop};
+use crate::medium::Medium;
 use crate::scheduler::Dependency;
 use crate::{Geometry, Observer};
 
@@ -23,6 +27,8 @@ use crate::{Geometry, Observer};
 const GENTLE_SLICES: u32 = 8;
 const GENTLE_SHARE: usize = 8;
 const REST: Duration = Duration::from_micros(80);
+/// A slice also ends after so many bytes, as the entry of a large object has tens of thousands.
+const SLICE_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WalkId(u64);
@@ -48,6 +54,13 @@ struct Walk {
     from: Vec<u8>,
     pocket: Pocket,
     loading: bool,
+}
+
+impl Walk {
+    fn is_ready(&self, medium: &Medium) -> bool {
+        let writes = matches!(self.job, Job::Checkpoint | Job::Merge);
+        !(self.loading || (writes && medium.is_index_backlogged()))
+    }
 }
 
 #[derive(Default)]
@@ -145,17 +158,17 @@ impl Store {
 
     pub(super) fn schedule_walks(&mut self) {
         let Walks { walks, yielding, gentle_slices, .. } = &mut self.walks;
-        let ready = walks.values().filter(|walk| !walk.loading).count() as u32;
+        let ready = walks.values().filter(|walk| walk.is_ready(&self.medium)).count() as u32;
         if ready > 0 && !std::mem::replace(yielding, true) {
             let rest = if *gentle_slices > 0 { REST * ready } else { Duration::ZERO };
             self.medium.scheduler.yield_for(rest);
         }
     }
 
-    /// Gives each walk that is not waiting for a leaf one slice.
+    /// Gives each walk that is not waiting for the disk one slice.
     pub(super) fn step_walks(&mut self) {
         self.walks.yielding = false;
-        let ready = self.walks.walks.iter().filter(|(_, walk)| !walk.loading);
+        let ready = self.walks.walks.iter().filter(|(_, walk)| walk.is_ready(&self.medium));
         for id in ready.map(|(id, _)| *id).collect::<Vec<_>>() {
             let Some(mut walk) = self.walks.walks.remove(&id) else { continue };
             match self.walk_slice(id, &mut walk) {
@@ -177,11 +190,12 @@ impl Store {
         let Self { index, config, medium, .. } = self;
         let geometry = &medium.geometry;
         let mut slice = |layers: Layers, visit: &mut dyn FnMut(&[u8], &[u8])| {
-            let mut left = config.slice_entries.div_ceil(share);
+            let (mut left, mut bytes) = (config.slice_entries.div_ceil(share), 0);
             index.walk(layers, from, pocket, |key, value, _| {
                 visit(key, value);
-                left -= 1;
-                if left == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                (left, bytes) = (left - 1, bytes + key.len() + value.len());
+                let is_over = left == 0 || bytes >= SLICE_BYTES;
+                if is_over { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             })
         };
         match job {
