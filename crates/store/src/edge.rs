@@ -14,6 +14,12 @@ pub enum Edge {
     BatchBeforeSight,
     /// Moved chunks are durable before the index points at them.
     MoveBeforeIndex,
+    /// Chunks are durable before reclamation or scrub reads them, or they would pass for damaged.
+    BatchBeforeSweep,
+    /// A merged run is durable before lookups use it and a manifest names it.
+    MergeBeforeUse,
+    /// What an abandoned merge wrote has landed before the root that frees its extents.
+    AbandonedMergeBeforeRoot,
     /// Index runs and the manifest are durable before the root that names them.
     RunBeforeRoot,
     /// The log is durable, and so the chunks in it, before a root whose runs point into it.
@@ -24,6 +30,10 @@ pub enum Edge {
     RecoveryBeforeWrite,
     /// An extent is reset after the index updates that killed or moved its chunks.
     IndexBeforeReset,
+    /// And after a later batch vouches for those updates, as rot could otherwise take them back.
+    VouchBeforeReset,
+    /// An extent that only the unvouched tail of a recovered log emptied is reset after a root.
+    TailBeforeReset,
     /// A log extent is reset after a root whose checkpoint lies beyond it.
     CheckpointBeforeReset,
     /// An index extent is reset after a root that does not name it.
@@ -36,16 +46,21 @@ pub enum Edge {
 
 impl Edge {
     /// Every kind.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 18] = [
         Self::BatchBeforeBatch,
         Self::BatchBeforeAcknowledgement,
         Self::BatchBeforeSight,
         Self::MoveBeforeIndex,
+        Self::BatchBeforeSweep,
+        Self::MergeBeforeUse,
+        Self::AbandonedMergeBeforeRoot,
         Self::RunBeforeRoot,
         Self::LogBeforeRoot,
         Self::RootBeforeRoot,
         Self::RecoveryBeforeWrite,
         Self::IndexBeforeReset,
+        Self::VouchBeforeReset,
+        Self::TailBeforeReset,
         Self::CheckpointBeforeReset,
         Self::RootBeforeReset,
         Self::HoldBeforeReset,

@@ -14,7 +14,7 @@ use crate::log::{self, Position, Record, Replayed};
 use crate::probe::{ATTEMPTS, Probe};
 use crate::root::{self, Manifest, Root};
 use crate::scheduler::Dependency;
-use crate::{Geometry, Label, MAX_KEY_BYTES, OpenError, Opened, Tail, codec};
+use crate::{Edge, Geometry, Label, MAX_KEY_BYTES, OpenError, Opened, Tail, codec};
 
 /// The state that a store starts from.
 pub struct Recovered {
@@ -63,7 +63,7 @@ pub fn format(label: Label, geometry: Geometry) -> Recovered {
     }
 }
 
-pub async fn recover(probe: &mut Probe<'_>) -> Result<Recovered, OpenError> {
+pub async fn recover(probe: &mut Probe<'_>, omit: Option<Edge>) -> Result<Recovered, OpenError> {
     let (root, stale_area) = find_root(probe).await?;
     let geometry = root.geometry;
     let mut reader =
@@ -96,7 +96,7 @@ pub async fn recover(probe: &mut Probe<'_>) -> Result<Recovered, OpenError> {
         extents.claim(extent, role);
     }
     let mut replayed = filled;
-    for extent in emptied_by_tail {
+    for extent in emptied_by_tail.into_iter().filter(|_| omit != Some(Edge::TailBeforeReset)) {
         if extents[extent].role == Role::Free {
             extents.claim(extent, Role::Log);
             replayed.push(extent);

@@ -88,7 +88,12 @@ fn a_kill_in_a_checkpoint_and_then_a_power_cut_in_recovery_lose_nothing() {
 #[test]
 fn leaving_out_any_kind_of_edge_is_caught() {
     for edge in Edge::ALL {
-        let summary = Campaign::new(0, 40_000).run(move |run: Run| {
+        let story = crate::edges::story_of(edge);
+        let summary = Campaign::new(0, story.map_or(40_000, |_| 64)).run(move |run: Run| {
+            if let Some(story) = story {
+                story(run.seed, Some(edge));
+                return Ok(Counters::default());
+            }
             let mut scenario = match edge {
                 Edge::RecoveryBeforeWrite => kill_in_checkpoint_then_power_cut(run.seed),
                 _ => store::scenario(run.seed),

@@ -182,8 +182,9 @@ impl Store {
 
         let written = index_stream.write_out(medium);
         let scheduler = &mut medium.scheduler;
-        let written = scheduler.and(written, self.merges.abandoned_writes);
-        let written = scheduler.edge(Edge::RunBeforeRoot, written);
+        let abandoned =
+            scheduler.edge(Edge::AbandonedMergeBeforeRoot, self.merges.abandoned_writes);
+        let written = scheduler.and(scheduler.edge(Edge::RunBeforeRoot, written), abandoned);
         let ready = scheduler.and(written, scheduler.edge(Edge::LogBeforeRoot, checkpoint.logged));
 
         checkpoints.generation += 1;

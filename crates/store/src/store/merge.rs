@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::Store;
 use super::walks::{Job, WalkId};
+use crate::Edge;
 use crate::extent::ExtentId;
 use crate::index::{IndexStream, Run, RunBuilder, half_bytes};
 use crate::scheduler::Dependency;
@@ -181,8 +182,9 @@ impl Store {
             let written = *merge.written.insert(stream.write_out(medium));
             medium.scheduler.want(written);
         }
-        let Some(written) = merge.written.filter(|&w| !stored || medium.scheduler.is_durable(w))
-        else {
+        let scheduler = &medium.scheduler;
+        let landed = |written| scheduler.is_durable(scheduler.edge(Edge::MergeBeforeUse, written));
+        let Some(written) = merge.written.filter(|&written| !stored || landed(written)) else {
             return false;
         };
 

@@ -173,7 +173,10 @@ impl Store {
             self.reclaim.sweeper.forget(extent);
             self.scrub.sweeper.forget(extent);
             self.reclaim.dear.remove(&extent);
-            let released = self.log.vouched(&mut self.medium);
+            let released = match self.medium.scheduler.keeps(Edge::VouchBeforeReset) {
+                true => self.log.vouched(&mut self.medium),
+                false => self.log.dependency(),
+            };
             let (extents, scheduler) = (&mut self.medium.extents, &mut self.medium.scheduler);
             let released = scheduler.edge(Edge::IndexBeforeReset, released);
             let passed =

@@ -9,11 +9,11 @@ use cairn_disk::Priority;
 use super::survey::Survey;
 use super::walks::Job;
 use super::{Reading, Store};
-use crate::Geometry;
 use crate::chunk::{Chunk, Sectors};
 use crate::entry::Entry;
 use crate::extent::{ExtentId, Place, Role};
 use crate::probe::ATTEMPTS;
+use crate::{Edge, Geometry};
 
 /// A survey takes on no more extents once it expects this many entries, as they stay in memory.
 const SURVEY_ENTRIES: u64 = 128 * 1024;
@@ -213,6 +213,7 @@ impl Store {
         let extent = &self.medium.extents[start.extent];
         let after =
             if extent.role == Role::Log { self.log.dependency() } else { extent.replayed_until };
+        let after = self.medium.scheduler.edge(Edge::BatchBeforeSweep, after);
         let priority = match purpose {
             Purpose::Reclaim => self.housekeeping_priority(),
             Purpose::Scrub => Priority::Background,
