@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+#[cfg(test)]
+use cairn_interleave::Mutex;
 use cairn_store::Key;
+#[cfg(not(test))]
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -47,5 +50,25 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let ended = self.turns.0.lock().remove(&self.key);
         ended.inspect(|ended| ended.notify_waiters());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_interleave::{block_on, explore, switch, thread};
+
+    use super::*;
+
+    #[test]
+    fn everybody_gets_a_turn_and_has_it_alone_in_any_interleaving() {
+        explore(1_000, || {
+            let (turns, alone) = (Turns::default(), parking_lot::Mutex::new(()));
+            let copy = || {
+                let _turn = block_on(turns.wait_for(&Key::new()));
+                let _alone = alone.try_lock().expect("nobody else has a turn");
+                switch();
+            };
+            thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(copy))));
+        });
     }
 }

@@ -13,6 +13,7 @@ use cairn_disk::{
     Activity, Command, Completion, Control, Device, Disk, Faults, Interface, Io, IoError, IoId,
     OpenError, Options, Priority, Profile, SECTOR_BYTES, Sink, open,
 };
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 const SECTORS: usize = 2048;
 const PLAIN: Options = Options {
@@ -104,6 +105,59 @@ fn more_requests_than_fit_in_flight_each_complete_once_with_the_right_bytes() {
         assert!(began.elapsed() >= rest, "{options:?}");
         assert!(scratch.file_start(count) == expected.concat(), "{options:?}");
     }
+}
+
+#[test]
+fn offsets_are_not_cut_to_32_bits_of_bytes_or_of_sectors() {
+    for options in EVERY_KIND {
+        let scratch = Scratch::new(&Options { create_bytes: Some(3 << 40), ..options });
+        let sectors = [1, (4 << 30) / SECTOR_BYTES + 1, (2 << 40) / SECTOR_BYTES + 1];
+        scratch.run_all((1..).zip(sectors).map(|(fill, sector)| write(sector, fill)));
+        scratch.run_all([Command::Flush]);
+        assert_eq!(scratch.run_all(sectors.map(read)), [1, 2, 3].map(filled), "{options:?}");
+    }
+}
+
+/// Runs `work` on a thread for which the kernel fails every `fsync` and `fdatasync`, as it does
+/// for all the threads that this one starts.
+fn with_failing_syncs(work: impl FnOnce() + Send) {
+    let calls = [libc::SYS_fsync, libc::SYS_fdatasync].map(|call| (call, Vec::new()));
+    let (others, these) = (SeccompAction::Allow, SeccompAction::Errno(libc::EIO as u32));
+    let processor = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(calls.into(), others, these, processor).unwrap();
+    let filter = BpfProgram::try_from(filter).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            seccompiler::apply_filter(&filter).unwrap();
+            work();
+        });
+    });
+}
+
+/// No test can cut the power under a real file, and a killed process leaves its writes in the
+/// kernel. But a flush can only learn of the kernel's error by making the call and waiting for it.
+#[test]
+fn a_flush_asks_the_kernel_to_sync_and_reports_its_answer() {
+    for options in EVERY_KIND {
+        let Scratch { _folder, path, disk } = Scratch::new(&options);
+        drop(disk);
+        with_failing_syncs(|| {
+            let scratch = Scratch { disk: open(&path, &options).unwrap(), path, _folder };
+            for _ in 0..3 {
+                scratch.run(write(0, 1)).unwrap();
+                let error = std::io::Error::from_raw_os_error(libc::EIO);
+                assert_eq!(scratch.run(Command::Flush), Err(error.into()), "{options:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_new_file_is_not_used_before_it_is_durable() {
+    let folder = tempfile::tempdir().unwrap();
+    with_failing_syncs(|| {
+        assert!(matches!(open(&folder.path().join("disk"), &PLAIN), Err(OpenError::Io { .. })));
+    });
 }
 
 #[test]

@@ -2,8 +2,7 @@
 //!
 //! There is no thread here either. Callers and the device take turns at a lock, and whoever holds
 //! it passes on the I/O and the answers that its step produced. So an answer from memory costs no
-//! hop between threads, and the same code runs under any executor, the simulator's included. The commonest
-//! requests never wait for the lock: they are answered from [`Glances`], or left at the [`Desk`].
+//! hop between threads, and the same code runs under any executor, the simulator's included.
 
 use std::convert::identity;
 use std::ops::Range;
@@ -12,16 +11,13 @@ use std::sync::{Arc, Weak};
 
 use cairn_disk::{Device, IoError, Priority, Sink};
 use futures::FutureExt;
-use futures::channel::oneshot;
-use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
-use crate::desk::Desk;
 use crate::entry::{Chunks, Entry, Object};
-use crate::glance::Glances;
+use crate::lock::Lock;
 use crate::probe::Probe;
 use crate::published::Published;
-use crate::store::{Answer, HoldId, Outcome, Output, Store, replaced};
+use crate::store::{HoldId, Outcome, Output, Store, replaced};
 use crate::{
     Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Pending,
     Piece, ReadWait, Sight, Span, Start, Stat, Stats, Version, Written, recovery,
@@ -36,16 +32,12 @@ use crate::{
 pub struct Handle(Arc<Shared>);
 
 struct Shared {
-    desk: Desk<State, Left>,
+    state: Lock<State>,
     device: Arc<dyn Device>,
     sink: Sink,
     published: Published,
-    glances: Arc<Glances>,
     events: Box<dyn Fn(Event) + Send + Sync>,
 }
-
-/// A request that found the store in use. It gives what hands its outcome over.
-type Left = Box<dyn FnOnce(&mut Store) -> Answer + Send>;
 
 enum State {
     Running(Box<Store>),
@@ -63,7 +55,7 @@ impl Handle {
         events: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Opened), OpenError> {
         let recovered = match start {
-            Start::Existing => recovery::recover(&mut Probe::new(&*device)).await?,
+            Start::Existing => recovery::recover(&mut Probe::new(&*device), config.omit).await?,
             Start::Format { label, geometry } => {
                 geometry.check(device.size_bytes())?;
                 recovery::format(label, geometry)
@@ -78,13 +70,11 @@ impl Handle {
                     drop(handle.step(|store| store.handle_completion(completion)));
                 }
             });
-            let glances = store.glances.clone();
-            let desk = Desk::new(State::Running(Box::new(store)));
+            let state = Lock::new(State::Running(Box::new(store)));
             Shared {
-                desk,
+                state,
                 device,
                 sink,
-                glances,
                 published: Published::default(),
                 events: Box::new(events),
             }
@@ -104,10 +94,7 @@ impl Handle {
 
     /// The same, or what it had before writes that are not yet durable.
     pub fn stat_with(&self, key: Key, sight: Sight) -> Pending<Option<Stat>> {
-        match self.0.glances.get(&key) {
-            None => self.request_or_leave(move |store| store.stat(key, sight)),
-            stat => Pending::Now(Some(Ok(stat))),
-        }
+        self.request(|store| store.stat(key, sight))
     }
 
     /// Opens what `key` has now, tombstone or object, and keeps it readable whatever comes later.
@@ -148,7 +135,7 @@ impl Handle {
 
     /// The same, but unless it is in the foreground it lets other puts go first on a busy disk.
     pub fn put_at(&self, priority: Priority, header: Header, body: Vec<Block>) -> Pending<Written> {
-        self.request_or_leave(move |store| {
+        self.request(|store| {
             let size_bytes = body.iter().map(|block| block.bytes().len() as u64).sum();
             let upload = store.new_upload(size_bytes, priority);
             store.commit(upload, body, header, Vec::new())
@@ -188,7 +175,7 @@ impl Handle {
 
     /// Writes a tombstone. This works on a full disk.
     pub fn delete(&self, key: Key, version: Version) -> Pending<Written> {
-        self.request_or_leave(move |store| store.put_entry(key, Entry { version, object: None }))
+        self.request(|store| store.put_entry(key, Entry { version, object: None }))
     }
 
     /// Drops the entry of `key` altogether if it has exactly this version, and says whether it did.
@@ -272,12 +259,10 @@ impl Handle {
 
     /// How things stand, or stood when the store stopped.
     pub fn stats(&self) -> Stats {
-        let stats = match &*self.0.desk.lock() {
+        match &*self.0.state.lock() {
             State::Running(store) => store.stats(),
             State::Stopped(_, stats) => **stats,
-        };
-        self.serve_left();
-        stats
+        }
     }
 
     /// Only [`Stats::flush_count`], which costs nothing. It covers every answer given so far.
@@ -290,31 +275,14 @@ impl Handle {
         self.0.published.queued_bytes.load(Relaxed)
     }
 
-    fn step<T>(&self, step: impl FnOnce(&mut Store) -> T) -> Result<T, Error> {
-        let value = self.step_locked(self.0.desk.lock(), step);
-        self.serve_left();
-        value
-    }
-
-    fn serve_left(&self) {
-        while let Some(state) = self.0.desk.lock_if_needed() {
-            drop(self.step_locked(state, |_| ()));
-        }
-    }
-
     /// Has the store take one step, and then passes on what came of it, with the lock released.
-    fn step_locked<T>(
-        &self,
-        mut state: MutexGuard<'_, State>,
-        step: impl FnOnce(&mut Store) -> T,
-    ) -> Result<T, Error> {
-        let left = self.0.desk.take_left();
+    fn step<T>(&self, step: impl FnOnce(&mut Store) -> T) -> Result<T, Error> {
+        let mut state = self.0.state.lock();
         let store = match &mut *state {
             State::Running(store) => store,
             State::Stopped(error, _) => return Err(error.clone()),
         };
         store.set_time(self.0.device.now());
-        let taken: Vec<_> = left.into_iter().map(|request| request(store)).collect();
         let value = step(store);
         self.0.published.update(store);
         let outputs: SmallVec<[_; 2]> = std::iter::from_fn(|| store.poll_output()).collect();
@@ -326,14 +294,12 @@ impl Handle {
             let stats = Box::new(store.stats());
             stopped = Some(std::mem::replace(&mut *state, State::Stopped(error.clone(), stats)));
             ios.clear();
-            self.0.glances.forget_all();
         }
         drop(state);
 
         for io in ios {
             self.0.device.submit(io, &self.0.sink);
         }
-        taken.into_iter().for_each(|hand_over| hand_over());
         for output in outputs {
             match output {
                 Output::Answer(answer) => answer(),
@@ -351,32 +317,6 @@ impl Handle {
         request: impl FnOnce(&mut Store) -> Outcome<T>,
     ) -> Pending<T> {
         self.pending(self.step(request).unwrap_or_else(Outcome::failed), identity)
-    }
-
-    /// For the requests that clients make by the thousand. These never wait for the lock.
-    fn request_or_leave<T: Send + 'static>(
-        &self,
-        request: impl FnOnce(&mut Store) -> Outcome<T> + Send + 'static,
-    ) -> Pending<T> {
-        let pending = match self.0.desk.lock_if_soon() {
-            Some(state) => {
-                let outcome = self.step_locked(state, request);
-                self.pending(outcome.unwrap_or_else(Outcome::failed), identity)
-            }
-            None => {
-                let ((sender, taken), handle) = (oneshot::channel(), self.clone());
-                self.0.desk.leave(Box::new(|store| {
-                    let outcome = request(store);
-                    Box::new(|| drop(sender.send(outcome)))
-                }));
-                Pending::Left(Box::pin(taken.map(move |outcome| {
-                    let outcome = outcome.unwrap_or_else(|_| Outcome::failed(handle.refusal()));
-                    handle.pending(outcome, identity)
-                })))
-            }
-        };
-        self.serve_left();
-        pending
     }
 
     /// Why a request was dropped unanswered.
@@ -477,3 +417,6 @@ impl Reader {
         self.hold.handle.request(|store| store.read(self.hold.id, span))
     }
 }
+
+#[cfg(test)]
+mod tests;

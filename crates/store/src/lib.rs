@@ -11,15 +11,14 @@ mod block;
 mod chunk;
 mod codec;
 mod config;
-mod desk;
 mod edge;
 mod entry;
 mod extent;
 #[cfg(test)]
 mod fuzz;
-mod glance;
 mod handle;
 mod index;
+mod lock;
 mod log;
 mod medium;
 mod pending;

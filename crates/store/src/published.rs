@@ -1,6 +1,14 @@
 //! What every request asks about a store, as of its last step, so that asking takes no lock.
+//!
+//! It is written under the store's lock and before the step's answers are sent. Those order it for
+//! whoever gets an answer, so the accesses themselves can be relaxed.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+#[cfg(not(test))]
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+#[cfg(test)]
+use cairn_interleave::AtomicU64;
 
 use crate::store::Store;
 

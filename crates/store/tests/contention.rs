@@ -2,11 +2,10 @@
 
 #![cfg(test)]
 
-use std::sync::mpsc;
 use std::thread;
 
 use cairn_disk::Options;
-use cairn_store::{Config, Geometry, Handle, Key, Label, Observer, Start, Stat, Version};
+use cairn_store::{Config, Geometry, Handle, Key, Label, Start, Version};
 use futures::executor::block_on;
 
 const DISK_BYTES: u64 = 40 << 20;
@@ -21,39 +20,6 @@ fn with_a_store(test: impl FnOnce(&Handle)) {
 
 fn version(counter: u64) -> Version {
     Version { counter, ..Version::default() }
-}
-
-/// Keeps the store in the step that writes "slow", until it is let go.
-struct Stall {
-    entered: mpsc::Sender<()>,
-    let_go: mpsc::Receiver<()>,
-}
-
-impl Observer for Stall {
-    fn changed(&mut self, key: &[u8], _: Option<&Stat>, _: Option<&Stat>) {
-        if key == b"slow" {
-            self.entered.send(()).unwrap();
-            self.let_go.recv().unwrap();
-        }
-    }
-}
-
-#[test]
-fn requests_to_a_store_in_use_return_at_once_and_are_served_in_order() {
-    with_a_store(|store| {
-        let ((entered, has_entered), (release, let_go)) = (mpsc::channel(), mpsc::channel());
-        block_on(store.observe(Box::new(Stall { entered, let_go }))).unwrap();
-        thread::scope(|scope| {
-            scope.spawn(|| drop(store.delete("slow".into(), version(1))));
-            has_entered.recv().unwrap();
-            let before = store.stat("k".into());
-            drop(store.delete("k".into(), version(7)));
-            let after = store.stat("k".into());
-            release.send(()).unwrap();
-            assert_eq!(block_on(before), Ok(None));
-            assert_eq!(block_on(after).unwrap().unwrap().version, version(7));
-        });
-    });
 }
 
 #[test]

@@ -201,8 +201,8 @@ impl Visit<'_> {
             }
             submit(&self.replica.store).ok_or(Refusal::Missing)
         };
-        let mut written = self.admit(key, submit).await??;
-        if written.is_accepted().await {
+        let written = self.admit(key, submit).await??;
+        if written.is_accepted() {
             let (receipts, receipt) = (&self.node.receipts, Receipt::of(version, self.target));
             match self.from == self.node.id {
                 true => receipts.keep(receipt),

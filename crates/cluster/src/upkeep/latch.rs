@@ -1,5 +1,8 @@
 //! A value that tasks can wait on.
 
+#[cfg(test)]
+use cairn_interleave::Mutex;
+#[cfg(not(test))]
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -29,5 +32,25 @@ impl<T> Latch<T> {
             }
             changed.await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_interleave::{block_on, explore, thread};
+
+    use super::*;
+
+    #[test]
+    fn no_update_goes_unheard_in_any_interleaving() {
+        explore(1_000, || {
+            let latch = &Latch::<u32>::default();
+            thread::scope(|scope| {
+                for least in 1..=2 {
+                    scope.spawn(move || block_on(latch.until(|count| *count >= least)));
+                    scope.spawn(|| latch.update(|count| *count += 1));
+                }
+            });
+        });
     }
 }

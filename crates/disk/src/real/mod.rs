@@ -6,8 +6,11 @@
 //! ```
 
 mod control;
+#[cfg(test)]
+mod exercise;
 mod faulty;
 mod file;
+mod inbox;
 mod paced;
 mod primer;
 mod queue;

@@ -13,6 +13,9 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+#[cfg(test)]
+use cairn_interleave::{Mutex, RwLock};
+#[cfg(not(test))]
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{SeekFrom, seek};
 
@@ -101,6 +104,8 @@ fn write_primed(file: &File, offset: u64, data: &Bytes) -> io::Result<()> {
     let ahead = &mut buffer[data.len()..];
     let is_blank = file.read_exact_at(ahead, offset + data.len() as u64).is_ok()
         && ahead.iter().fold(0, |bits, byte| bits | byte) == 0;
+    #[cfg(test)]
+    cairn_interleave::switch();
     file.write_all_at(if is_blank { &buffer } else { data }, offset)
 }
 
@@ -162,6 +167,19 @@ mod tests {
             expected[offset..][..SECTOR_BYTES].fill(1);
         }
         assert!(contents(&file) == expected);
+    }
+
+    #[test]
+    fn a_write_ahead_of_the_stream_is_kept_in_any_interleaving() {
+        cairn_interleave::explore(100, || {
+            let (file, primer) = (sparse(1 << 20), Primer::new());
+            commit(&primer, &file, 0..1, Duration::MAX);
+            cairn_interleave::thread::scope(|scope| {
+                scope.spawn(|| commit(&primer, &file, 1..2, Duration::ZERO));
+                commit(&primer, &file, 100..101, Duration::ZERO);
+            });
+            assert_eq!(contents(&file)[100 * SECTOR_BYTES], 1);
+        });
     }
 
     #[test]

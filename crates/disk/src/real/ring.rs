@@ -13,12 +13,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use io_uring::types::{Fd, Timespec};
 use io_uring::{IoUring, Probe, opcode, squeue};
-use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::Driver;
 use super::file::DiskFile;
-use super::queue::Queue;
+use super::inbox::Inbox;
 use crate::{Buffer, Command, Completion, Io, IoError, IoId, Priority, Sink};
 
 /// Places in the ring. One is the doorbell's.
@@ -32,23 +31,15 @@ const BACKGROUND_IOPRIO: u16 = 2 << 13 | 7;
 pub(super) struct Ring(Arc<Shared>);
 
 struct Shared {
-    inbox: Mutex<Inbox>,
+    inbox: Inbox,
     doorbell: OwnedFd,
-}
-
-#[derive(Default)]
-struct Inbox {
-    queue: Queue,
-    /// The thread will not look at the queue again until something completes.
-    asleep: bool,
-    closed: bool,
 }
 
 impl Ring {
     /// Fails where the kernel lacks io_uring or forbids it.
     pub fn start(file: Arc<DiskFile>) -> io::Result<Self> {
         let doorbell = eventfd(0, EventfdFlags::CLOEXEC)?;
-        let shared = Arc::new(Shared { inbox: Mutex::default(), doorbell });
+        let shared = Arc::new(Shared { inbox: Inbox::default(), doorbell });
         let (report, started) = mpsc::sync_channel(1);
         let ring = Self(shared.clone());
         // A ring with a single issuer belongs to the thread that makes it.
@@ -69,11 +60,7 @@ impl Ring {
 
 impl Driver for Ring {
     fn submit(&self, io: Io, sink: &Sink) {
-        let mut inbox = self.0.inbox.lock();
-        inbox.queue.push(io, sink);
-        let wake = inbox.queue.ready() > 0 && std::mem::take(&mut inbox.asleep);
-        drop(inbox);
-        if wake {
+        if self.0.inbox.push(io, sink) {
             self.ring_doorbell();
         }
     }
@@ -81,7 +68,7 @@ impl Driver for Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
-        self.0.inbox.lock().closed = true;
+        self.0.inbox.close();
         self.ring_doorbell();
     }
 }
@@ -136,12 +123,7 @@ impl Reactor {
     fn run(mut self) {
         let (mut admitted, mut finished) = (Vec::new(), Vec::new());
         loop {
-            let mut inbox = self.shared.inbox.lock();
-            admitted.extend(std::iter::from_fn(|| inbox.queue.pop()).take(self.free_slots.len()));
-            inbox.asleep = true;
-            let closed = inbox.closed;
-            drop(inbox);
-
+            let closed = self.shared.inbox.take(self.free_slots.len(), &mut admitted);
             for (io, sink) in admitted.drain(..) {
                 self.begin(io, sink);
             }
@@ -155,10 +137,7 @@ impl Reactor {
             self.wait();
             self.reap(&mut finished);
 
-            let mut inbox = self.shared.inbox.lock();
-            inbox.asleep = false;
-            finished.iter().for_each(|(submitter, _)| inbox.queue.finished(submitter.priority));
-            drop(inbox);
+            self.shared.inbox.wake(finished.iter().map(|(submitter, _)| submitter.priority));
             for (Submitter { id, sink, .. }, result) in finished.drain(..) {
                 sink(Completion { id, result });
             }

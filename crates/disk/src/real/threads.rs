@@ -3,6 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+#[cfg(test)]
+use cairn_interleave::{Condvar, Mutex, MutexGuard, spawn};
+#[cfg(not(test))]
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::Driver;
@@ -73,7 +76,7 @@ impl Drop for Threads {
 impl Pool {
     fn grow(self: &Arc<Self>, state: &mut State) -> std::io::Result<()> {
         let pool = self.clone();
-        std::thread::Builder::new().name("disk-io".into()).spawn(move || pool.serve())?;
+        spawn("disk-io", move || pool.serve())?;
         state.threads += 1;
         Ok(())
     }
@@ -96,5 +99,23 @@ impl Pool {
                 self.work.wait(&mut state);
             }
         }
+    }
+}
+
+#[cfg(not(test))]
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::real::exercise::exercise;
+
+    #[test]
+    fn every_request_completes_once_and_every_thread_ends_in_any_interleaving() {
+        cairn_interleave::explore(3_000, || {
+            exercise(Threads::start(|_| Ok(Bytes::new())).unwrap())
+        });
     }
 }

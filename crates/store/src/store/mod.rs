@@ -27,7 +27,6 @@ mod walks;
 mod write;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_disk::{Activity, Completion, Io, Priority};
@@ -48,7 +47,6 @@ use self::scrub::Scrub;
 use self::sweep::Purpose;
 use self::walks::{WalkId, Walks};
 use crate::chunk::Sectors;
-use crate::glance::Glances;
 use crate::index::{Index, IndexStream, Load, Loaded};
 use crate::log::{Log, Position};
 use crate::medium::Medium;
@@ -110,7 +108,6 @@ pub struct Store {
     log: Log,
     index: Index,
     index_stream: IndexStream,
-    pub glances: Arc<Glances>,
     holds: Holds,
     replacements: Replacements,
     queues: Queues,
@@ -148,11 +145,10 @@ impl Store {
         let position = Position { salt: stamps.random(), ..recovered.log };
         let mut store = Self {
             phase: Phase::Running,
-            medium: Medium { geometry, extents, scheduler },
+            medium: Medium::new(geometry, extents, scheduler),
             log: Log::new(position, recovered.replayed, &config),
             index: Index::new(runs, memtable, tally, config.index_cache_bytes),
             index_stream: recovered.index_stream,
-            glances: Arc::default(),
             holds: Holds::default(),
             replacements: Replacements::new(),
             queues: Queues::default(),

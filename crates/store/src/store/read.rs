@@ -50,10 +50,6 @@ impl Store {
                 return Ok((Some(stat), Dependency::NONE));
             }
             let stat = found.entry.map(|entry| entry.stat(&store.medium.geometry));
-            if let Some(stat) = stat.filter(|_| store.medium.scheduler.is_durable(found.dependency))
-            {
-                store.glances.keep(&key, stat);
-            }
             store.medium.scheduler.hurry(found.dependency);
             Ok(store.show(stat, found.dependency))
         })

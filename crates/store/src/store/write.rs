@@ -174,7 +174,6 @@ impl Store {
             }
         }
 
-        self.glances.forget(key);
         self.holds.entry_changed(key, new, &mut self.medium);
         for chunk in new.iter().flat_map(|new| new.chunks()) {
             self.medium.extents.add_live(chunk.place.extent, chunk.footprint(&geometry).into());
