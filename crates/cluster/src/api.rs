@@ -75,6 +75,10 @@ impl ObjectInfo {
     }
 }
 
+/// What a conditional write demands of the object that it replaces, which is `None` if there is
+/// none. It may be asked several times.
+pub type Condition<'a> = dyn Fn(Option<&ObjectInfo>) -> bool + Send + Sync + 'a;
+
 /// Which page of a listing.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ListQuery {
@@ -153,6 +157,15 @@ pub enum Error {
     /// The part with this number is not the last, and is too small.
     #[error("part {0} is too small; only the last part may be")]
     PartTooSmall(u16),
+    /// A conditional write found something other than it demanded. Nothing was written.
+    #[error("the key does not hold what the condition demands")]
+    ConditionFailed {
+        /// Whether it found an object.
+        exists: bool,
+    },
+    /// A conditional write did not get its turn among others of its key. Nothing was written.
+    #[error("other conditional writes of this key came first; try again")]
+    Conflict,
     /// A body was longer or shorter than announced. Nothing was written.
     #[error("the body's length is not the one announced")]
     WrongLength,

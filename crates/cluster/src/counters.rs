@@ -30,6 +30,7 @@ events! {
     WriteBack "write_backs" "Reads that first copied their answer to a quorum",
     Resume "resumed_streams" "Bodies that went on from another replica",
     Restart "epoch_restarts" "Requests that started over in a newer epoch",
+    LowGuess "second_reservations" "Writes that took a second round trip to reserve their version",
     Laggard "dropped_laggards" "Streamed puts that left a slow replica behind",
     Behind "behind_waits" "Writes that waited for a replica to be recorded as behind",
     Sealed "sealed_commits" "Commits refused because their version was older than the seal",

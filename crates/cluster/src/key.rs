@@ -5,7 +5,7 @@
 //! upload   bucket (8) | depth (1) | 1 | name | 0 | upload id (16)
 //! part     bucket (8) | depth (1) | 2 | name | 0 | upload id (16) | number (2)
 //! salvage  bucket (8) | depth (1) | 3 | name
-//! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's time (8) and version (28)
+//! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's time (8) and version (32)
 //! local    zeros  (8) | anything
 //! ```
 //!
@@ -25,7 +25,7 @@ use crate::{Error, MAX_KEY_BYTES, ObjectInfo, UploadId};
 pub(crate) const HEAD_BYTES: usize = 10;
 const UPLOAD_TAIL_BYTES: usize = 17;
 const PART_TAIL_BYTES: usize = UPLOAD_TAIL_BYTES + 2;
-const TAGS_TAIL_BYTES: usize = 37;
+const TAGS_TAIL_BYTES: usize = 41;
 
 /// What a key holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,7 +51,8 @@ pub(crate) struct Tagged {
 
 impl Tagged {
     pub fn of(object: &ObjectInfo) -> Self {
-        Self { modified_ms: object.attributes.modified_ms, version: object.version }
+        let version = Version { born: 0, ..object.version };
+        Self { modified_ms: object.attributes.modified_ms, version }
     }
 }
 
@@ -145,10 +146,9 @@ pub(crate) fn upload_of(part: &[u8]) -> Key {
 /// Where the tags are kept of one of the objects that `object` has held.
 pub(crate) fn tags(object: &[u8], Tagged { modified_ms, version }: Tagged) -> Key {
     let mut key = [object, &[0]].concat();
-    for field in [modified_ms, version.epoch, version.counter, version.writer] {
+    for field in [modified_ms, version.epoch, version.counter, version.writer, version.step] {
         key.put_u64(field);
     }
-    key.put_u32(version.step);
     as_kind(&key, Kind::Tags)
 }
 
@@ -156,8 +156,8 @@ pub(crate) fn tags(object: &[u8], Tagged { modified_ms, version }: Tagged) -> Ke
 pub(crate) fn tagged_by(tags: &[u8]) -> Option<(Key, Tagged)> {
     let (object, tail) = tags.split_last_chunk::<TAGS_TAIL_BYTES>()?;
     let mut fields = &tail[1..];
-    let [modified_ms, epoch, counter, writer] = std::array::from_fn(|_| fields.get_u64());
-    let version = Version { epoch, counter, writer, step: fields.get_u32() };
+    let [modified_ms, epoch, counter, writer, step] = std::array::from_fn(|_| fields.get_u64());
+    let version = Version { epoch, counter, writer, step, born: 0 };
     Some((as_kind(object, Kind::Object), Tagged { modified_ms, version }))
 }
 

@@ -18,7 +18,7 @@ use crate::upkeep::{Answer, Question};
 use crate::{ByteRange, Frame, Lane};
 
 /// The first byte of every header.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// The most payload that a message may carry in the small lane.
 pub(crate) const SMALL_LANE_BYTES: u64 = 128 * 1024;
@@ -85,6 +85,8 @@ pub(crate) enum Op {
     Stat { key: Key },
     /// The same, once nothing from an earlier epoch can change it. Gives [`Reply::Stat`].
     Attest { key: Key },
+    /// Has later writes of the key in this epoch exceed `counter`. Gives [`Reply::Reserved`].
+    Reserve { key: Key, counter: u64 },
     /// The version, the metadata and the start of `range`. Gives [`Reply::Opened`], or to a get
     /// [`Reply::Occupied`].
     Open { key: Key, range: ByteRange, opener: Opener },
@@ -190,6 +192,8 @@ pub(crate) struct Envelope {
 pub(crate) enum Reply {
     Done,
     Stat(Option<Stat>),
+    /// The highest version that had been written or reserved before the call.
+    Reserved(Version),
     /// Without contents if the key has no object, or the bytes asked for are damaged.
     Opened(Option<Stat>, Option<Contents>),
     /// It has this, but reading it would take about so long to begin.
@@ -413,7 +417,7 @@ impl Frame {
     /// Which step a request is, if it is one of those.
     pub fn step(&self) -> Option<Step> {
         Some(match Call::decode(self.clone())?.request {
-            Request::Replica(_, Op::Stat { .. }) => Step::Vote,
+            Request::Replica(_, Op::Stat { .. } | Op::Reserve { .. }) => Step::Vote,
             Request::Replica(_, Op::Open { .. }) => Step::Open,
             Request::Replica(_, Op::Append { .. }) => Step::Append,
             Request::Replica(_, Op::Commit { .. }) => Step::Commit,

@@ -25,11 +25,13 @@ pub enum Rule {
     Vows,
     /// The end of a move changes who makes a quorum only once it is ratified.
     Probation,
+    /// A quorum of voters knows a write's version before anything is written under it.
+    Reservations,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::WriteBack,
         Self::Fencing,
         Self::DurableVersions,
@@ -40,5 +42,6 @@ impl Rule {
         Self::OldDisks,
         Self::Vows,
         Self::Probation,
+        Self::Reservations,
     ];
 }

@@ -23,6 +23,10 @@ pub fn from_cluster(error: Error) -> S3Error {
         Error::InvalidPartOrder => (S3ErrorCode::InvalidPartOrder, None),
         Error::PartTooSmall(_) => (S3ErrorCode::EntityTooSmall, None),
         Error::WrongLength => (S3ErrorCode::IncompleteBody, None),
+        Error::ConditionFailed { .. } => (S3ErrorCode::PreconditionFailed, None),
+        Error::Conflict => {
+            (S3ErrorCode::Custom("ConditionalRequestConflict".into()), Some(StatusCode::CONFLICT))
+        }
         Error::KeyTooLong => (S3ErrorCode::KeyTooLongError, None),
         Error::TooLarge => (S3ErrorCode::EntityTooLarge, None),
         Error::Overloaded => (S3ErrorCode::SlowDown, None),

@@ -53,6 +53,8 @@ pub enum Action {
 /// A failure, or a change that nothing forces.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
+    /// A client's write is answered with an error. Its commits are still on their way.
+    Fail(usize),
     /// A disk loses what it had not flushed, and opens again.
     Crash(Disk),
     /// A disk stops cleanly, and opens again.
@@ -98,13 +100,15 @@ pub enum Allow {
     Split,
     Lag,
     Refound,
-    /// Any one of the others.
+    /// Any one of those above.
     Any,
+    Fail,
 }
 
 impl Fault {
     pub(crate) fn needs(self) -> Allow {
         match self {
+            Self::Fail(_) => Allow::Fail,
             Self::Crash(_) => Allow::Crash,
             Self::Restart(_) => Allow::Restart,
             Self::RollBack(_) => Allow::RollBack,

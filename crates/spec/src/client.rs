@@ -9,7 +9,7 @@ use cairn_map::Rule;
 
 use crate::disk::{Holding, Record, Straggler};
 use crate::view::View;
-use crate::{Action, Disk, Disks, Value, World};
+use crate::{Action, Allow, Disk, Disks, Value, World};
 
 /// What a client asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, clap::ValueEnum)]
@@ -47,6 +47,8 @@ pub(crate) struct Attempt {
     pub phase: Phase,
     /// The newest answer so far, and then what is being written.
     pub record: Holding,
+    /// The highest counter that a voter had reserved.
+    pub highest: u8,
     /// Those that have answered, and then those that have received the commit.
     pub heard: Disks,
     /// Those that have said that `record`, or something newer, is durable.
@@ -56,13 +58,23 @@ pub(crate) struct Attempt {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Phase {
     Asking,
+    /// The model has no clock, so every write takes this second round. A good first guess makes
+    /// each disk take both steps at once, which is one of the orders that are tried.
+    Reserving,
     Committing,
     WritingBack,
 }
 
+impl Phase {
+    fn writes(self) -> bool {
+        !matches!(self, Self::Asking | Self::Reserving)
+    }
+}
+
 impl Attempt {
     fn new(request: Request, view: Arc<View>, phase: Phase, record: Holding) -> Self {
-        Self { request, view, phase, record, heard: Disks::default(), holders: Disks::default() }
+        let (heard, holders) = Default::default();
+        Self { request, view, phase, record, highest: 0, heard, holders }
     }
 }
 
@@ -89,8 +101,10 @@ impl World {
                 Client::Busy(Attempt { view, phase, heard, holders, .. }) => {
                     for disk in view.usable.iter().filter(|&disk| !holders.contains(disk)) {
                         match (phase, heard.contains(disk)) {
-                            (Phase::Asking, false) => actions.push(Action::Ask(client, disk)),
-                            (Phase::Asking, true) => {}
+                            (Phase::Asking | Phase::Reserving, false) => {
+                                actions.push(Action::Ask(client, disk));
+                            }
+                            (Phase::Asking | Phase::Reserving, true) => {}
                             (Phase::Committing, false) => {
                                 actions.extend(
                                     [Action::Deliver, Action::Store].map(|it| it(client, disk)),
@@ -119,12 +133,19 @@ impl World {
         if let Client::Waiting(_) = self.clients[client] {
             self.begin(client, self.current.clone());
         }
-        let mut attempt = self.attempt(client).filter(|it| it.phase == Phase::Asking)?;
+        let mut attempt = self.attempt(client).filter(|it| !it.phase.writes())?;
         let wanted = attempt.request == Request::Get || attempt.view.get(disk.id())?.votes;
         self.reach(disk, &attempt.view).filter(|_| wanted)?;
+        if attempt.phase == Phase::Reserving {
+            self[disk].reserved = self[disk].reserved.max(attempt.record?.counter);
+            return self.advance(client, Attempt { heard: attempt.heard.with(disk), ..attempt });
+        }
         let report = self.report(disk, &attempt.view);
         if report > attempt.record {
             (attempt.record, attempt.holders) = (report, Disks::default());
+        }
+        if self.obeys(Rule::Reservations) && attempt.request != Request::Get {
+            attempt.highest = attempt.highest.max(self[disk].reserved);
         }
         attempt.heard = attempt.heard.with(disk);
         if report == attempt.record && attempt.request == Request::Get {
@@ -134,7 +155,7 @@ impl World {
     }
 
     pub(crate) fn write(&mut self, client: usize, disk: Disk, flush: bool) -> Option<()> {
-        let mut attempt = self.attempt(client).filter(|it| it.phase != Phase::Asking)?;
+        let mut attempt = self.attempt(client).filter(|it| it.phase.writes())?;
         let replica = self.reach(disk, &attempt.view)?;
         replica.receive(attempt.record);
         attempt.heard = attempt.heard.with(disk);
@@ -154,6 +175,10 @@ impl World {
         self.leave_stragglers(&attempt);
         let next = match attempt.phase {
             Phase::Committing => Attempt::new(attempt.request, view, attempt.phase, attempt.record),
+            Phase::Reserving => {
+                let record = attempt.record.map(|record| Record { epoch: view.epoch, ..record });
+                Attempt::new(attempt.request, view, attempt.phase, record)
+            }
             _ => Attempt::new(attempt.request, view, Phase::Asking, None),
         };
         self.advance(client, next)
@@ -169,7 +194,7 @@ impl World {
             let willing = self.willing(view);
             let (heard, holders) = (heard.union(willing), holders.union(willing));
             let hopeful = match phase {
-                Phase::Asking => view.can_vouch(heard),
+                Phase::Asking | Phase::Reserving => view.can_vouch(heard),
                 Phase::Committing => view.can_hold(holders) && view.excuses_all_but(heard),
                 Phase::WritingBack => view.can_hold(holders),
             };
@@ -186,19 +211,25 @@ impl World {
 
     /// Takes a request as far as it can go without another message.
     fn advance(&mut self, client: usize, attempt: Attempt) -> Option<()> {
-        let Attempt { request, ref view, phase, record, heard, holders } = attempt;
+        let Attempt { request, ref view, phase, record, highest, heard, holders } = attempt;
         self.clients[client] = match phase {
             Phase::Asking if view.can_vouch(heard) => {
                 let next = match request.writes(client) {
                     Some(value) => {
-                        let counter = record.map_or(0, |record| record.counter) + 1;
+                        let counter = record.map_or(0, |record| record.counter).max(highest) + 1;
                         let record =
                             Record { epoch: view.epoch, counter, writer: client as u8, value };
-                        Attempt::new(request, view.clone(), Phase::Committing, Some(record))
+                        // Reservations matter only after a failure, and multiply the states.
+                        let reserves = self.leave_for(Allow::Fail).is_some();
+                        let phase = if reserves { Phase::Reserving } else { Phase::Committing };
+                        Attempt::new(request, view.clone(), phase, Some(record))
                     }
                     None => Attempt { phase: Phase::WritingBack, heard: holders, ..attempt },
                 };
                 return self.advance(client, next);
+            }
+            Phase::Reserving if view.can_vouch(heard) => {
+                Client::Busy(Attempt::new(request, view.clone(), Phase::Committing, record))
             }
             Phase::WritingBack if view.can_hold(holders) || !self.obeys(Rule::WriteBack) => {
                 let value = answer(view, record);
@@ -216,6 +247,14 @@ impl World {
         Some(())
     }
 
+    pub(crate) fn fail(&mut self, client: usize) -> Option<()> {
+        let attempt = self.attempt(client).filter(|it| it.phase == Phase::Committing)?;
+        Arc::make_mut(&mut self.register).fail(client);
+        self.leave_stragglers(&attempt);
+        self.clients[client] = Client::Done;
+        Some(())
+    }
+
     fn end(&mut self, client: usize, attempt: &Attempt, value: Option<Value>) -> Client {
         Arc::make_mut(&mut self.register).end(client, value);
         self.leave_stragglers(attempt);
@@ -224,7 +263,7 @@ impl World {
     }
 
     fn leave_stragglers(&mut self, attempt: &Attempt) {
-        if let Some(record) = attempt.record.filter(|_| attempt.phase != Phase::Asking) {
+        if let Some(record) = attempt.record.filter(|_| attempt.phase.writes()) {
             for disk in attempt.view.usable.iter() {
                 self[disk].stragglers.push(Straggler { record, sent_in: attempt.view.epoch });
             }

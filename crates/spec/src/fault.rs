@@ -19,6 +19,7 @@ impl World {
             actions.extend(self.leave_for(fault.needs()).map(|_| Action::Fault(fault)))
         };
         [CancelMove, Seal, Split, Lag, Refound].into_iter().for_each(&mut offer);
+        (0..self.clients.len()).map(Fail).for_each(&mut offer);
         for disk in self.current.usable.iter() {
             let kinds = [Crash, Restart, RollBack, Destroy, Declare, GiveUp, MarkBehind];
             kinds.into_iter().for_each(|kind| offer(kind(disk)));
@@ -28,13 +29,16 @@ impl World {
 
     /// Which of the faults that are still allowed one of this kind would use up.
     pub(crate) fn leave_for(&self, kind: Allow) -> Option<usize> {
-        self.allowed.iter().position(|&allowed| allowed == kind || allowed == Allow::Any)
+        let covers =
+            |&allowed: &Allow| allowed == kind || (allowed == Allow::Any && kind < allowed);
+        self.allowed.iter().position(covers)
     }
 
     pub(crate) fn suffer(&mut self, fault: Fault) -> Option<()> {
         let view = self.current.clone();
         self.allowed.remove(self.leave_for(fault.needs())?);
         match fault {
+            Fault::Fail(client) => self.fail(client),
             Fault::Crash(disk) => {
                 self.past.crashed |= self[disk].unflushed.is_some();
                 self.reopen(disk, None)
@@ -105,6 +109,7 @@ impl World {
         self.rounds[disk as usize].take_if(|round| round.uncopied.len() > 0);
         let epoch = self.current.epoch;
         let replica = &mut self[disk];
+        replica.reserved = 0;
         (replica.epoch, replica.unflushed, replica.stamped) = (epoch, None, replica.durable);
         Some(())
     }

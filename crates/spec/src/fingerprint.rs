@@ -138,7 +138,7 @@ impl<'a> Print<'a> {
         for client in clients {
             std::mem::discriminant(client).hash(out);
             if let Client::Busy(attempt) = client {
-                (attempt.phase, self.holding(attempt.record)).hash(out);
+                (attempt.phase, attempt.highest, self.holding(attempt.record)).hash(out);
             }
         }
     }
@@ -162,6 +162,7 @@ impl<'a> Print<'a> {
 
         self.requests.partition_point(|&epoch| epoch < replica.epoch).hash(out);
         [replica.durable, replica.unflushed, replica.stamped].map(|it| self.holding(it)).hash(out);
+        replica.reserved.hash(out);
         replica.stragglers.len().hash(out);
         for straggler in &replica.stragglers {
             (self.holding(Some(straggler.record)), self.rank(straggler.sent_in)).hash(out);

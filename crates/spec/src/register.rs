@@ -8,6 +8,9 @@ use crate::Request;
 
 pub(crate) const MAX_CLIENTS: usize = 4;
 
+/// One bit for each client.
+type Clients = u8;
+
 /// What a get can return.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Value {
@@ -25,23 +28,37 @@ struct Possibility {
     value: Value,
     /// For each open request that has taken effect, the value just after it did.
     effects: [Option<Value>; MAX_CLIENTS],
+    /// The open writes over which an earlier, failed one has taken effect. They must fail too.
+    overwritten: Clients,
+}
+
+impl Possibility {
+    fn in_effect(&self) -> Clients {
+        (0..MAX_CLIENTS).filter(|&client| self.effects[client].is_some()).map(|it| 1 << it).sum()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Register {
     open: [Option<Request>; MAX_CLIENTS],
+    /// For each write that has failed, the writes that began afterwards.
+    failed: [Option<Clients>; MAX_CLIENTS],
     /// Sorted, and closed under further open requests taking effect.
     possibilities: Vec<Possibility>,
 }
 
 impl Register {
     pub fn new() -> Self {
-        let start = Possibility { value: Value::Initial, effects: [None; MAX_CLIENTS] };
-        Self { open: [None; MAX_CLIENTS], possibilities: vec![start] }
+        let start =
+            Possibility { value: Value::Initial, effects: [None; MAX_CLIENTS], overwritten: 0 };
+        Self { open: [None; MAX_CLIENTS], failed: [None; MAX_CLIENTS], possibilities: vec![start] }
     }
 
     pub fn begin(&mut self, client: usize, request: Request) {
         self.open[client] = Some(request);
+        if request != Request::Get {
+            self.failed.iter_mut().flatten().for_each(|later| *later |= 1 << client);
+        }
         let mut explored = 0;
         while let Some(&before) = self.possibilities.get(explored) {
             explored += 1;
@@ -50,6 +67,7 @@ impl Register {
                 let mut after = before;
                 after.value = request.writes(client).unwrap_or(before.value);
                 after.effects[client] = Some(after.value);
+                after.overwritten |= self.failed[client].unwrap_or(0) & before.in_effect();
                 if !self.possibilities.contains(&after) {
                     self.possibilities.push(after);
                 }
@@ -58,14 +76,25 @@ impl Register {
         self.possibilities.sort_unstable();
     }
 
-    /// Ends a request that wrote or read `value`, or a get that gave an error. A write that fails
-    /// is never ended: it may take effect at any time.
+    /// A write that fails stays open. It may take effect at any time, but not over a write that
+    /// begins later and is acknowledged.
+    pub fn fail(&mut self, client: usize) {
+        self.failed[client] = Some(0);
+    }
+
+    /// Ends a request that wrote or read `value`, or with `None` one that is known to have had no
+    /// further effect.
     pub fn end(&mut self, client: usize, value: Option<Value>) {
-        self.open[client] = None;
+        (self.open[client], self.failed[client]) = (None, None);
         self.possibilities.retain_mut(|possibility| {
             let effect = possibility.effects[client].take();
-            value.is_none() || effect == value
+            value.is_none() || (effect == value && possibility.overwritten & 1 << client == 0)
         });
+        for earlier in 0..MAX_CLIENTS {
+            if value.is_some() && self.failed[earlier].is_some_and(|it| it & 1 << client != 0) {
+                self.end(earlier, None);
+            }
+        }
         self.possibilities.sort_unstable();
         self.possibilities.dedup();
     }

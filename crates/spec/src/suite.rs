@@ -12,6 +12,8 @@ pub fn quick() -> Vec<Bounds> {
         Bounds::new(&[Put], &[Any]),
         Bounds::new(&[Put, Delete, Get], &[]),
         Bounds::new(&[Put, Get, Get], &[]),
+        Bounds::new(&[Put, Delete], &[Fail]),
+        Bounds::new(&[Put, Delete], &[Fail, Restart]),
         Bounds::new(&[Put, Get], &[Crash]),
         Bounds::new(&[Put, Get], &[RollBack]),
         Bounds::new(&[Put], &[MarkBehind, RollBack]),

@@ -35,6 +35,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::BehindRecords => Bounds::new(&[Put], &[Destroy, Destroy]),
         Rule::Seal => Bounds::new(&[Delete], &[Seal]),
         Rule::OldDisks => Bounds::new(&[Put], &[Destroy, Destroy]),
+        Rule::Reservations => Bounds::new(&[Delete, Put], &[Fail]),
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
     })

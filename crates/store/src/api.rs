@@ -20,15 +20,26 @@ pub const MAX_KEY_BYTES: usize = 1280;
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Version {
-    /// The epoch in which the version was chosen.
+    /// The epoch in which the counter was chosen.
     pub epoch: u64,
-    /// One more than the highest counter that the writer saw.
+    /// Higher than every counter that had been chosen for the key in that epoch.
     pub counter: u64,
     /// Unique to the operation that chose it.
     #[serde(with = "postcard::fixint::le")]
     pub writer: u64,
-    /// Zero for a client's write. One more makes a version that follows another with none between.
-    pub step: u32,
+    /// Zero for a plain write. A conditional write keeps the fields above from the version that it
+    /// replaces and raises this one, so that no plain write can sort between the two.
+    pub step: u64,
+    /// The epoch in which it was written, which for a plain write is `epoch`.
+    pub born: u64,
+}
+
+impl Version {
+    /// Whether both are of one write. Whoever finishes an interrupted conditional write gives it
+    /// a new `born`.
+    pub fn is_same_write(self, other: Self) -> bool {
+        Self { born: other.born, ..self } == other
+    }
 }
 
 /// What a listing shows of an object, beside its key and size.
@@ -221,9 +232,11 @@ pub enum OpenError {
     /// There is something else where the root should be.
     #[error("this is not a Cairn disk; check the path")]
     Foreign,
-    /// A later release formatted it.
-    #[error("the disk has format {0}, which is newer than this program; upgrade Cairn")]
-    NewerFormat(u32),
+    /// Another release formatted it.
+    #[error(
+        "the disk has format {0}, which this program cannot read; run the release that wrote it"
+    )]
+    OtherFormat(u32),
     /// Rot hides which keys were written, so the disk can vouch for none.
     #[error("the disk's {0} is damaged beyond repair; rebuild the disk from its peers")]
     Damaged(&'static str),

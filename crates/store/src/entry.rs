@@ -33,36 +33,69 @@ pub struct Object {
 /// a form that leaves out what it does not use.
 #[derive(Serialize, Deserialize)]
 enum Stored<O> {
-    Tombstone(Version),
-    Object(Version, O),
-    /// Intact, in one chunk, not put in parts, and with its version's `step` at zero.
+    Tombstone(StoredVersion),
+    Object(StoredVersion, O),
+    /// Intact, in one chunk, not put in parts, and written without a condition.
     Plain {
-        epoch: u64,
-        counter: u64,
-        #[serde(with = "postcard::fixint::le")]
-        writer: u64,
+        order: Order,
         etag: [u8; 16],
         modified_ms: u64,
         chunk: Chunk,
     },
-    WithMetadata(Version, O, Box<[u8]>),
+    WithMetadata(StoredVersion, O, Box<[u8]>),
+}
+
+/// The part of a version that every write has.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Order {
+    epoch: u64,
+    /// The counter less the object's time. Both usually come from one clock, so this takes a byte.
+    counter_offset: i64,
+    #[serde(with = "postcard::fixint::le")]
+    writer: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct StoredVersion {
+    order: Order,
+    /// `None` if `step` is zero and `born` is the epoch.
+    step_and_born: Option<(u64, u64)>,
+}
+
+impl StoredVersion {
+    fn pack(Version { epoch, counter, writer, step, born }: Version, modified_ms: u64) -> Self {
+        let counter_offset = counter.wrapping_sub(modified_ms).cast_signed();
+        let step_and_born = Some((step, born)).filter(|&both| both != (0, epoch));
+        Self { order: Order { epoch, counter_offset, writer }, step_and_born }
+    }
+
+    fn unpack(self, modified_ms: u64) -> Version {
+        let Order { epoch, counter_offset, writer } = self.order;
+        let (step, born) = self.step_and_born.unwrap_or((0, epoch));
+        let counter = modified_ms.wrapping_add_signed(counter_offset);
+        Version { epoch, counter, writer, step, born }
+    }
+}
+
+fn modified_ms(object: &Option<Object>) -> u64 {
+    object.as_ref().map_or(0, |object| object.attributes.modified_ms)
 }
 
 impl Serialize for Entry {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Version { epoch, counter, writer, step } = self.version;
+        let version = StoredVersion::pack(self.version, modified_ms(&self.object));
         let stored = match (&self.object, self.chunks()) {
-            (None, _) => Stored::Tombstone(self.version),
+            (None, _) => Stored::Tombstone(version),
             (Some(object @ Object { metadata: Some(metadata), .. }), _) => {
-                Stored::WithMetadata(self.version, object, metadata.clone())
+                Stored::WithMetadata(version, object, metadata.clone())
             }
             (Some(Object { attributes, damage: None, .. }), &[chunk])
-                if step == 0 && attributes.parts == 0 =>
+                if version.step_and_born.is_none() && attributes.parts == 0 =>
             {
                 let Attributes { etag, modified_ms, parts: _ } = *attributes;
-                Stored::Plain { epoch, counter, writer, etag, modified_ms, chunk }
+                Stored::Plain { order: version.order, etag, modified_ms, chunk }
             }
-            (Some(object), _) => Stored::Object(self.version, object),
+            (Some(object), _) => Stored::Object(version, object),
         };
         stored.serialize(serializer)
     }
@@ -70,23 +103,20 @@ impl Serialize for Entry {
 
 impl From<Stored<Object>> for Entry {
     fn from(stored: Stored<Object>) -> Self {
-        match stored {
-            Stored::Tombstone(version) => Self { version, object: None },
-            Stored::Object(version, object) => Self { version, object: Some(object) },
+        let (version, object) = match stored {
+            Stored::Tombstone(version) => (version, None),
+            Stored::Object(version, object) => (version, Some(object)),
             Stored::WithMetadata(version, object, metadata) => {
-                Self { version, object: Some(Object { metadata: Some(metadata), ..object }) }
+                (version, Some(Object { metadata: Some(metadata), ..object }))
             }
-            Stored::Plain { epoch, counter, writer, etag, modified_ms, chunk } => {
+            Stored::Plain { order, etag, modified_ms, chunk } => {
                 let attributes = Attributes { etag, parts: 0, modified_ms };
-                let object = Some(Object {
-                    attributes,
-                    damage: None,
-                    chunks: [chunk].into(),
-                    metadata: None,
-                });
-                Self { version: Version { epoch, counter, writer, step: 0 }, object }
+                let object =
+                    Object { attributes, damage: None, chunks: [chunk].into(), metadata: None };
+                (StoredVersion { order, step_and_born: None }, Some(object))
             }
-        }
+        };
+        Self { version: version.unpack(modified_ms(&object)), object }
     }
 }
 

@@ -143,9 +143,9 @@ async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenErr
     let second = read_area(probe, offsets[1]).await;
 
     let (root, stale_area) = match (first, second) {
-        (Err(newer @ OpenError::NewerFormat(_)), _)
-        | (_, Err(newer @ OpenError::NewerFormat(_))) => {
-            return Err(newer);
+        (Err(other @ OpenError::OtherFormat(_)), _)
+        | (_, Err(other @ OpenError::OtherFormat(_))) => {
+            return Err(other);
         }
         (Err(first), Err(second)) => {
             return Err(without_root(probe, offsets, more_telling(first, second)).await?);
@@ -170,8 +170,8 @@ async fn read_area(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError
     match (first, read_copy(probe, offset + root::COPY_BYTES as u64).await) {
         (Ok(first), Ok(second)) => Ok(std::cmp::max_by_key(first, second, |root| root.generation)),
         (Err(first), Err(second)) => Err(more_telling(first, second)),
-        (Err(newer @ OpenError::NewerFormat(_)), _)
-        | (_, Err(newer @ OpenError::NewerFormat(_))) => Err(newer),
+        (Err(other @ OpenError::OtherFormat(_)), _)
+        | (_, Err(other @ OpenError::OtherFormat(_))) => Err(other),
         (Ok(root), Err(_)) | (Err(_), Ok(root)) => Ok(root),
     }
 }
@@ -219,7 +219,7 @@ fn more_telling(a: OpenError, b: OpenError) -> OpenError {
         OpenError::Foreign => 1,
         OpenError::Damaged(_) | OpenError::Geometry(_) => 2,
         OpenError::Io(_) => 3,
-        OpenError::NewerFormat(_) => 4,
+        OpenError::OtherFormat(_) => 4,
     })
 }
 

@@ -21,7 +21,7 @@ use crate::log::Position;
 use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// Stands in for the root while a disk is being formatted, and says that nothing on it matters.
 pub const FORMATTING: [u8; 8] = *b"CairnNew";
 
@@ -68,7 +68,7 @@ impl Root {
         }
         match u32::from_le_bytes(*format) {
             FORMAT => codec::take(&mut contents).ok_or_else(damaged),
-            format => Err(OpenError::NewerFormat(format)),
+            format => Err(OpenError::OtherFormat(format)),
         }
     }
 }

@@ -98,7 +98,7 @@ fn a_newer_format_is_refused_even_if_its_upgrade_was_cut_short() {
         for &offset in upgraded {
             scratch.rewrite_root(offset, |root| root[8..12].copy_from_slice(&99u32.to_le_bytes()));
         }
-        assert_eq!(scratch.refusal(), OpenError::NewerFormat(99), "{upgraded:?}");
+        assert_eq!(scratch.refusal(), OpenError::OtherFormat(99), "{upgraded:?}");
     }
 }
 

@@ -1,16 +1,13 @@
-//! Choosing a write's version, and making it durable.
+//! Making a write durable.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::Epoch;
 use cairn_store::{Key, Version};
 use futures::future::{Either, select};
 
 use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
-use super::inquiry::{Finding, Goal};
-use super::tally::version;
 use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::health::Cost;
@@ -21,7 +18,7 @@ use crate::route::{MAX_SEATS, Seat};
 use crate::{Error, Instant, Node};
 
 impl Node {
-    /// Writes `content` under a version higher than that of any write that has finished.
+    /// Writes `content` under a version higher than that of any write that has been answered.
     pub(super) async fn write(
         self: &Arc<Self>,
         key: &Key,
@@ -29,17 +26,10 @@ impl Node {
         size_bytes: u64,
     ) -> Result<Version, Error> {
         let began = self.now();
-        let bound = self.bound(key).await?;
-        let round_trip = self.now() - began;
-        let highest = bound.holding.map_or(0, |stat| stat.version.counter);
         // From here on the version never changes. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
-        let version = Version {
-            epoch: bound.route.epoch.0,
-            counter: highest.checked_add(1).ok_or(Error::Damaged)?,
-            writer: self.env.runtime.random(),
-            step: 0,
-        };
+        let version = self.choose_version(key).await?;
+        let round_trip = self.now() - began;
         let mut attempts = Attempts::new(self, self.commit_timeout(size_bytes));
         loop {
             let calls = Calls::new(self, attempts.route(key, Access::Write).await?);
@@ -66,27 +56,6 @@ impl Node {
                         error => error,
                     })?;
                 }
-            }
-        }
-    }
-
-    /// What a new version must exceed, found in an epoch that is no earlier than its own.
-    async fn bound(self: &Arc<Self>, key: &Key) -> Result<Finding, Error> {
-        loop {
-            let bound = self.inquire(key, Goal::Bound).await?;
-            let written = Epoch(version(&bound.holding).map_or(0, |version| version.epoch));
-            if written <= bound.route.epoch {
-                return Ok(bound);
-            }
-            // A member looks at its index after it has checked the epoch, and in between a write
-            // of the next may come. Failing that, the registry has gone back in time.
-            Box::pin(self.catch_up(written)).await;
-            if self.route(key)?.epoch == bound.route.epoch {
-                tracing::error!(
-                    "{key:?} was written in {written}, which the map does not reach; \
-                     if this lasts and the registry is up, rebuild the registry"
-                );
-                return Err(Error::Unavailable);
             }
         }
     }

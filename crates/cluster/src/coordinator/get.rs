@@ -124,7 +124,7 @@ impl Node {
 
     /// Starts over whenever the epoch changes, so that all the answers are from one.
     pub(super) async fn inquire(self: &Arc<Self>, key: &Key, goal: Goal) -> Result<Finding, Error> {
-        let access = if matches!(goal, Goal::Bound) { Access::Write } else { Access::Read };
+        let access = if matches!(goal, Goal::Bound { .. }) { Access::Write } else { Access::Read };
         let mut attempts = Attempts::new(self, self.config.quorum_timeout);
         loop {
             let route = attempts.route(key, access).await?;

@@ -26,8 +26,9 @@ const ABOUT_FREE: Duration = Duration::from_millis(4);
 /// What is to be learned.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Goal {
-    /// Only how high a new version must be. Nothing is shown, so nothing is written back.
-    Bound,
+    /// How high a new version must be, from voters that each reserve `counter`. Nothing is shown,
+    /// so nothing is written back.
+    Bound { counter: u64 },
     /// What the index says.
     Stat,
     /// That, the metadata and the start of a range. The cache may have them at some version.
@@ -169,7 +170,7 @@ impl<'a> Inquiry<'a> {
             return None;
         };
         let choice = match self.goal {
-            Goal::Bound => return Some(least),
+            Goal::Bound { .. } => return Some(least),
             Goal::Stat => least,
             Goal::Contents { range, cached } => {
                 let Some(choice) = self.in_hand(&least, cached) else {
@@ -302,7 +303,11 @@ impl<'a> Inquiry<'a> {
     fn vote(&mut self, seat: Seat) {
         self.asked[seat].vote = true;
         let key = self.key.clone();
-        let op = if self.may_decide_removal() { Op::Attest { key } } else { Op::Stat { key } };
+        let op = match self.goal {
+            Goal::Bound { counter } => Op::Reserve { key, counter },
+            _ if self.may_decide_removal() => Op::Attest { key },
+            _ => Op::Stat { key },
+        };
         self.calls.send(seat, Purpose::Vote, op);
     }
 
@@ -331,6 +336,9 @@ impl<'a> Inquiry<'a> {
     fn record(&mut self, seat: Seat, response: Response) {
         match response {
             Ok(Reply::Stat(holding)) => self.tally.record(seat, holding),
+            Ok(Reply::Reserved(version)) => {
+                self.tally.record(seat, Some(Stat { version, object: None }));
+            }
             Ok(Reply::Opened(holding, contents)) => {
                 self.tally.record(seat, holding);
                 match (holding, contents) {

@@ -15,6 +15,7 @@ mod inquiry;
 mod list;
 mod multipart;
 mod put;
+mod reserve;
 mod survey;
 mod tags;
 mod tally;

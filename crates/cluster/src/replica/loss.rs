@@ -108,7 +108,7 @@ impl Node {
         if !stray || answers.len() < route.seats().count() {
             return Err(Refusal::Damaged);
         }
-        if route.seal.0 <= damaged.version.epoch {
+        if route.seal.0 <= damaged.version.born {
             let seal = Change::Seal { partition: route.partition, seal: route.map_epoch() };
             self.propose(seal).await.ok();
             return Err(Refusal::Damaged);

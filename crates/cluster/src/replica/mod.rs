@@ -7,6 +7,7 @@ mod loss;
 mod pace;
 mod read;
 mod repair;
+mod reservations;
 mod salvage;
 mod scan;
 mod sweep;
@@ -38,6 +39,7 @@ pub struct Replica {
     noted_flush_count: Mutex<u64>,
     pub(crate) pace: pace::Pace,
     backlog: backlog::Backlog,
+    reservations: reservations::Reservations,
     readers: Leases<Arc<read::Opened>>,
     uploads: Leases<write::Incoming>,
     /// Many gets of one key may all ask for its write-back.
@@ -56,6 +58,7 @@ impl Replica {
             noted_flush_count: Mutex::new(0),
             pace: pace::Pace::default(),
             backlog: backlog::Backlog::new(config),
+            reservations: reservations::Reservations::default(),
             readers: Leases::new(),
             uploads: Leases::new(),
             copies: Turns::default(),
@@ -119,6 +122,9 @@ impl Visit<'_> {
         // Most requests are votes. The rest are boxed, so that a vote does not carry their state.
         let reply = match op {
             Op::Stat { key } => Reply::Stat(self.vote(&key).await?),
+            Op::Reserve { key, counter } => {
+                self.vouching(Box::pin(self.reserve(key, counter))).await?
+            }
             Op::Attest { key } => Reply::Stat(Box::pin(self.attest(&key)).await?),
             Op::Open { key, range, opener } => Box::pin(self.open(key, range, opener)).await?,
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
@@ -294,7 +300,7 @@ enum Standing {
 
 /// A tombstone below the floor is as good as gone, and other replicas may have dropped it.
 pub(crate) fn counts(stat: &Stat, floor: Epoch) -> bool {
-    stat.object.is_some() || stat.version.epoch >= floor.0
+    stat.object.is_some() || stat.version.born >= floor.0
 }
 
 /// Whether `stat` is that of `version` or a higher one, with nothing lost.

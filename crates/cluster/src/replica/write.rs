@@ -196,7 +196,7 @@ impl Visit<'_> {
         let submit = |route: &Route| {
             // Tombstones from before the seal may be dropped at any time, and with them the only
             // evidence that this version has been superseded, or that it superseded another.
-            if version.epoch < route.seal.0 {
+            if version.born < route.seal.0 {
                 return Err(Refusal::Sealed);
             }
             submit(&self.replica.store).ok_or(Refusal::Missing)

@@ -349,3 +349,22 @@ async fn a_put_that_finds_a_write_of_an_epoch_that_never_comes_is_refused() {
     }
     assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Unavailable));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_put_reserves_its_version_in_one_round_trip_to_two_voters() {
+    let stage = Stage::new().await;
+    for seed in 0..10 {
+        stage.calls("").await;
+        stage.put("k", &body(seed, 10)).await.unwrap();
+        assert_eq!(stage.calls("Reserve").await.len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_writers_of_one_key_all_succeed_within_two_reservations_each() {
+    let (stage, value) = (Stage::new().await, body(1, 10));
+    let puts = futures::future::try_join_all((0..100).map(|_| stage.put("k", &value)));
+    let highest = puts.await.unwrap().iter().map(|info| info.version).max();
+    assert!(stage.calls("Reserve").await.len() <= 100 * 2 * 2);
+    assert_eq!(stage.stat(1, "k").await.map(|stat| stat.version), highest);
+}

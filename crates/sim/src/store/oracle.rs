@@ -195,7 +195,8 @@ pub fn key(number: u32) -> Key {
 }
 
 pub fn version(number: u64) -> Version {
-    Version { epoch: number / 8, counter: number % 8, writer: number.wrapping_mul(!0 / 7), step: 0 }
+    let (epoch, writer) = (number / 8, number.wrapping_mul(!0 / 7));
+    Version { epoch, counter: number % 8, writer, step: 0, born: epoch }
 }
 
 fn attributes(version: u64) -> Attributes {

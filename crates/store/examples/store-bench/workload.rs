@@ -63,7 +63,7 @@ pub fn header(object: u64, counter: u64) -> Header {
     let hash = xxh3_128(&(object ^ counter << 40).to_be_bytes());
     Header {
         key: key(object),
-        version: Version { epoch: 1000, counter, writer: hash as u64, step: 0 },
+        version: Version { epoch: 1000, counter, writer: hash as u64, step: 0, born: 1000 },
         attributes: Attributes {
             etag: hash.to_le_bytes(),
             parts: 0,

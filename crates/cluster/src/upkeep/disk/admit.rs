@@ -114,7 +114,7 @@ impl<'a> Admission<'a> {
                     self.despair_of_unreadable(since).await;
                     return Err(error.into());
                 }
-                OpenError::NewerFormat(_) | OpenError::Geometry(_) => {
+                OpenError::OtherFormat(_) | OpenError::Geometry(_) => {
                     return Err(Setback::Lasting(error.to_string()));
                 }
             },

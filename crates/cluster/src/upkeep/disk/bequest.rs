@@ -56,7 +56,7 @@ impl Bequest<'_> {
         let Some(survivor) = route.seats().next() else { return hopeless };
         match self.node.ask_once(&route, survivor, Op::Stat { key: key.clone() }).await? {
             // Below the floor the survivor had all that its peers had, so it was deleted.
-            Reply::Stat(None) if version.epoch < route.floor.0 => return Ok(()),
+            Reply::Stat(None) if version.born < route.floor.0 => return Ok(()),
             Reply::Stat(found) if holds(found, version) => return Ok(()),
             Reply::Stat(Some(damaged)) if damaged.version > version => return hopeless,
             Reply::Stat(_) => {}

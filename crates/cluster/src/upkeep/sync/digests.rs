@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cairn_map::{Epoch, Map, PartitionId, Partitioner};
-use cairn_store::{Error, Handle, Key, Observer, Stat};
+use cairn_store::{Error, Handle, Key, Observer, Stat, Version};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -40,8 +40,8 @@ impl Digest {
     }
 
     fn of(key_hash: u64, stat: &Stat) -> Self {
-        let version = stat.version;
-        let fields = [version.epoch, version.counter, version.writer, version.step.into()];
+        let Version { epoch, counter, writer, step, born } = stat.version;
+        let fields = [epoch, counter, writer, step, born];
         Self(xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), key_hash))
     }
 }
@@ -217,7 +217,7 @@ impl Summary {
         if stat.object.is_some() {
             return self.objects[slice_of(key_hash)].add(digest);
         }
-        let place = (Epoch(stat.version.epoch), slice_of(key_hash));
+        let place = (Epoch(stat.version.born), slice_of(key_hash));
         let (sum, count) = self.tombstones.entry(place).or_default();
         sum.add(digest);
         *count += step;
@@ -332,7 +332,7 @@ mod tests {
         let attributes = Attributes::default();
         let object = ObjectStat { size_bytes: 1, attributes, damaged: false, position: 0 };
         let stat = |nth: u64| Stat {
-            version: Version { epoch: 1 + nth / 2, counter: nth, ..Version::default() },
+            version: Version { born: 1 + nth / 2, counter: nth, ..Version::default() },
             object: nth.is_multiple_of(2).then_some(object),
         };
         std::iter::once(None).chain((0..6).map(|nth| Some(stat(nth)))).collect()

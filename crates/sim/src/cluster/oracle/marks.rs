@@ -66,7 +66,7 @@ fn lacks(
     match replica.and_then(|replica| replica.store.stat(key.clone()).now_or_never()) {
         Some(Ok(Some(stat))) => stat.version < version,
         // It may have been deleted, and the tombstone dropped.
-        Some(Ok(None)) => version.epoch >= members.floor.0,
+        Some(Ok(None)) => version.born >= members.floor.0,
         _ => false,
     }
 }

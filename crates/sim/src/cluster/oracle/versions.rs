@@ -64,7 +64,7 @@ impl Versions {
                 };
                 let (now, before) =
                     (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
-                let dropped = now.is_none() && before.is_some_and(|it| it.epoch < floor.0);
+                let dropped = now.is_none() && before.is_some_and(|it| it.born < floor.0);
                 if now < before && !dropped && !disk.is_lost() && !world.allowances.is_void(&name) {
                     executor::fail(format!(
                         "{name} went back on {}, from {before:?} to {now:?}",

@@ -1,0 +1,69 @@
+//! Choosing a write's version.
+//!
+//! A write that fails may still be on its way to a disk, or lie on one that the next writer does
+//! not ask. So a quorum of voters *reserves* each version before anything is written under it.
+//! Every later writer hears of the reservation from one of them and goes above it.
+
+use std::sync::Arc;
+
+use cairn_map::Epoch;
+use cairn_store::{Key, Version};
+
+use super::inquiry::Goal;
+use super::tally::version;
+use crate::counters::Event;
+use crate::{Error, Node};
+
+/// What a quorum said on reserving a counter.
+pub(super) struct Reserved {
+    pub epoch: Epoch,
+    /// No higher counter had been reserved or written in that epoch.
+    pub highest: u64,
+}
+
+impl Node {
+    /// A reserved version that is higher than all which were reserved before this call.
+    ///
+    /// The clock supplies only a first guess, which usually saves the second round trip. That one
+    /// cannot be outbid: any reservation that it finds is of a write that overlaps this one.
+    pub(super) async fn choose_version(self: &Arc<Self>, key: &Key) -> Result<Version, Error> {
+        let mut counter = self.env.runtime.wall_ms();
+        let mut reserved = self.reserve_counter(key, counter).await?;
+        if reserved.highest >= counter {
+            self.counters.note(Event::LowGuess);
+            counter = reserved.highest.checked_add(1).ok_or(Error::Damaged)?;
+            reserved = self.reserve_counter(key, counter).await?;
+        }
+        Ok(self.new_version(reserved.epoch, counter))
+    }
+
+    pub(super) fn new_version(&self, Epoch(epoch): Epoch, counter: u64) -> Version {
+        Version { epoch, counter, writer: self.env.runtime.random(), step: 0, born: epoch }
+    }
+
+    /// One round trip to a quorum of voters, in an epoch no earlier than that of the key's version.
+    pub(super) async fn reserve_counter(
+        self: &Arc<Self>,
+        key: &Key,
+        counter: u64,
+    ) -> Result<Reserved, Error> {
+        loop {
+            let bound = self.inquire(key, Goal::Bound { counter }).await?;
+            let (epoch, highest) = (bound.route.epoch, version(&bound.holding).unwrap_or_default());
+            let written = Epoch(highest.epoch);
+            if written <= epoch {
+                return Ok(Reserved { epoch, highest: highest.counter });
+            }
+            // A member looks at its index after it has checked the epoch, and in between a write
+            // of the next may come. Failing that, the registry has gone back in time.
+            Box::pin(self.catch_up(written)).await;
+            if self.route(key)?.epoch == epoch {
+                tracing::error!(
+                    "{key:?} was written in {written}, which the map does not reach; \
+                     if this lasts and the registry is up, rebuild the registry"
+                );
+                return Err(Error::Unavailable);
+            }
+        }
+    }
+}
