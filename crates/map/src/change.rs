@@ -29,25 +29,28 @@ pub enum Change {
     SetDraining { disk: DiskId, draining: bool },
     /// Says whether a disk answers. This neither loses a disk nor brings a lost one back.
     SetPresence { disk: DiskId, opened_at: Epoch, presence: Presence },
-    /// Gives up a disk's contents for ever.
+    /// Stops waiting for a disk, for ever.
     LoseDisk { disk: DiskId, loss: Loss },
     /// Removes a disk that is in no partition.
     RemoveDisk { disk: DiskId },
 
+    /// A disk lacks writes that it had flushed, and shows `stamp`. It keeps its seats and its data,
+    /// but until its next round, what it lacks proves nothing.
+    RollBack { disk: DiskId, opened_at: Epoch, stamp: u64 },
     /// A disk starts to serve, having durably raised its stamp. It is unsynced, unless `closed`
     /// is the flush count that it reported when it stopped.
     OpenDisk { disk: DiskId, path: String, stamp: u64, closed: Option<u64> },
     /// A disk has flushed all that it received, and stopped.
     StopDisk { disk: DiskId, opened_at: Epoch, flush_count: u64 },
-    /// A write is about to be acknowledged that a disk has not received. Afterwards the write must
+    /// A write is about to be acknowledged, or read, that a disk has not flushed. Afterwards it must
     /// still find [`Member::excused`](crate::Member::excused), at the epoch of its quorum.
-    MarkBehind { disk: DiskId },
+    MarkBehind { disk: DiskId, partition: PartitionId },
     /// Fences a disk's partitions, so that a round can clear its behind record.
     BeginRound { disk: DiskId, opened_at: Epoch },
     /// Records what a round proved. Partitions that have since been overtaken are passed over.
     FinishRound { disk: DiskId, opened_at: Epoch, stamp: u64, synced: Vec<Synced> },
-    /// The same in a few bytes, for a round with both peers in every partition in which the disk
-    /// wanted one at `began`, but for those in `except`. See [`Map::record_round`].
+    /// The same in a few bytes, for a round with all peers but those `away`, in every partition in
+    /// which the disk wanted one at `began` but those in `except`. See [`Map::record_round`].
     ///
     /// [`Map::record_round`]: crate::Map::record_round
     FinishRoundOfAll {
@@ -56,8 +59,9 @@ pub enum Change {
         stamp: u64,
         began: Epoch,
         except: PartitionSet,
+        away: BTreeSet<DiskId>,
     },
-    /// A disk has no keys left of partitions that it had left by `began`.
+    /// A disk is rid of the keys that were [left over](crate::Disk::leftover) at `began`.
     Forgot {
         disk: DiskId,
         opened_at: Epoch,
@@ -79,7 +83,7 @@ pub enum Change {
     CancelMove { partition: PartitionId },
     /// Gives away the lost seats of a partition that has two or three. The survivor keeps its own.
     Reseat { partition: PartitionId, seats: [DiskId; REPLICAS] },
-    /// An operator takes what is left of a partition for the truth.
+    /// An operator takes what is left of a partition that is in doubt for the truth.
     AcceptSurvivor { partition: PartitionId },
     /// A [majority](crate::Map::is_majority) of the nodes have vowed to keep to the history that
     /// leads through this epoch.
@@ -103,18 +107,6 @@ pub enum Change {
     Grant { id: String, grant: Grant },
     /// Revokes an access key.
     RemoveAccessKey { id: String },
-
-    // A variant's place is its number in the registry's log, so new ones go last.
-    /// Like [`FinishRoundOfAll`](Self::FinishRoundOfAll), but the peers in `away` took no part.
-    /// Where that leaves one peer, the disk has merged with it.
-    FinishRoundWithout {
-        disk: DiskId,
-        opened_at: Epoch,
-        stamp: u64,
-        began: Epoch,
-        except: PartitionSet,
-        away: BTreeSet<DiskId>,
-    },
 }
 
 impl Change {
@@ -123,6 +115,7 @@ impl Change {
         matches!(
             self,
             Self::AddDisk { .. }
+                | Self::RollBack { .. }
                 | Self::Place { .. }
                 | Self::Split { .. }
                 | Self::StartMove { .. }
@@ -150,7 +143,6 @@ impl Change {
                 | Self::BeginRound { .. }
                 | Self::FinishRound { .. }
                 | Self::FinishRoundOfAll { .. }
-                | Self::FinishRoundWithout { .. }
                 | Self::Forgot { .. }
                 | Self::Seal { .. }
         )

@@ -33,7 +33,8 @@ pub enum Presence {
     /// It has been away so long that its partitions are rebuilt elsewhere. Its contents are still
     /// trusted if it returns: a timeout never loses a disk.
     GivenUp,
-    /// Its contents will never be used again.
+    /// It will never be a member again, and nobody waits for what it held. Only its own node or an
+    /// operator can say so.
     Lost(Loss),
 }
 
@@ -42,9 +43,7 @@ pub enum Presence {
 pub enum Loss {
     /// There was nothing on it.
     Blank,
-    /// It lacked something that it was known to hold.
-    Old,
-    /// A write failed, or it no longer knows which keys it has.
+    /// It no longer knows which keys it has.
     Failed,
     /// An operator said so.
     Declared,
@@ -54,7 +53,6 @@ impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Blank => "it came back blank",
-            Self::Old => "it came back old",
             Self::Failed => "it failed",
             Self::Declared => "an operator said so",
         })
@@ -80,30 +78,36 @@ pub struct Disk {
     /// An operator wants it emptied.
     pub draining: bool,
 
-    /// When it last opened; zero if it never has.
+    /// When it last opened or was found rolled back; zero if it has never opened.
     pub opened_at: Epoch,
     /// When it last opened, began a round or was lost. None of its partitions has a lower epoch.
     pub fenced_at: Epoch,
     /// A count that the disk raises, durably, before it tells the map anything about its contents.
-    /// A disk that shows a lower one is old.
+    /// A disk that shows a lower one has been rolled back.
     pub stamp: u64,
+    /// The stamp with which it last took a seat, settled a seal or forgot keys. A disk that shows a
+    /// lower one may hold values whose tombstones have been dropped.
+    pub settled_stamp: u64,
     /// Its final flush count, if it has stopped cleanly since it last opened.
     pub stopped: Option<u64>,
-    /// When it began a round, unless it has been recorded as behind since. Until this is set, one
-    /// behind record covers every later write, so an outage costs one change to the map.
+    /// When it began a round, unless it has been recorded as behind since. Until this is set, its
+    /// behind records cover every later write, so an outage costs few changes to the map.
     pub catching_up_since: Option<Epoch>,
     /// When it was last recorded as behind.
     pub fell_behind_at: Epoch,
 
     /// Those that it is a member of, or is joining.
     pub partitions: PartitionSet,
-    /// Where it has not had a round with both peers since it crashed.
+    /// Where it has no vote, having crashed or been rolled back since its last round. Even a crash
+    /// may hide a loss, as rot at the end of a log looks like a torn write.
     pub unsynced: PartitionSet,
-    /// Where it is unsynced, and has not got its vote back by merging with one peer either.
-    pub voteless: PartitionSet,
-    /// Where writes may have been acknowledged that it never received.
+    /// Where it is unsynced, and is known to have lost writes that it had flushed.
+    pub rolled_back: PartitionSet,
+    /// Where writes may have been acknowledged, or read, that it has not flushed.
     pub behind: PartitionSet,
-    /// Those that it has left but still has keys of. It may not join them.
+    /// Where it may have keys that it must not show. Of a partition that it has left, that is all of
+    /// them, and it may not join again. Of one that it is in, it is deleted values that a roll-back
+    /// has brought back, and it answers nothing there.
     pub leftover: PartitionSet,
 }
 
@@ -119,18 +123,19 @@ impl Disk {
             opened_at: Epoch(0),
             fenced_at: Epoch(0),
             stamp: 0,
+            settled_stamp: 0,
             stopped: None,
             catching_up_since: None,
             fell_behind_at: Epoch(0),
             partitions: PartitionSet::default(),
             unsynced: PartitionSet::default(),
-            voteless: PartitionSet::default(),
+            rolled_back: PartitionSet::default(),
             behind: PartitionSet::default(),
             leftover: PartitionSet::default(),
         }
     }
 
-    /// Whether its contents will never be used again.
+    /// Whether it will never be a member again.
     pub fn is_lost(&self) -> bool {
         matches!(self.presence, Presence::Lost(_))
     }
@@ -157,14 +162,12 @@ impl Disk {
     }
 
     pub(crate) fn sets_mut(&mut self) -> [&mut PartitionSet; 5] {
-        let Self { partitions, unsynced, voteless, behind, leftover, .. } = self;
-        [partitions, unsynced, voteless, behind, leftover]
+        let Self { partitions, unsynced, rolled_back, behind, leftover, .. } = self;
+        [partitions, unsynced, rolled_back, behind, leftover]
     }
 
     pub(crate) fn leave(&mut self, partition: PartitionId) {
         self.sets_mut().into_iter().for_each(|set| set.remove(partition));
-        if !self.is_lost() {
-            self.leftover.insert(partition);
-        }
+        self.leftover.insert(partition);
     }
 }

@@ -15,15 +15,15 @@ pub struct Member {
     pub presence: Presence,
     /// Whether its answer to a version query counts. Its flushes count unless it is lost.
     pub votes: bool,
-    /// Whether a write whose quorum is from [`Members::epoch`] may be acknowledged without this
-    /// disk having received it: it is lost, or on record as behind.
+    /// Whether a write whose quorum is from [`Members::epoch`] may be acknowledged, or read, without
+    /// this disk having flushed it: it is lost, or on record as behind.
     pub excused: bool,
     previous: bool,
     next: bool,
 }
 
 impl Member {
-    /// Whether its contents will never be used again.
+    /// Whether it will never be a member again.
     pub fn is_lost(&self) -> bool {
         matches!(self.presence, Presence::Lost(_))
     }
@@ -95,7 +95,7 @@ impl Map {
             let joining = partition.is_joined_by(disk.id);
             // A joining disk may vote with nothing on it: every quorum has two of the previous
             // three as well, and they have all that it lacks.
-            let trusted = joining || !disk.voteless.contains(id);
+            let trusted = joining || !disk.unsynced.contains(id);
             let on_record = disk.catching_up_since.is_none() && disk.behind.contains(id);
             disks.push(Member {
                 disk: disk.id,

@@ -30,13 +30,13 @@ pub struct Partition {
     /// For each seat, the seal as of its last round with both peers: below that, it has all that
     /// they have. The floor is the least of the three.
     pub settled: [Epoch; REPLICAS],
-    /// Two members are lost, and the third has shown that it has every acknowledged write.
-    pub promoted: bool,
-    /// For each seat, whether it was given away after two losses, to a disk that has not yet
-    /// copied the survivor.
+    /// For each seat, whether its disk may lack even what is below the floor: it was given the seat
+    /// empty after two losses, or was rolled back past the floor. Its next round ends that.
     pub newcomers: [bool; REPLICAS],
-    /// Two members were lost and the third could not vouch for them. Absence, and versions from
-    /// epochs before this one, may be stale.
+    /// The disks whose moves were cancelled, until they have handed over what they flushed.
+    pub former_joiners: Vec<DiskId>,
+    /// Two members lost their writes and the third could not stand in for them. Absence, and
+    /// versions from epochs before this one, may be stale.
     pub doubt: Option<Epoch>,
     /// When its seats or its move last changed. Rounds from before then prove nothing.
     pub seated_at: Epoch,
@@ -55,8 +55,8 @@ impl Partition {
             seal: Epoch(0),
             floor: Epoch(0),
             settled: [Epoch(0); REPLICAS],
-            promoted: false,
             newcomers: [false; REPLICAS],
+            former_joiners: Vec::new(),
             doubt: None,
             seated_at: now,
             fenced_at: now,

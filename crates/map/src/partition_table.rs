@@ -142,7 +142,7 @@ mod tests {
             |it| it.settled[1] = Epoch(5),
             |it| it.fenced_at = Epoch(7 + (1 << 32)),
             |it| it.moving = Some(Move { from: DiskId(1), to: DiskId(4) }),
-            |it| it.promoted = true,
+            |it| it.former_joiners.push(DiskId(4)),
             |it| it.newcomers[2] = true,
             |it| it.doubt = Some(Epoch(0)),
         ];

@@ -21,8 +21,6 @@ impl Map {
         map.last_bucket.0 += u64::from(ID_MARGIN);
         let renewed = self.partitions().map(|(_, mut partition)| {
             partition.reseated(now);
-            // Since this copy, the survivor may have got new peers and missed their writes.
-            partition.promoted = false;
             // Members may have dropped tombstones since, under a floor that is forgotten.
             partition.seal = now;
             partition
@@ -31,7 +29,6 @@ impl Map {
         for disk in self.disks() {
             let mut disk = disk.clone();
             disk.unsynced = disk.partitions.clone();
-            disk.voteless = disk.partitions.clone();
             disk.behind = disk.partitions.clone();
             disk.catching_up_since = Some(now);
             map.disks.insert(disk);

@@ -8,18 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, PartitionSet, REPLICAS};
+use crate::{Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, PartitionSet, Presence, REPLICAS, Rule};
 
-/// What a round proves about the disk that ran it, from least to most.
+/// What a round proves about the disk that ran it, from least to most. Each grade clears the disk's
+/// marks, and gives a joining disk its seat.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grade {
-    /// Both peers are lost, and it has flushed every write that was ever acknowledged.
-    Promoted,
-    /// It has merged with the one peer that is present, and may vote again.
-    Merged,
-    /// It has all that two voting members had, so it is no longer behind.
+    /// It has all that is left, but a write may have been lost. This puts the partition in doubt.
+    Doubtful,
+    /// It has every write that was acknowledged or read.
     CaughtUp,
-    /// It has all that the other members had. A joining disk takes its seat by this.
+    /// It has that, and all else that both other members had. This settles a seal.
     Synced,
 }
 
@@ -40,42 +39,73 @@ pub struct Synced {
 
 impl Map {
     /// What `disk` would prove by copying `id` from `sources`, starting now.
+    ///
+    /// A write that was acknowledged or read has been flushed by two members, and by every member
+    /// that is not behind. The question is whether one of those took part, and still had it.
     pub fn grade(&self, id: PartitionId, disk: DiskId, sources: &[DiskId]) -> Option<Grade> {
         let partition = self.partition(id)?;
-        let usable = |disk| partition.disks().any(|it| it == disk) && !self.seated(disk).is_lost();
-        if !usable(disk) || !sources.iter().all(|&source| usable(source)) {
+        let usable = |&it: &DiskId| partition.disks().any(|disk| disk == it) && self.shows(id, it);
+        if !usable(&disk) || !sources.iter().all(usable) {
             return None;
         }
-        let took_part = |seat: DiskId| seat == disk || sources.contains(&seat);
-        let away = || partition.seats.iter().filter(|&&seat| !took_part(seat));
-        let mut seats = partition.seats.iter().zip(partition.newcomers);
-        if !seats.any(|(&seat, newcomer)| took_part(seat) && !newcomer) {
-            return None;
-        }
-        if away().next().is_none() {
-            return Some(Grade::Synced);
+        let took_part = |it: DiskId| it == disk || sources.contains(&it);
+        let count = |chosen: &dyn Fn(DiskId) -> bool| {
+            partition.seats.into_iter().filter(|&seat| took_part(seat) && chosen(seat)).count()
+        };
+        let members = self.members(id)?;
+        let votes = |seat| members.get(seat).is_some_and(|it| it.votes);
+        let has_lost = |seat| self.has_lost_writes(&partition, id, seat);
+        let is_current = |seat| !has_lost(seat) && !self.seated(seat).behind.contains(id);
+        let (present, current) = (count(&|_| true), count(&is_current));
+        let complete = if present == REPLICAS { Grade::Synced } else { Grade::CaughtUp };
+
+        // Two must take part, or writes of an earlier epoch could go on without them. A member that
+        // has crashed may have lost its last flush unnoticed, so it is not believed on its own.
+        let needs_nobody_else = count(&votes) > REPLICAS / 2
+            || count(&|seat| is_current(seat) && votes(seat)) > 0
+            || current > 1
+            || !self.obeys(Rule::CompleteRounds);
+        if present > REPLICAS / 2 && needs_nobody_else {
+            return Some(complete);
         }
 
-        let members = self.members(id)?;
-        let present = || members.disks[..REPLICAS].iter().filter(|seat| took_part(seat.disk));
-        let two_voters = present().filter(|seat| seat.votes).count() > REPLICAS / 2;
-        let joining = partition.is_joined_by(disk);
-        match present().count() {
-            _ if joining => two_voters.then_some(Grade::Synced),
-            2 if two_voters => Some(Grade::CaughtUp),
-            // Whatever the disk may have lost in its crash, the peer at least received, unless it
-            // is behind. Then only the absent member can tell, for as long as it may yet return.
-            2 => {
-                let peer = present().find(|seat| seat.disk != disk)?;
-                let vouches = !self.seated(peer.disk).behind.contains(id);
-                (vouches || away().all(|&seat| self.seated(seat).is_gone()))
-                    .then_some(Grade::Merged)
-            }
-            _ => {
-                let alone = away().all(|&seat| self.seated(seat).is_lost());
-                (alone && self.seated(disk).is_unmarked(id)).then_some(Grade::Promoted)
-            }
+        // Otherwise any disk that is away may have the last copy of a write, however long it stays
+        // away.
+        let is_heard = |it| took_part(it) || self.disk(it).is_none_or(Disk::is_lost);
+        if !partition.seats.into_iter().all(is_heard) {
+            return None;
         }
+        if current == 0 && partition.seats.into_iter().filter(|&it| has_lost(it)).count() > 1 {
+            return partition.seat_of(disk).map(|_| Grade::Doubtful);
+        }
+        let joiner = partition.moving.map(|it| it.to);
+        let mut joiners = partition.former_joiners.iter().copied().chain(joiner);
+        (joiners.all(is_heard) || !self.obeys(Rule::JoinersAreHeard)).then_some(complete)
+    }
+
+    /// Whether `disk`, which is in partition `id`, may be asked what it has of it.
+    pub fn shows(&self, id: PartitionId, disk: DiskId) -> bool {
+        self.disk(disk).is_some_and(|disk| !disk.is_lost() && !disk.leftover.contains(id))
+    }
+
+    /// Whether the member `disk` is known not to have all that was flushed in its seat.
+    fn has_lost_writes(&self, partition: &Partition, id: PartitionId, disk: DiskId) -> bool {
+        let is_newcomer = partition.seat_of(disk).is_some_and(|seat| partition.newcomers[seat]);
+        is_newcomer || self.seated(disk).is_lost() || self.seated(disk).rolled_back.contains(id)
+    }
+
+    /// Whether `disk` is a member, and both others have lost their writes.
+    pub(crate) fn stands_alone(&self, id: PartitionId, disk: DiskId) -> bool {
+        let partition = self.placed(id);
+        let intact = |&seat: &DiskId| !self.has_lost_writes(&partition, id, seat);
+        partition.seats.into_iter().filter(intact).eq([disk])
+    }
+
+    /// The members that have everything below the floor: what they lack there has been deleted.
+    /// Unless the floor is zero there is at least one.
+    pub fn settled_members(&self, id: PartitionId) -> impl Iterator<Item = DiskId> {
+        let seats = self.partition(id).into_iter().flat_map(|it| it.seats.into_iter().zip(it.newcomers));
+        seats.filter(|&(seat, newcomer)| !newcomer && !self.seated(seat).is_lost()).map(|it| it.0)
     }
 
     /// The changes that record what `disk` proved in a round that began in this map.
@@ -105,11 +135,7 @@ impl Map {
         // A number takes a quarter of the bytes that a partition's own record does.
         if away.len() + except.len() < 4 * usual.len() {
             synced.retain(|it| !usual.contains(it.partition));
-            changes.push(if away.is_empty() {
-                Change::FinishRoundOfAll { disk, opened_at, stamp, began, except }
-            } else {
-                Change::FinishRoundWithout { disk, opened_at, stamp, began, except, away }
-            });
+            changes.push(Change::FinishRoundOfAll { disk, opened_at, stamp, began, except, away });
         }
         if !synced.is_empty() {
             changes.push(Change::FinishRound { disk, opened_at, stamp, synced });
@@ -135,7 +161,7 @@ impl Map {
             // go through it.
             let grade = match sources.len() {
                 2 if !disk.is_unmarked(id) || partition.awaits_settling(disk.id) => Grade::Synced,
-                1 if disk.voteless.contains(id) => Grade::Merged,
+                1 if disk.unsynced.contains(id) => Grade::CaughtUp,
                 _ => return None,
             };
             // Sealing fences, so only without a later fence is the seal known to be the round's.
@@ -151,35 +177,17 @@ impl Map {
         seats.filter(|&seat| self.seated(seat).is_lost()).count()
     }
 
-    /// Whether the lost seats of a partition are to be given away with [`Change::Reseat`].
-    ///
-    /// A survivor with no mark against it is waited for, however long: it may be able to vouch.
-    ///
-    /// [`Change::Reseat`]: crate::Change::Reseat
-    pub fn awaits_reseating(&self, id: PartitionId) -> bool {
-        let Some(partition) = self.partition(id) else { return false };
-        let mut seats = partition.seats.iter().map(|&seat| self.seated(seat));
-        let may_vouch = seats.any(|disk| !disk.is_lost() && disk.is_unmarked(id));
-        self.losses(id) > 1 && (partition.promoted || !may_vouch)
-    }
-
-    /// Whether nothing on a lost disk could still be wanted: each of its partitions has two voting
-    /// members or a promoted survivor.
+    /// Whether a lost disk that cannot be read may be erased. It cannot hand over its keys, so each
+    /// partition that it was in must have members that are known to have every write.
     pub fn may_erase(&self, disk: DiskId) -> bool {
         let Some(disk) = self.disk(disk) else { return disk <= self.last_disk };
-        disk.is_lost() && self.wanting(disk).next().is_none()
-    }
-
-    /// The partitions of a lost disk that have neither two voting members nor a promoted survivor.
-    pub fn wanting<'a>(&'a self, disk: &'a Disk) -> impl Iterator<Item = PartitionId> {
-        let safe_without = move |id| {
-            self.members(id).is_some_and(|members| {
-                members.disks[..REPLICAS].iter().filter(|seat| seat.votes).count() > REPLICAS / 2
-            })
+        let is_fit = |disk: &Disk, id| disk.presence == Presence::Up && disk.is_unmarked(id);
+        let is_safe = |id| {
+            let partition = self.placed(id);
+            let mut seats = partition.seats.into_iter().map(|seat| self.seated(seat));
+            partition.doubt.is_none() && seats.all(|it| it.is_lost() || is_fit(it, id))
         };
-        let unsafe_ones =
-            self.partitions_of(disk).filter(move |(id, it)| !it.promoted && !safe_without(*id));
-        unsafe_ones.map(|(id, _)| id)
+        disk.is_lost() && disk.partitions.iter().chain(disk.leftover.iter()).all(is_safe)
     }
 
     /// Whether `disk` may join a partition in place of `from`: it is in service, has no keys left

@@ -15,12 +15,22 @@ pub enum Rule {
     JointQuorums,
     /// A disk that opens after a crash does not vote until a round gives it its vote back.
     UnsyncedDoNotVote,
-    /// A member that did not receive a write is put on record before the write is acknowledged.
+    /// A member that has not flushed a write is put on record before the write is acknowledged.
     BehindRecords,
+    /// The same, before a read shows the write.
+    ReadsNeedEverySeat,
+    /// A disk gets its vote back from some of its peers only if they must have every write.
+    CompleteRounds,
+    /// A disk that was joining counts among those that may have the last copy of a write.
+    JoinersAreHeard,
     /// Commits with versions from sealed epochs are refused.
     Seal,
-    /// A disk that lacks something that it was known to hold is lost.
+    /// A disk that lacks something that it was known to hold is put on record as rolled back.
     OldDisks,
+    /// A disk that was rolled back past the floor drops deleted values before it shows any.
+    DeletedValuesAreDropped,
+    /// A disk forgets its keys, or is erased, only once the members have them.
+    HandOver,
     /// A replica vouches for a write only once its node cannot forget the map that it rests on.
     Vows,
     /// The end of a move changes who makes a quorum only once it is ratified.
@@ -31,15 +41,20 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 16] = [
         Self::WriteBack,
         Self::Fencing,
         Self::DurableVersions,
         Self::JointQuorums,
         Self::UnsyncedDoNotVote,
         Self::BehindRecords,
+        Self::ReadsNeedEverySeat,
+        Self::CompleteRounds,
+        Self::JoinersAreHeard,
         Self::Seal,
         Self::OldDisks,
+        Self::DeletedValuesAreDropped,
+        Self::HandOver,
         Self::Vows,
         Self::Probation,
         Self::Reservations,

@@ -1,6 +1,6 @@
 //! Why a cluster is not whole.
 
-use crate::{DiskId, Loss, Map, PartitionId, Presence};
+use crate::{Disk, DiskId, Loss, Map, PartitionId, Presence};
 
 /// One reason why some partition does not have three synced replicas.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -14,13 +14,20 @@ pub enum Trouble {
     GivenUp { disk: DiskId, partitions: usize },
     #[error("{disk} does not answer; check its node")]
     Silent { disk: DiskId },
-    #[error("{disk} is not yet synced with both peers in {partitions} partitions")]
+    #[error("{disk} has yet to catch up after a restart, in {partitions} partitions")]
     Unsynced { disk: DiskId, partitions: usize },
+    #[error("{disk} lost writes that it had flushed, and has yet to catch up in {partitions} partitions")]
+    RolledBack { disk: DiskId, partitions: usize },
+    #[error(
+        "{partitions} partitions give errors because {disk} may have the only copy of some writes; \
+         bring it back, or declare it lost if it will never return"
+    )]
+    Awaited { disk: DiskId, partitions: usize },
     #[error("{disk} may have missed writes in {partitions} partitions")]
     Behind { disk: DiskId, partitions: usize },
     #[error(
-        "{partitions} partitions lost two disks, and the third may have missed writes; their \
-         older keys give errors until an operator accepts the survivors"
+        "in {partitions} partitions two disks lost their writes, and the third may lack some; \
+         older keys there give errors until an operator accepts the survivors"
     )]
     Doubted { partitions: usize },
 }
@@ -44,11 +51,34 @@ impl Map {
                 Presence::Lost(loss) => Trouble::Lost { disk, loss, partitions },
                 Presence::GivenUp => Trouble::GivenUp { disk, partitions },
                 Presence::Silent => Trouble::Silent { disk },
+                Presence::Up if !entry.rolled_back.is_empty() => {
+                    Trouble::RolledBack { disk, partitions: entry.rolled_back.len() }
+                }
                 Presence::Up if unsynced > 0 => Trouble::Unsynced { disk, partitions: unsynced },
                 Presence::Up if behind > 0 => Trouble::Behind { disk, partitions: behind },
                 Presence::Up => continue,
             });
         }
+        troubles.extend(self.disks().filter_map(|disk| {
+            let partitions = self.awaiting(disk).count();
+            (partitions > 0).then_some(Trouble::Awaited { disk: disk.id, partitions })
+        }));
         troubles
+    }
+
+    /// The partitions in which members that are up can get their votes back only with `absent`.
+    pub fn awaiting(&self, absent: &Disk) -> impl Iterator<Item = PartitionId> {
+        let is_away = absent.presence != Presence::Up && !absent.is_lost();
+        let waits = move |&id: &PartitionId| {
+            let partition = self.placed(id);
+            let is_up = |&disk: &DiskId| self.seated(disk).presence == Presence::Up;
+            let present: Vec<_> = partition.disks().filter(is_up).collect();
+            let is_stuck = |&disk: &DiskId| {
+                self.seated(disk).unsynced.contains(id) && self.grade(id, disk, &present).is_none()
+            };
+            partition.disks().chain(partition.former_joiners).any(|disk| disk == absent.id)
+                && present.iter().any(is_stuck)
+        };
+        absent.partitions.iter().chain(absent.leftover.iter()).filter(move |it| is_away && waits(it))
     }
 }

@@ -12,7 +12,7 @@ pub enum Action {
     Ask(usize, Disk),
     /// A request begins at the node whose map is stale.
     BeginStale(usize),
-    /// A commit reaches a disk, which says that it has received it.
+    /// A commit reaches a disk, which has yet to flush it.
     Deliver(usize, Disk),
     /// A commit or a write-back reaches a disk, which flushes it and says so.
     Store(usize, Disk),
@@ -39,6 +39,10 @@ pub enum Action {
     FinishRound(Disk),
     /// A disk gives up its round.
     AbandonRound(Disk),
+    /// A member that was rolled back past the floor drops its value, if that has been deleted.
+    DropDeleted(Disk),
+    /// A disk whose move was cancelled hands over what it has, and forgets it.
+    HandOver(Disk),
     /// A disk that was given up is heard from.
     Return(Disk),
     /// The controller starts to move the seat of the first disk, which is gone, to the second.
@@ -61,7 +65,11 @@ pub enum Fault {
     Restart(Disk),
     /// A disk opens without writes that it had flushed, but too few to be found out.
     RollBack(Disk),
-    /// A disk fails, or opens blank or plainly old.
+    /// The same, but its flush count gives it away.
+    LoseFlushes(Disk),
+    /// A disk is restored from a backup that was made at the start.
+    Restore(Disk),
+    /// A disk fails, or opens blank.
     Destroy(Disk),
     /// An operator says that a disk is lost, though it still runs.
     Declare(Disk),
@@ -90,6 +98,8 @@ pub enum Allow {
     Crash,
     Restart,
     RollBack,
+    LoseFlushes,
+    Restore,
     Destroy,
     Declare,
     GiveUp,
@@ -112,6 +122,8 @@ impl Fault {
             Self::Crash(_) => Allow::Crash,
             Self::Restart(_) => Allow::Restart,
             Self::RollBack(_) => Allow::RollBack,
+            Self::LoseFlushes(_) => Allow::LoseFlushes,
+            Self::Restore(_) => Allow::Restore,
             Self::Destroy(_) => Allow::Destroy,
             Self::Declare(_) => Allow::Declare,
             Self::GiveUp(_) => Allow::GiveUp,

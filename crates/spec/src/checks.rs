@@ -23,17 +23,19 @@ pub enum Violation {
     NeverWhole,
     /// It would become whole with this member lacking an acknowledged write.
     CopyMissing(Disk),
+    /// A disk has forgotten the last copy of an acknowledged write.
+    LastCopyErased,
 }
 
-/// A run of bad luck that the documented promises do not cover.
+/// The three limits of `docs/promises.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Limit {
-    /// A write that was read, but never acknowledged, has lost both its copies.
-    UnacknowledgedWriteLost,
-    /// A disk lost flushed writes unnoticed, and neither peer could be made to vouch for them.
-    RollBackUnnoticed,
-    /// Two disks that were declared lost are still serving.
-    TwoFalseLosses,
+    /// Every disk that flushed a write has lost it, and one of them left no record of that.
+    EveryCopyLost,
+    /// An operator declared disks lost that had a write, or that are still serving.
+    GivenUp,
+    /// Two nodes went back to a moment after their last reports.
+    TurnedBack,
 }
 
 impl World {
@@ -41,6 +43,9 @@ impl World {
     pub fn violation(&self) -> Option<Violation> {
         if !self.register.is_linearizable() {
             return Some(Violation::NotLinearizable);
+        }
+        if self.past.erased_last_copy {
+            return Some(Violation::LastCopyErased);
         }
         if self.current.doubt.is_some() && self.past.losses < 2 {
             return Some(Violation::NeedlessDoubt);
@@ -51,14 +56,26 @@ impl World {
     /// Why nothing is promised in this state.
     pub fn limit(&self) -> Option<Limit> {
         let past = &self.past;
-        let unvouched = past.merged_with_behind || past.crashed || past.glimpsed.is_some();
-        if past.glimpsed.is_some() && past.losses > 1 {
-            Some(Limit::UnacknowledgedWriteLost)
-        } else if past.roll_backs > 1 || (past.merged && unvouched) {
-            Some(Limit::RollBackUnnoticed)
+        if past.declarations > 1 {
+            Some(Limit::GivenUp)
+        } else if past.roll_backs > 1 {
+            Some(Limit::TurnedBack)
+        } else if past.roll_backs == 0 || self.holders().any(|it| !self.current.disk(it).is_lost()) {
+            None
         } else {
-            (past.declarations > 1).then_some(Limit::TwoFalseLosses)
+            Some(self.holders().next().map_or(Limit::EveryCopyLost, |_| Limit::GivenUp))
         }
+    }
+
+    /// The disks that still have the newest write that was acknowledged or read.
+    pub(crate) fn holders(&self) -> impl Iterator<Item = Disk> {
+        let floor = self.current.floor;
+        let holds = move |&disk: &Disk| match self[disk].durable {
+            // It has been deleted since, and the tombstone dropped.
+            None => self.register.allows(Value::Absent) && self.past.floor_has_risen,
+            held => held >= above(floor, self.past.acknowledged),
+        };
+        Disk::ALL.into_iter().filter(|&disk| !self[disk].destroyed).filter(holds)
     }
 
     /// What the gets that could run now, under the current map, would return. `None` is an error.
@@ -121,7 +138,7 @@ impl World {
         let owed = above(view.floor, healed.past.acknowledged);
         let lacks = |disk| match healed[disk].newest() {
             // A later delete, whose outcome was never known, may have come and gone.
-            None if healed.register.allows(Value::Absent) && view.floor.0 > 0 => false,
+            None if healed.register.allows(Value::Absent) && healed.past.floor_has_risen => false,
             held => held < owed,
         };
         let certain = answer(view, healed.past.acknowledged).is_some();

@@ -49,7 +49,7 @@ pub(crate) struct Attempt {
     pub record: Holding,
     /// The highest counter that a voter had reserved.
     pub highest: u8,
-    /// Those that have answered, and then those that have received the commit.
+    /// Those that have answered, and then those that the commit has reached.
     pub heard: Disks,
     /// Those that have said that `record`, or something newer, is durable.
     pub holders: Disks,
@@ -187,7 +187,7 @@ impl World {
     /// An attempt from an earlier epoch that too many disks would refuse can only start over.
     pub(crate) fn retry_hopeless_attempts(&mut self) {
         for client in 0..self.clients.len() {
-            let Client::Busy(Attempt { view, phase, heard, holders, .. }) = &self.clients[client]
+            let Client::Busy(Attempt { view, phase, record, heard, holders, .. }) = &self.clients[client]
             else {
                 continue;
             };
@@ -195,8 +195,8 @@ impl World {
             let (heard, holders) = (heard.union(willing), holders.union(willing));
             let hopeful = match phase {
                 Phase::Asking | Phase::Reserving => view.can_vouch(heard),
-                Phase::Committing => view.can_hold(holders) && view.excuses_all_but(heard),
-                Phase::WritingBack => view.can_hold(holders),
+                Phase::Committing => view.is_committed(holders),
+                Phase::WritingBack => self.may_show(view, *record, holders),
             };
             if !hopeful && view.epoch < self.current.epoch {
                 self.refresh(client);
@@ -231,14 +231,14 @@ impl World {
             Phase::Reserving if view.can_vouch(heard) => {
                 Client::Busy(Attempt::new(request, view.clone(), Phase::Committing, record))
             }
-            Phase::WritingBack if view.can_hold(holders) || !self.obeys(Rule::WriteBack) => {
+            Phase::WritingBack if self.may_show(view, record, holders) => {
                 let value = answer(view, record);
-                self.past.glimpsed = self.past.glimpsed.max(value.and(record));
+                self.past.acknowledged = self.past.acknowledged.max(value.and(record));
                 self.end(client, &attempt, value)
             }
             // Every replica would refuse it. Its outcome stays unknown.
             Phase::Committing if record?.epoch < view.seal => Client::Done,
-            Phase::Committing if view.can_hold(holders) && view.excuses_all_but(heard) => {
+            Phase::Committing if view.is_committed(holders) => {
                 self.past.acknowledged = self.past.acknowledged.max(record);
                 self.end(client, &attempt, request.writes(client))
             }
@@ -255,10 +255,19 @@ impl World {
         Some(())
     }
 
+    /// A get may show what a put could acknowledge. Every member has what is below the floor.
+    fn may_show(&self, view: &View, record: Holding, holders: Disks) -> bool {
+        let is_young = record.is_some_and(|record| record.epoch >= view.floor);
+        match is_young && self.obeys(Rule::ReadsNeedEverySeat) {
+            _ if !self.obeys(Rule::WriteBack) => true,
+            true => view.is_committed(holders),
+            false => view.can_hold(holders),
+        }
+    }
+
     fn end(&mut self, client: usize, attempt: &Attempt, value: Option<Value>) -> Client {
         Arc::make_mut(&mut self.register).end(client, value);
         self.leave_stragglers(attempt);
-        self.past.glimpsed.take_if(|&mut record| Some(record) <= self.past.acknowledged);
         Client::Done
     }
 

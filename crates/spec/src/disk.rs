@@ -63,7 +63,7 @@ impl Disks {
     }
 
     /// Starting with the whole set.
-    pub(crate) fn subsets(self) -> impl Iterator<Item = Self> {
+    pub(crate) fn subsets(self) -> impl Iterator<Item = Self> + Clone {
         let next = move |subset: &Self| Some(Self(subset.0.checked_sub(1)? & self.0));
         std::iter::successors(Some(self), next)
     }

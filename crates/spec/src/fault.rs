@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cairn_map::{Change, Epoch, Loss, Presence, Rule};
 
 use crate::client::Client;
-use crate::disk::Replica;
+use crate::disk::{Holding, Replica};
 use crate::view::View;
 use crate::{Action, Allow, Disk, Fault, World};
 
@@ -20,8 +20,8 @@ impl World {
         };
         [CancelMove, Seal, Split, Lag, Refound].into_iter().for_each(&mut offer);
         (0..self.clients.len()).map(Fail).for_each(&mut offer);
-        for disk in self.current.usable.iter() {
-            let kinds = [Crash, Restart, RollBack, Destroy, Declare, GiveUp, MarkBehind];
+        for disk in self.current.live() {
+            let kinds = [Crash, Restart, RollBack, LoseFlushes, Restore, Destroy, Declare, GiveUp, MarkBehind];
             kinds.into_iter().for_each(|kind| offer(kind(disk)));
             self.spares().for_each(|to| offer(Move(disk, to)));
         }
@@ -39,10 +39,7 @@ impl World {
         self.allowed.remove(self.leave_for(fault.needs())?);
         match fault {
             Fault::Fail(client) => self.fail(client),
-            Fault::Crash(disk) => {
-                self.past.crashed |= self[disk].unflushed.is_some();
-                self.reopen(disk, None)
-            }
+            Fault::Crash(disk) => self.reopen(disk, None),
             Fault::Restart(disk) => {
                 self[disk].flush();
                 let opened_at = view.disk(disk).opened_at;
@@ -55,13 +52,11 @@ impl World {
                 self[disk].durable = self[disk].stamped;
                 self.reopen(disk, None)
             }
+            Fault::LoseFlushes(disk) => self.go_back(disk, self[disk].stamped, view.disk(disk).stamp),
+            Fault::Restore(disk) => self.go_back(disk, self.backup_of(disk), 1),
             Fault::Destroy(disk) => {
                 self.past.losses += 1;
-                self[disk] =
-                    Replica { destroyed: self.obeys(Rule::OldDisks), ..Replica::default() };
-                if !self[disk].destroyed {
-                    return self.reopen(disk, None);
-                }
+                self[disk] = Replica { destroyed: true, ..Replica::default() };
                 self.rounds[disk as usize].take_if(|round| round.uncopied.len() > 0);
                 self.propose(Change::LoseDisk { disk: disk.id(), loss: Loss::Blank })
             }
@@ -71,7 +66,7 @@ impl World {
                 self.propose(Change::LoseDisk { disk: disk.id(), loss: Loss::Declared })
             }
             Fault::GiveUp(disk) => self.set_presence(disk, Presence::GivenUp),
-            Fault::MarkBehind(disk) => self.propose(Change::MarkBehind { disk: disk.id() }),
+            Fault::MarkBehind(disk) => self.propose(Change::MarkBehind { disk: disk.id(), partition: view.partition }),
             Fault::Move(from, to) => self.start_move(from, to),
             Fault::CancelMove => self.propose(Change::CancelMove { partition: view.partition }),
             Fault::Seal => {
@@ -85,6 +80,18 @@ impl World {
         }
     }
 
+    /// A disk opens as it was at `stamp`, and its node notices.
+    fn go_back(&mut self, disk: Disk, durable: Holding, stamp: u64) -> Option<()> {
+        self.past.losses += 1;
+        self[disk].durable = durable;
+        if self.obeys(Rule::OldDisks) {
+            let opened_at = self.current.disk(disk).opened_at;
+            self.propose(Change::RollBack { disk: disk.id(), opened_at, stamp })?;
+            self.save_map(self.current.clone());
+        }
+        self.reopen(disk, None)
+    }
+
     fn refound(&mut self) -> Option<()> {
         self.current = Arc::new(View::of(self.archive.take()?.map.rebuilt(Epoch(0))));
         (self.archive, self.stale, self.rounds) =
@@ -93,7 +100,6 @@ impl World {
             *client = Client::Done;
         }
         for disk in Disk::ALL {
-            self.past.crashed |= self[disk].unflushed.is_some();
             // Either is refused if the archive already has the disk as lost.
             match self[disk].destroyed {
                 true => self.propose(Change::LoseDisk { disk: disk.id(), loss: Loss::Blank }),

@@ -21,7 +21,7 @@ use crate::disk::{DISKS, Holding, Record};
 use crate::repair::Round;
 use crate::view::View;
 use crate::world::Past;
-use crate::{Disk, Disks, World};
+use crate::{Allow, Disk, Disks, World};
 
 impl Hash for World {
     fn hash<H: Hasher>(&self, state: &mut H) {
@@ -33,6 +33,11 @@ impl Hash for World {
 }
 
 impl World {
+    /// The value in the backups, for as long as one may be restored.
+    fn restorable(&self) -> Holding {
+        self.leave_for(Allow::Restore).and(self.past.initial)
+    }
+
     /// One hash for all the disks, and their parts in the rounds of `owners`. Rounds have no order
     /// but that of their owners' names, so every order is tried.
     fn tie_together(&self, mut hashes: [u64; DISKS], owners: Disks) -> u64 {
@@ -88,7 +93,7 @@ impl<'a> Print<'a> {
             .chain(self::attempts(world).map(|attempt| attempt.record))
             .chain(rounds().map(|round| round.stamped))
             .chain(stragglers().map(|straggler| Some(straggler.record)))
-            .chain([world.past.acknowledged, world.past.glimpsed]);
+            .chain([world.past.acknowledged, world.restorable()]);
         all.extend(records.flatten().map(|record| record.epoch));
         for view in every_view() {
             all.extend([view.entry.seal, view.floor].into_iter().chain(view.doubt));
@@ -123,15 +128,15 @@ impl<'a> Print<'a> {
 
     fn shared(&self, out: &mut Digest) {
         let World { current, stale, clients, register, past, .. } = self.world;
-        let Past { acknowledged, glimpsed, crashed, roll_backs, losses, .. } = *past;
+        let Past { acknowledged, roll_backs, losses, declarations, .. } = *past;
         register.hash(out);
-        [acknowledged, glimpsed].map(|holding| self.holding(holding)).hash(out);
-        (&self.world.allowed, crashed, roll_backs, losses, past.declarations).hash(out);
-        (past.merged, past.merged_with_behind).hash(out);
-        (stale.is_some(), current.entry.promoted).hash(out);
+        [acknowledged, self.world.restorable()].map(|holding| self.holding(holding)).hash(out);
+        (&self.world.allowed, roll_backs, losses, declarations).hash(out);
+        (stale.is_some(), past.floor_has_risen, past.erased_last_copy).hash(out);
+        (current.floor > Epoch(0)).hash(out);
         if let Some(View { entry, .. }) = self.world.archive.as_deref() {
             let epochs = [Some(entry.seal), Some(entry.floor), entry.doubt];
-            (epochs.map(|it| it.map(|it| self.rank(it))), entry.promoted).hash(out);
+            epochs.map(|it| it.map(|it| self.rank(it))).hash(out);
             self.world.archive_lacks_seats().hash(out);
         }
         self.views.iter().for_each(|view| self.view(view).hash(out));
@@ -147,17 +152,23 @@ impl<'a> Print<'a> {
         let (world, replica) = (self.world, &self.world[disk]);
         let (view, id) = (&world.current, world.current.partition);
         let marks = view.disk(disk);
-        let sets = [&marks.unsynced, &marks.voteless, &marks.behind, &marks.leftover];
+        let sets = [&marks.unsynced, &marks.rolled_back, &marks.behind, &marks.leftover];
         (sets.map(|set| set.contains(id)), marks.catching_up_since.is_some()).hash(out);
         (marks.is_lost(), marks.is_gone(), replica.destroyed).hash(out);
+        view.entry.former_joiners.contains(&disk.id()).hash(out);
+        if world.restorable().is_some() {
+            (world.backup_of(disk).is_some(), marks.settled_stamp > 1).hash(out);
+        }
         let seat = view.entry.seat_of(disk.id());
         seat.map(|at| (self.rank(view.entry.settled[at]), view.entry.newcomers[at])).hash(out);
 
         if let Some(archive) = &world.archive {
             let (marks, entry) = (archive.disk(disk), &archive.entry);
             let seat = entry.seat_of(disk.id()).map(|at| entry.newcomers[at]);
-            let leftover = marks.leftover.contains(archive.partition);
-            (seat, archive.part_in_move(disk), leftover, marks.is_lost()).hash(out);
+            let sets = [&marks.leftover, &marks.rolled_back].map(|it| it.contains(archive.partition));
+            let joined = entry.former_joiners.contains(&disk.id());
+            (seat, archive.part_in_move(disk), sets, joined, marks.is_lost()).hash(out);
+            world.restorable().map(|_| marks.settled_stamp > 1).hash(out);
         }
 
         self.requests.partition_point(|&epoch| epoch < replica.epoch).hash(out);
@@ -170,6 +181,7 @@ impl<'a> Print<'a> {
         for view in &self.views {
             let moving = view.part_in_move(disk);
             view.get(disk.id()).map(|it| (it.votes, it.excused, it.is_lost(), moving)).hash(out);
+            view.usable.contains(disk).hash(out);
         }
         for attempt in attempts(world) {
             (attempt.heard.contains(disk), attempt.holders.contains(disk)).hash(out);
@@ -178,7 +190,7 @@ impl<'a> Print<'a> {
         let Some(round) = &world.rounds[disk as usize] else { return };
         let began = round.began.map.epoch();
         let catches_up = marks.catching_up_since.is_some_and(|since| since <= began);
-        (round.grade as u8, catches_up, round.has_behind_source()).hash(out);
+        (round.grade as u8, catches_up).hash(out);
         (self.view(&round.began), self.holding(round.stamped)).hash(out);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Change, DiskId, Grade, Presence, Synced};
+use cairn_map::{Change, DiskId, Grade, Presence, Rule, Synced};
 use smallvec::SmallVec;
 
 use crate::disk::Holding;
@@ -21,14 +21,6 @@ pub(crate) struct Round {
     pub stamped: Holding,
 }
 
-impl Round {
-    pub fn has_behind_source(&self) -> bool {
-        self.sources
-            .iter()
-            .any(|source| self.began.disk(source).behind.contains(self.began.partition))
-    }
-}
-
 impl World {
     /// In such an order that taking the first that applies, again and again, heals the cluster.
     pub(crate) fn repair_actions(&self, rounds_at_once: usize, actions: &mut Vec<Action>) {
@@ -40,6 +32,9 @@ impl World {
             }
             actions.push(Action::AbandonRound(disk));
         }
+        let leftover = |&disk: &Disk| view.disk(disk).leftover.contains(view.partition);
+        actions.extend(view.live().filter(leftover).map(Action::DropDeleted));
+        actions.extend(view.entry.former_joiners.iter().map(|&it| Action::HandOver(Disk::of(it))));
         let given_up = |&disk: &Disk| view.disk(disk).presence == Presence::GivenUp;
         actions.extend(view.usable.iter().filter(given_up).map(Action::Return));
         let behind = |&disk: &Disk| view.disk(disk).catching_up_since.is_none();
@@ -49,7 +44,10 @@ impl World {
             for disk in view.usable.iter().filter(|&disk| self.rounds[disk as usize].is_none()) {
                 let Some(least) = self.least_useful_grade(disk) else { continue };
                 let useful = |&sources: &Disks| self.grade(disk, sources) >= Some(least);
-                let sources = view.seats().without(disk).subsets().filter(useful);
+                // A joining disk is a source only where the members are not enough.
+                let members = view.seats().without(disk).subsets().filter(useful);
+                let all = Some(view.usable.without(disk)).filter(useful);
+                let sources = members.clone().chain(all.filter(|_| members.count() == 0));
                 actions.extend(sources.map(|sources| Action::StartRound(disk, sources)));
             }
         }
@@ -71,7 +69,7 @@ impl World {
     /// The disks that could join.
     pub(crate) fn spares(&self) -> impl Iterator<Item = Disk> {
         let view = &self.current;
-        let spare = |&disk: &Disk| !view.usable.contains(disk) && !view.disk(disk).is_gone();
+        let spare = |&disk: &Disk| view.get(disk.id()).is_none() && !view.disk(disk).is_gone();
         Disk::ALL.into_iter().filter(spare)
     }
 
@@ -79,17 +77,11 @@ impl World {
     fn least_useful_grade(&self, disk: Disk) -> Option<Grade> {
         let (view, id) = (&self.current, self.current.partition);
         let (marks, entry) = (view.disk(disk), &view.entry);
-        if view.map.losses(id) > 1 {
-            (!entry.promoted).then_some(Grade::Promoted)
-        } else if marks.voteless.contains(id) {
-            Some(Grade::Merged)
-        } else if marks.behind.contains(id) && marks.catching_up_since.is_some() {
-            Some(Grade::CaughtUp)
+        let is_catching_up = marks.behind.contains(id) && marks.catching_up_since.is_some();
+        if marks.unsynced.contains(id) || is_catching_up || entry.is_joined_by(disk.id()) {
+            Some(Grade::Doubtful)
         } else {
-            let due = marks.unsynced.contains(id)
-                || entry.is_joined_by(disk.id())
-                || entry.awaits_settling(disk.id());
-            due.then_some(Grade::Synced)
+            entry.awaits_settling(disk.id()).then_some(Grade::Synced)
         }
     }
 
@@ -132,10 +124,6 @@ impl World {
         let round = self.rounds[disk as usize].take().filter(|it| it.uncopied.len() == 0)?;
         self.propose(self.record_of(disk, &round))?;
         self[disk].stamped = round.stamped;
-        if round.grade == Grade::Merged && self.past.roll_backs > 0 {
-            self.past.merged = true;
-            self.past.merged_with_behind |= round.has_behind_source();
-        }
         Some(())
     }
 
@@ -194,16 +182,44 @@ impl World {
     }
 
     /// A disk that left keeps the key, and its stale map, until it is wanted again.
-    fn forget(&mut self, disk: Disk) -> Option<()> {
+    pub(crate) fn forget(&mut self, disk: Disk) -> Option<()> {
         let view = self.current.clone();
-        let marks = view.disk(disk);
-        if !marks.leftover.contains(view.partition) {
+        if !view.disk(disk).leftover.contains(view.partition) {
             return Some(());
         }
         self.save_map(view.clone());
+        self[disk].flush();
+        let held = self[disk].durable.filter(|record| record.epoch >= view.floor);
+        if held.is_some() && self.obeys(Rule::HandOver) {
+            let heirs = view.seats().iter().filter(|&seat| !view.disk(seat).is_gone());
+            heirs.clone().next()?;
+            for heir in heirs {
+                self.reach(heir, &view)?.store(held);
+            }
+        }
+        let had_copy = self.holders().next().is_some();
         let replica = &mut self[disk];
-        (replica.durable, replica.unflushed, replica.stamped) = (None, None, None);
-        replica.epoch = view.epoch;
+        (replica.durable, replica.stamped, replica.epoch) = (None, None, view.epoch);
+        self.past.erased_last_copy |= had_copy && self.holders().next().is_none();
+        self.record_forgetting(disk)
+    }
+
+    /// What a member that settled the floor lacks below it has been deleted.
+    pub(crate) fn drop_deleted(&mut self, disk: Disk) -> Option<()> {
+        let view = self.current.clone();
+        let settled = Disk::of(view.map.settled_members(view.partition).next()?);
+        self.reach(settled, &view)?;
+        self.save_map(view.clone());
+        if self.report(settled, &view).is_none() {
+            self[disk].durable.take_if(|record| record.epoch < view.floor);
+        }
+        self[disk].stamped = self[disk].durable;
+        self.record_forgetting(disk)
+    }
+
+    fn record_forgetting(&mut self, disk: Disk) -> Option<()> {
+        let view = self.current.clone();
+        let marks = view.disk(disk);
         self.propose(Change::Forgot {
             disk: disk.id(),
             opened_at: marks.opened_at,

@@ -11,7 +11,7 @@ pub(crate) struct View {
     pub map: Map,
     members: Members,
     pub entry: Partition,
-    /// Its members and the disk that is joining, unless they are lost.
+    /// Its members and the disk that is joining, unless they are lost or must show nothing.
     pub usable: Disks,
 }
 
@@ -20,7 +20,7 @@ impl View {
     pub fn of(map: Map) -> Self {
         let id = PartitionId(map.partition_count() - 1);
         let (members, entry) = map.members(id).zip(map.partition(id)).expect("it is placed");
-        let usable = members.disks.iter().filter(|member| !member.is_lost());
+        let usable = members.disks.iter().filter(|member| map.shows(id, member.disk));
         let usable = usable.map(|member| Disk::of(member.disk)).collect();
         Self { map, members, entry, usable }
     }
@@ -41,7 +41,7 @@ impl View {
     /// Whether `newer` would make a coordinator act differently.
     pub fn is_outdated_by(&self, newer: &Self) -> bool {
         let standing = |member: &Member| (member.votes, member.excused);
-        self.epoch != newer.epoch
+        (self.epoch, self.usable) != (newer.epoch, newer.usable)
             || self.disks.iter().map(standing).ne(newer.disks.iter().map(standing))
     }
 
@@ -55,9 +55,14 @@ impl View {
         self.is_quorum(|member| member.votes && among(disks, member))
     }
 
-    /// Whether a write may be acknowledged that only `disks` have received.
-    pub fn excuses_all_but(&self, disks: Disks) -> bool {
-        self.disks.iter().all(|member| member.excused || among(disks, member))
+    /// Whether a write may be acknowledged that only `disks` have flushed.
+    pub fn is_committed(&self, disks: Disks) -> bool {
+        self.can_hold(disks) && self.disks.iter().all(|it| it.excused || among(disks, it))
+    }
+
+    /// Its members and the disk that is joining, unless they are lost.
+    pub fn live(&self) -> impl Iterator<Item = Disk> {
+        self.disks.iter().filter(|member| !member.is_lost()).map(|member| Disk::of(member.disk))
     }
 }
 

@@ -34,20 +34,17 @@ pub struct World {
 /// What the checks need to remember. The protocol never sees it.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub(crate) struct Past {
-    /// The newest write that was acknowledged.
+    /// The newest write that was acknowledged, or read.
     pub acknowledged: Holding,
-    /// The newest that a get has returned, if that is newer still.
-    pub glimpsed: Holding,
-    /// A disk has lost a write that it had received.
-    pub crashed: bool,
+    /// The value that the first members began with.
+    pub initial: Holding,
+    pub floor_has_risen: bool,
+    pub erased_last_copy: bool,
+    /// Only those that went unnoticed.
     pub roll_backs: u8,
     pub losses: u8,
     /// Of the losses, those of disks that still ran.
     pub declarations: u8,
-    /// After a roll-back, a disk got its vote from a single peer.
-    pub merged: bool,
-    /// And that peer was behind.
-    pub merged_with_behind: bool,
 }
 
 impl World {
@@ -87,7 +84,7 @@ impl World {
                 requests.get(at).map_or(Client::Done, |&r| Client::Waiting(r))
             }),
             register: Arc::new(Register::new()),
-            past: Past { acknowledged: Some(initial), ..Past::default() },
+            past: Past { acknowledged: Some(initial), initial: Some(initial), ..Past::default() },
             allowed,
         }
     }
@@ -110,6 +107,8 @@ impl World {
             Action::Copy(disk, source) => next.copy(disk, source),
             Action::FinishRound(disk) => next.finish_round(disk),
             Action::AbandonRound(disk) => next.rounds[disk as usize].take().map(drop),
+            Action::DropDeleted(disk) => next.drop_deleted(disk),
+            Action::HandOver(disk) => next.forget(disk),
             Action::Return(disk) => next.hear_from(disk),
             Action::Rebuild(from, to) => next.rebuild(from, to),
             Action::Reseat(spares) => next.reseat(spares),
@@ -130,8 +129,14 @@ impl World {
         // The model has one history, so it takes the laxer quorums that follow ratification at once.
         map.amend(&Change::Ratify { through: map.epoch() }).ok()?;
         self.current = Arc::new(View::of(map));
+        self.past.floor_has_risen |= self.current.floor > Epoch(0);
         self.drop_overtaken_rounds();
         Some(())
+    }
+
+    /// What `disk` held at the start.
+    pub(crate) fn backup_of(&self, disk: Disk) -> Holding {
+        self.past.initial.filter(|_| disk <= Disk::C)
     }
 
     pub(crate) fn archive_lacks_seats(&self) -> bool {
@@ -197,10 +202,9 @@ impl World {
         self.retry_hopeless_attempts();
         self.stale = self.stale.take().filter(|view| view.can_vouch(self.willing(view)));
         self.archive = self.archive.take().filter(|_| self.leave_for(Allow::Refound).is_some());
-        if self.leave_for(Allow::RollBack).is_none() {
+        if self.leave_for(Allow::RollBack).or(self.leave_for(Allow::LoseFlushes)).is_none() {
             self.replicas.iter_mut().for_each(|replica| replica.stamped = None);
             self.rounds.iter_mut().flatten().for_each(|round| round.stamped = None);
-            self.past.crashed &= self.past.roll_backs > 0;
         }
         for disk in Disk::ALL {
             let mut stragglers = std::mem::take(&mut self[disk].stragglers);

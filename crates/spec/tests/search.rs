@@ -34,8 +34,13 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::UnsyncedDoNotVote => Bounds::new(&[Put], &[RollBack]),
         Rule::BehindRecords => Bounds::new(&[Put], &[Destroy, Destroy]),
         Rule::Seal => Bounds::new(&[Delete], &[Seal]),
-        Rule::OldDisks => Bounds::new(&[Put], &[Destroy, Destroy]),
         Rule::Reservations => Bounds::new(&[Delete, Put], &[Fail]),
+        Rule::ReadsNeedEverySeat => Bounds::new(&[Put, Get], &[Destroy, Destroy]),
+        Rule::CompleteRounds => Bounds::new(&[Put], &[MarkBehind, RollBack]),
+        Rule::OldDisks => Bounds::new(&[Put], &[Restore, Restore]),
+        Rule::DeletedValuesAreDropped => Bounds::new(&[Delete], &[Seal, Restore]),
+        // These take four faults or more, too many for a quick search. `stories.rs` misses them.
+        Rule::JoinersAreHeard | Rule::HandOver => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
     })

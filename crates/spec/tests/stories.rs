@@ -32,12 +32,12 @@ impl Story {
         Self::new(&[request, Request::Get], omitted).then([Ask(0, A), Ask(0, B)])
     }
 
-    /// Client 0's put is acknowledged. Two have flushed it, and the third has only received it.
+    /// Client 0's put is acknowledged, and all three have flushed it.
     fn put([first, second, third]: [Disk; 3], omitted: Option<Rule>) -> Self {
         Self::writing(Request::Put, omitted).then([
             Store(0, first),
             Store(0, second),
-            Deliver(0, third),
+            Store(0, third),
         ])
     }
 
@@ -91,13 +91,14 @@ fn a_delete_that_waits_out_the_floor_is_refused() {
     let story = |omitted| Story::writing(Request::Delete, omitted).raise_floor();
     assert!(story(None).refuses(Store(0, A)));
     story(None).ends_with(Some(Value::Initial));
-    story(Some(Rule::Seal)).then([Store(0, A), Store(0, B), Deliver(0, C)]).goes_wrong(None);
+    story(Some(Rule::Seal)).then([Store(0, A), Store(0, B), Store(0, C)]).goes_wrong(None);
 }
 
 #[test]
 fn an_old_disk_does_not_get_its_vote_by_restarting() {
-    let story =
-        |omitted| Story::put([A, B, C], omitted).then([Fault(RollBack(A)), Fault(Restart(A))]);
+    let story = |omitted| {
+        Story::put_without([A, B, C], omitted).then([Fault(RollBack(A)), Fault(Restart(A))])
+    };
     story(None).ends_with(NEW);
     story(Some(Rule::UnsyncedDoNotVote)).goes_wrong(None);
 }
@@ -105,23 +106,70 @@ fn an_old_disk_does_not_get_its_vote_by_restarting() {
 #[test]
 fn two_old_disks_do_not_agree_with_the_one_that_missed_a_write() {
     let story = |omitted| {
-        Story::put_without([A, B, C], omitted).then([Fault(Destroy(A)), Fault(Destroy(B))])
+        Story::put_without([A, B, C], omitted).then([Fault(Restore(A)), Fault(Restore(B))])
     };
-    assert!(story(None).refuses(StartRound(A, set(&[B, C]))));
+    assert!(story(None).refuses(StartRound(A, set(&[C]))));
     story(None).ends_with(ERROR);
     story(Some(Rule::OldDisks)).round(A, &[B, C]).goes_wrong(None);
 }
 
 #[test]
+fn two_old_disks_catch_up_with_the_one_that_missed_nothing() {
+    Story::put([A, B, C], None).then([LoseFlushes(A), Restore(B), Crash(C)].map(Fault)).ends_with(NEW);
+}
+
+#[test]
 fn an_old_disk_is_not_promoted_as_the_last_survivor() {
-    let story = Story::put([A, B, C], None).then([RollBack(A), Destroy(B), Destroy(C)].map(Fault));
-    story.ends_with(ERROR);
+    let faults = [LoseFlushes(A), Destroy(B), Destroy(C)].map(Fault);
+    Story::put([A, B, C], None).then(faults).ends_with(ERROR);
+}
+
+#[test]
+fn a_restored_disk_drops_a_value_whose_tombstone_is_dropped() {
+    let story = |omitted| {
+        let deleted = Story::writing(Request::Delete, omitted).then([A, B, C].map(|it| Store(0, it)));
+        deleted.raise_floor().then([A, B, C].map(DropTombstone)).then([Fault(Restore(A))])
+    };
+    story(None).ends_with(Some(Value::Absent));
+    story(Some(Rule::DeletedValuesAreDropped)).round(A, &[B, C]).goes_wrong(None);
+}
+
+#[test]
+fn a_disk_that_crashed_does_not_merge_with_one_that_is_behind_however_long_the_third_is_away() {
+    let story = |omitted| Story::put_without([A, B, C], omitted).then([GiveUp(B), RollBack(A)].map(Fault));
+    assert!(story(None).refuses(StartRound(A, set(&[C]))));
+    story(None).ends_with(NEW);
+    story(Some(Rule::CompleteRounds)).round(A, &[C]).goes_wrong(None);
+}
+
+/// A, B and D, which is joining, have flushed client 0's put. C is behind.
+fn put_during_a_move(omitted: Option<Rule>) -> Story {
+    let moving = [Move(C, D), MarkBehind(C)].map(Fault);
+    let story = Story::writing(Request::Put, omitted).then(moving).then([Refresh(0)]);
+    story.then([A, B, D].map(|disk| Store(0, disk)))
+}
+
+#[test]
+fn a_disk_whose_move_is_cancelled_is_heard_before_the_members_are_believed() {
+    let story = |omitted| put_during_a_move(omitted).then([RollBack(A), Destroy(B)].map(Fault));
+    assert!(story(None).refuses(StartRound(A, set(&[C]))));
+    story(None).ends_with(NEW);
+    story(Some(Rule::JoinersAreHeard)).round(A, &[C]).goes_wrong(None);
+}
+
+#[test]
+fn a_disk_whose_move_is_cancelled_does_not_forget_the_last_copy() {
+    let story = |omitted| {
+        put_during_a_move(omitted).then([Fault(Destroy(A)), Fault(Destroy(B)), HandOver(D)])
+    };
+    story(None).ends_with(ERROR);
+    story(Some(Rule::HandOver)).goes_wrong(None);
 }
 
 #[test]
 fn a_disk_cannot_go_back_unnoticed_to_a_value_whose_tombstone_is_dropped() {
     let deleted =
-        Story::writing(Request::Delete, None).then([Store(0, A), Store(0, B), Deliver(0, C)]);
+        Story::writing(Request::Delete, None).then([Store(0, A), Store(0, B), Store(0, C)]);
     let dropped = deleted.raise_floor().then([A, B, C].map(DropTombstone));
     dropped.then([Fault(RollBack(A))]).ends_with(Some(Value::Absent));
 }
@@ -138,8 +186,9 @@ fn a_newcomer_does_not_take_its_seat_from_an_old_disk_and_one_that_missed_a_writ
 #[test]
 fn a_behind_record_that_comes_after_the_promotion_acknowledges_nothing() {
     let flushed = Story::writing(Request::Put, None).then([Store(0, A), Store(0, B)]);
-    let promoted = flushed.then([Destroy(A), Destroy(B)].map(Fault)).round(C, &[]);
-    let story = promoted.then([Fault(MarkBehind(C)), Refresh(0)]);
+    let story = flushed.then([Destroy(A), Destroy(B)].map(Fault));
+    assert!(story.refuses(Fault(MarkBehind(C))));
+    let story = story.then([Refresh(0)]);
     assert!(story.world.is_under_way(0));
     story.ends_with(Some(Value::Initial));
 }
@@ -165,18 +214,19 @@ fn the_late_record_of_a_round_does_nothing_for_a_disk_that_has_reopened() {
 }
 
 #[test]
-fn a_survivor_is_promoted_with_what_it_received_unless_it_crashed_since() {
+fn a_survivor_that_is_not_behind_is_promoted_even_if_it_crashed() {
     let losses = [Destroy(A), Destroy(B)].map(Fault);
     let story = Story::put([A, B, C], None);
     story.clone().then(losses).ends_with(NEW);
     story.clone().then([Fault(Restart(C))]).then(losses).ends_with(NEW);
-    story.then([Fault(Crash(C))]).then(losses).ends_with(ERROR);
+    story.then([Fault(Crash(C))]).then(losses).ends_with(NEW);
+    Story::put_without([A, B, C], None).then(losses).ends_with(ERROR);
 }
 
 #[test]
 fn an_acknowledgement_from_before_a_disk_reopened_is_not_counted() {
     let forgotten = Story::writing(Request::Put, None).then([Store(0, A), Fault(RollBack(A))]);
-    let story = forgotten.round(A, &[B, C]).then([Store(0, B), Deliver(0, C)]);
+    let story = forgotten.round(A, &[B, C]).then([Store(0, B), Store(0, C)]);
     assert!(story.world.is_under_way(0));
     story.then([Store(0, A)]).ends_with(NEW);
 }
@@ -192,53 +242,51 @@ fn after_a_power_cut_two_disks_serve_without_the_third() {
 fn a_rebuilt_registry_knows_of_the_disks_that_took_over() {
     let moved = Story::writing(Request::Put, None).then([Fault(Move(A, D))]).round(D, &[B, C]);
     let moved = moved.then([Fault(Move(B, E))]).round(E, &[C, D]);
-    moved.then([Store(0, D), Store(0, E), Deliver(0, C), Fault(Refound)]).ends_with(NEW);
+    moved.then([Store(0, D), Store(0, E), Store(0, C), Fault(Refound)]).ends_with(NEW);
 }
 
 #[test]
 fn a_rebuilt_registry_does_not_trust_a_promotion_that_writes_may_have_followed() {
     let reseated = || {
         let lost = Story::writing(Request::Put, None).then([Destroy(A), Destroy(B)].map(Fault));
-        lost.round(C, &[]).then([Archive, Reseat(set(&[D, E]))])
+        lost.then([Archive, Reseat(set(&[D, E]))])
     };
     reseated().then([Fault(Refound)]).ends_with(ERROR);
     // The newcomers save the map before they take a write, so that one is not even in doubt.
-    reseated().then([Store(0, D), Store(0, E), Deliver(0, C), Fault(Refound)]).ends_with(NEW);
-}
-
-/// Client 1 has read client 0's put from A and B. C has not heard of it.
-fn read_but_not_acknowledged() -> Story {
-    Story::writing(Request::Put, None).then([Store(0, A), Store(0, B), Ask(1, A), Ask(1, B)])
+    reseated().then([Store(0, D), Store(0, E), Store(0, C), Fault(Refound)]).ends_with(NEW);
 }
 
 #[test]
-fn limit_a_write_that_was_only_read_goes_with_the_two_disks_that_had_it() {
-    let story = read_but_not_acknowledged().then([Destroy(A), Destroy(B)].map(Fault));
-    story
-        .round(C, &[])
-        .then([Reseat(set(&[D, E]))])
-        .round(D, &[C])
-        .goes_wrong(Some(Limit::UnacknowledgedWriteLost));
+fn a_get_does_not_show_a_write_that_the_third_member_lacks_unrecorded() {
+    let story = |omitted| {
+        Story::writing(Request::Put, omitted).then([Store(0, A), Store(0, B), Ask(1, A), Ask(1, B)])
+    };
+    let losses = [Destroy(A), Destroy(B)].map(Fault);
+    assert!(story(None).world.is_under_way(1));
+    story(None).then([Store(1, C)]).then(losses).ends_with(NEW);
+    let lost = story(Some(Rule::ReadsNeedEverySeat)).then(losses);
+    lost.then([Reseat(set(&[D, E]))]).round(D, &[C]).goes_wrong(None);
 }
 
 #[test]
-fn limit_an_unnoticed_roll_back_loses_what_only_the_absent_peer_still_has() {
-    let crashed = Story::put([A, B, C], None).then([Fault(Crash(C))]);
-    let behind = Story::put_without([A, B, C], None).then([Fault(GiveUp(B))]);
-    let merged = |story: Story| story.then([Fault(RollBack(A))]).round(A, &[C]);
-    for story in
-        [merged(crashed).round(C, &[A]), merged(behind), merged(read_but_not_acknowledged())]
-    {
-        story.goes_wrong(Some(Limit::RollBackUnnoticed));
-    }
+fn limit_the_last_copy_is_rolled_back_unnoticed() {
+    let story = Story::put([A, B, C], None).then([RollBack(A), Destroy(B), Destroy(C)].map(Fault));
+    let story = story.then([Reseat(set(&[D, E]))]).round(A, &[D, E]).round(D, &[A]);
+    story.goes_wrong(Some(Limit::EveryCopyLost));
+}
+
+#[test]
+fn limit_two_nodes_that_go_back_unnoticed_look_like_two_that_lost_power() {
+    let story = Story::put([A, B, C], None).then([RollBack(A), RollBack(B)].map(Fault));
+    story.round(A, &[B]).round(B, &[A]).goes_wrong(Some(Limit::TurnedBack));
 }
 
 #[test]
 fn limit_two_disks_that_are_wrongly_declared_lost_go_on_answering_a_node_that_lags() {
     let declared = Story::new(&[Request::Put], None).then([Lag, Declare(A), Declare(B)].map(Fault));
-    let rebuilt = declared.round(C, &[]).then([Reseat(set(&[D, E]))]).round(D, &[C]);
-    let story = rebuilt.then([Ask(0, C), Ask(0, D), Store(0, C), Store(0, D), Deliver(0, E)]);
-    story.goes_wrong(Some(Limit::TwoFalseLosses));
+    let rebuilt = declared.then([Reseat(set(&[D, E]))]).round(D, &[C]);
+    let story = rebuilt.then([Ask(0, C), Ask(0, D), Store(0, C), Store(0, D), Store(0, E)]);
+    story.goes_wrong(Some(Limit::GivenUp));
 }
 
 #[test]

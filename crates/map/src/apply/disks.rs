@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Applied, require};
-use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Presence, Refusal, Say};
+use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Partition, Presence, Refusal, Rule, Say};
 
 impl Map {
     pub(super) fn put_node(&mut self, name: &str, zone: &str, address: &str) -> Applied {
@@ -70,6 +70,35 @@ impl Map {
         Ok(())
     }
 
+    pub(super) fn roll_back(&mut self, id: DiskId, opened_at: Epoch, stamp: u64) -> Applied {
+        let disk = self.running_disk(id, opened_at)?;
+        let past_floors = stamp < disk.settled_stamp && self.obeys(Rule::DeletedValuesAreDropped);
+        let (partitions, now) = (disk.partitions.clone(), self.epoch);
+        // It may have been in any partition then, and have forgotten that since.
+        let may_revive = |(it, partition): (_, Partition)| {
+            (partition.floor > Epoch(0) || !partitions.contains(it)).then_some(it)
+        };
+        let leftover = past_floors.then(|| self.partitions().filter_map(may_revive).collect());
+
+        let disk = self.disk_mut(id);
+        // Whatever it proposed before is about contents that it no longer has.
+        (disk.opened_at, disk.fenced_at, disk.stopped) = (now, now, None);
+        (disk.unsynced, disk.rolled_back) = (partitions.clone(), partitions.clone());
+        if let Some(leftover) = leftover {
+            disk.leftover = leftover;
+        }
+        for partition in partitions.iter() {
+            self.partitions.update(partition, |entry| {
+                if let Some(seat) = entry.seat_of(id) {
+                    entry.settled[seat] = entry.floor;
+                    entry.newcomers[seat] |= past_floors && entry.floor > Epoch(0);
+                }
+            });
+            self.review_floor(partition);
+        }
+        Ok(())
+    }
+
     pub(super) fn open_disk(
         &mut self,
         id: DiskId,
@@ -85,7 +114,6 @@ impl Map {
         let intact = disk.opened_at == Epoch(0) || (closed.is_some() && closed == disk.stopped);
         if !intact {
             disk.unsynced = disk.partitions.clone();
-            disk.voteless = disk.partitions.clone();
         }
         disk.path = path.into();
         disk.presence = Presence::Up;

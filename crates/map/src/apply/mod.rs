@@ -50,22 +50,19 @@ impl Map {
             }
             Change::LoseDisk { disk, loss } => self.lose_disk(disk, loss),
             Change::RemoveDisk { disk } => self.remove_disk(disk),
+            Change::RollBack { disk, opened_at, stamp } => self.roll_back(disk, opened_at, stamp),
             Change::OpenDisk { disk, ref path, stamp, closed } => {
                 self.open_disk(disk, path, stamp, closed)
             }
             Change::StopDisk { disk, opened_at, flush_count } => {
                 self.stop_disk(disk, opened_at, flush_count)
             }
-            Change::MarkBehind { disk } => self.mark_behind(disk),
+            Change::MarkBehind { disk, partition } => self.mark_behind(disk, partition),
             Change::BeginRound { disk, opened_at } => self.begin_round(disk, opened_at),
             Change::FinishRound { disk, opened_at, stamp, ref synced } => {
                 self.finish_round(disk, opened_at, stamp, synced)
             }
-            Change::FinishRoundOfAll { disk, opened_at, stamp, began, ref except } => {
-                let synced = self.synced_in_all(self.live_disk(disk)?, began, except, &[].into());
-                self.finish_round(disk, opened_at, stamp, &synced)
-            }
-            Change::FinishRoundWithout { disk, opened_at, stamp, began, ref except, ref away } => {
+            Change::FinishRoundOfAll { disk, opened_at, stamp, began, ref except, ref away } => {
                 let synced = self.synced_in_all(self.live_disk(disk)?, began, except, away);
                 self.finish_round(disk, opened_at, stamp, &synced)
             }

@@ -1,16 +1,31 @@
 //! Behind records, rounds, seals and floors.
 
+use std::collections::BTreeSet;
+
 use super::{Applied, require};
 use crate::{DiskId, Epoch, Grade, Map, PartitionId, Refusal, Synced};
 
+/// A disk that is behind in more partitions than this is having an outage, and is recorded as behind
+/// in all of them. Otherwise the first write to each would have to wait for a record of its own.
+const FEW_PARTITIONS: usize = 16;
+
 impl Map {
-    pub(super) fn mark_behind(&mut self, id: DiskId) -> Applied {
+    pub(super) fn mark_behind(&mut self, id: DiskId, partition: PartitionId) -> Applied {
         let disk = self.live_disk(id)?;
-        let on_record = disk.catching_up_since.is_none() && disk.behind == disk.partitions;
+        require(disk.partitions.contains(partition), Refusal::Overtaken)?;
+        let on_record = disk.catching_up_since.is_none() && disk.behind.contains(partition);
         require(!on_record, Refusal::AlreadySo)?;
+        // Where it alone can tell what was written, a record would cast doubt on every key. No
+        // write is worth that.
+        let may_lag = |&it: &PartitionId| disk.behind.contains(it) || !self.stands_alone(it, id);
+        require(may_lag(&partition), Refusal::Overtaken)?;
+        let behind = match disk.behind.len() < FEW_PARTITIONS {
+            true => disk.behind.iter().chain([partition]).collect(),
+            false => disk.partitions.iter().filter(may_lag).collect(),
+        };
         let now = self.epoch;
         let disk = self.disk_mut(id);
-        disk.behind = disk.partitions.clone();
+        disk.behind = behind;
         disk.fell_behind_at = now;
         disk.catching_up_since = None;
         Ok(())
@@ -37,7 +52,7 @@ impl Map {
         require(!standing.is_empty(), Refusal::Overtaken)?;
         self.restamp(id, stamp);
         for synced in standing {
-            self.credit(id, synced);
+            self.credit(id, stamp, synced);
         }
         Ok(())
     }
@@ -51,27 +66,30 @@ impl Map {
             && self.grade(synced.partition, disk, &synced.sources) >= Some(synced.grade)
     }
 
-    fn credit(&mut self, id: DiskId, synced: &Synced) {
+    fn credit(&mut self, id: DiskId, stamp: u64, synced: &Synced) {
         let &Synced { partition, began, grade, seal, .. } = synced;
-        if grade == Grade::Promoted {
-            return self.partitions.update(partition, |entry| entry.promoted = true);
+        // Of several members in this state, the first to finish casts the doubt for all.
+        if self.grade(partition, id, &synced.sources) == Some(Grade::Doubtful) {
+            self.cast_doubt(partition);
         }
+        let (entry, now) = (self.placed(partition), self.epoch);
+        let seat = entry.seat_of(id);
+        let settles = grade == Grade::Synced && entry.awaits_settling(id);
+
         let disk = self.disk_mut(id);
-        disk.voteless.remove(partition);
-        if grade >= Grade::CaughtUp && disk.catching_up_since.is_some_and(|since| since <= began) {
+        disk.unsynced.remove(partition);
+        disk.rolled_back.remove(partition);
+        if disk.catching_up_since.is_some_and(|since| since <= began) {
             disk.behind.remove(partition);
         }
-        if grade == Grade::Synced {
-            disk.unsynced.remove(partition);
+        if settles || seat.is_none_or(|seat| entry.newcomers[seat]) {
+            disk.settled_stamp = disk.settled_stamp.max(stamp);
         }
 
-        let now = self.epoch;
-        let Some(seat) = self.placed(partition).seat_of(id) else {
-            return self.finish_move(partition);
-        };
+        let Some(seat) = seat else { return self.finish_move(partition) };
         self.partitions.update(partition, |entry| {
             entry.newcomers[seat] = false;
-            if grade == Grade::Synced && entry.awaits_settling(id) {
+            if settles {
                 entry.settled[seat] = entry.settled[seat].max(seal.min(entry.seal));
                 let settled = entry.settled.into_iter().min().unwrap_or_default();
                 if settled > entry.floor {
@@ -94,11 +112,15 @@ impl Map {
         self.running_disk(id, opened_at)?;
         // The disk may have joined and left again since, if this comes twice.
         let undisturbed = |&id: &_| self.partition(id).is_some_and(|it| it.seated_at <= began);
-        let forgotten: Vec<_> = partitions.iter().copied().filter(undisturbed).collect();
+        let forgotten: BTreeSet<_> = partitions.iter().copied().filter(undisturbed).collect();
         require(!forgotten.is_empty(), Refusal::Overtaken)?;
         self.restamp(id, stamp);
+        for &partition in &forgotten {
+            self.partitions.update(partition, |it| it.former_joiners.retain(|&disk| disk != id));
+        }
         let disk = self.disk_mut(id);
-        forgotten.into_iter().for_each(|partition| disk.leftover.remove(partition));
+        disk.settled_stamp = disk.settled_stamp.max(stamp);
+        disk.leftover = disk.leftover.iter().filter(|it| !forgotten.contains(it)).collect();
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Applied, require};
-use crate::{DiskId, Map, Move, Partition, PartitionId, REPLICAS, Refusal};
+use crate::{DiskId, Epoch, Map, Move, Partition, PartitionId, REPLICAS, Refusal};
 
 impl Map {
     pub(super) fn place(&mut self, placement: &[[DiskId; REPLICAS]]) -> Applied {
@@ -97,6 +97,7 @@ impl Map {
         self.reshaped_at = now;
         self.partitions.update(id, |partition| {
             partition.moving = None;
+            partition.former_joiners.extend((leaving == to).then_some(to));
             partition.reseated(now);
         });
         self.disk_mut(leaving).leave(id);
@@ -110,39 +111,48 @@ impl Map {
         {
             self.end_move(id, moving.to);
         }
-        let partition = self.placed(id);
-        let mut seats = partition.seats.into_iter().zip(partition.newcomers);
-        if seats.all(|(seat, newcomer)| newcomer || self.seated(seat).is_lost()) {
-            // Nobody is left who held the older keys, so the newcomers have nobody to wait for.
+        self.partitions.update(id, |it| it.former_joiners.retain(|&disk| disk != lost));
+        self.review_floor(id);
+        if self.losses(id) == REPLICAS {
             self.cast_doubt(id);
-            self.partitions.update(id, |partition| {
-                partition.promoted = false;
-                partition.newcomers = [false; REPLICAS];
-            });
         }
     }
 
-    fn cast_doubt(&mut self, id: PartitionId) {
-        self.partitions.update(id, |partition| partition.doubt = Some(self.epoch));
+    /// The floor says that whatever the members lack below it has been deleted. If no member that
+    /// settled it is left, that is no longer so, and what older disks have is the best there is.
+    pub(super) fn review_floor(&mut self, id: PartitionId) {
+        let (partition, now) = (self.placed(id), self.epoch);
+        if partition.floor == Epoch(0) || self.settled_members(id).next().is_some() {
+            return;
+        }
+        self.partitions.update(id, |partition| {
+            (partition.floor, partition.settled) = Default::default();
+            partition.fenced_at = now;
+        });
+        partition.disks().for_each(|disk| self.disk_mut(disk).leftover.remove(id));
+    }
+
+    pub(super) fn cast_doubt(&mut self, id: PartitionId) {
+        let now = self.epoch;
+        self.partitions.update(id, |it| (it.doubt, it.fenced_at) = (Some(now), now));
         self.doubted.insert(id);
     }
 
     pub(super) fn reseat(&mut self, id: PartitionId, seats: [DiskId; REPLICAS]) -> Applied {
-        require(self.awaits_reseating(id), Refusal::Overtaken)?;
+        require(self.losses(id) > 1, Refusal::Overtaken)?;
         let previous = self.known_partition(id)?;
         let lost = previous.seats.map(|seat| self.seated(seat).is_lost());
         let survivor = lost.iter().position(|&lost| !lost);
         require(survivor.is_none_or(|at| seats[at] == previous.seats[at]), Refusal::BadSeats(id))?;
         self.check_seats(id, seats, survivor.map(|at| seats[at]).as_slice())?;
 
-        if !previous.promoted {
-            self.cast_doubt(id);
-        }
         let now = self.epoch;
         self.partitions.update(id, |partition| {
             partition.seats = seats;
-            partition.promoted = false;
-            partition.newcomers = lost.map(|lost| lost && survivor.is_some());
+            // With no survivor the partition is in doubt already, and there is nothing to wait for.
+            partition.newcomers = std::array::from_fn(|at| {
+                survivor.is_some() && (lost[at] || previous.newcomers[at])
+            });
             partition.reseated(now);
         });
         for at in (0..REPLICAS).filter(|&at| lost[at]) {
@@ -150,21 +160,14 @@ impl Map {
             let disk = self.disk_mut(seats[at]);
             disk.partitions.insert(id);
             disk.unsynced.insert(id);
-            disk.voteless.insert(id);
         }
         Ok(())
     }
 
     pub(super) fn accept_survivor(&mut self, id: PartitionId) -> Applied {
-        let partition = self.known_partition(id)?;
-        let unproven = self.losses(id) > 1 && !partition.promoted;
-        require(unproven || partition.doubt.is_some(), Refusal::AlreadySo)?;
+        require(self.known_partition(id)?.doubt.is_some(), Refusal::AlreadySo)?;
         let now = self.epoch;
-        self.partitions.update(id, |partition| {
-            partition.promoted |= unproven;
-            partition.doubt = None;
-            partition.fenced_at = now;
-        });
+        self.partitions.update(id, |it| (it.doubt, it.fenced_at) = (None, now));
         self.doubted.remove(&id);
         Ok(())
     }

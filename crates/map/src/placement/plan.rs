@@ -187,7 +187,7 @@ impl<'a> Planner<'a> {
     }
 
     fn reseat(&mut self, id: PartitionId) -> Option<()> {
-        if self.busy[id.0 as usize] || !self.map.awaits_reseating(id) {
+        if self.busy[id.0 as usize] || self.map.losses(id) < 2 {
             return None;
         }
         let row = self.layout.row(id);
