@@ -32,7 +32,7 @@ events! {
     Restart "epoch_restarts" "Requests that started over in a newer epoch",
     LowGuess "second_reservations" "Writes that took a second round trip to reserve their version",
     Laggard "dropped_laggards" "Streamed puts that left a slow replica behind",
-    Behind "behind_waits" "Writes that waited for a replica to be recorded as behind",
+    Behind "behind_waits" "Requests that waited for a replica to be recorded as behind",
     Sealed "sealed_commits" "Commits refused because their version was older than the seal",
     Rescue "rescued_commits" "Commits that a replica took from a peer, having missed the body",
     PartFetch "fetched_parts" "Parts fetched from a peer in order to link them",
@@ -41,6 +41,7 @@ events! {
     Void "voided_strays" "Failed puts whose only copy rotted, replaced by the value before",
     Overload "overloads" "Requests refused for lack of memory or a full disk queue",
     CopiedByte "copied_bytes" "Bytes of objects that rounds have brought to this node's disks",
+    HandOver "handed_over" "Writes that a former member gave to a member which lacked them",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
 }
 

@@ -16,7 +16,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use cairn_map::{Bucket, BucketId, Map, PartitionId};
+use cairn_map::{Bucket, BucketId, Epoch, Map, PartitionId};
 use cairn_store::{Key, Version};
 
 use crate::{Error, MAX_KEY_BYTES, ObjectInfo, UploadId};
@@ -186,6 +186,11 @@ pub(crate) fn is_object(key: &[u8]) -> bool {
 /// The bucket of a key, or of the start of one.
 pub(crate) fn bucket_of(key: &[u8]) -> Option<BucketId> {
     Some(BucketId(u64::from_be_bytes(*key.first_chunk()?)))
+}
+
+/// Whether `key`, or a key that starts so, can have been written before `epoch`.
+pub(crate) fn may_predate(map: &Map, key: &[u8], epoch: Epoch) -> bool {
+    bucket_of(key).and_then(|bucket| map.bucket(bucket)).is_none_or(|it| it.created_at < epoch)
 }
 
 /// Whether `key` is garbage, because its bucket has been removed.

@@ -21,7 +21,6 @@ mod memory;
 mod message;
 mod node;
 mod ratify;
-mod receipts;
 mod replica;
 mod route;
 mod spare_time;

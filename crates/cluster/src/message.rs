@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::follower::Verdicts;
-use crate::receipts::Bundle;
 use crate::upkeep::{Answer, Question};
 use crate::{ByteRange, Frame, Lane};
 
@@ -110,15 +109,13 @@ pub(crate) enum Op {
     Release { lease: LeaseId },
     /// A client's write. Gives [`Reply::Done`] once that version or a higher one is durable.
     Commit { key: Key, version: Version, content: Content },
-    /// Whether a commit has reached the store, flushed or not. Gives [`Reply::Received`].
-    Received { key: Key, version: Version },
     /// Copy the key from another replica, unless `version` is already here. Gives [`Reply::Stat`].
     Pull { key: Key, version: Version, from: DiskId },
     /// A page of the index. Gives [`Reply::Page`].
     Scan(Scan),
-    /// What an old disk has and the survivor of two losses lacks: a tombstone, or a streamed object.
-    /// Like a copy, and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
-    Bequeath { key: Key, version: Version, content: Content },
+    /// What a former member has and this one lacks: a tombstone, or a streamed object. Like a copy,
+    /// and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
+    HandOver { key: Key, version: Version, content: Content },
 }
 
 /// Whom an object is opened for.
@@ -181,13 +178,6 @@ pub(crate) struct LeaseId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 pub(crate) type Response = Result<Reply, Refusal>;
 
-/// A response on its way to another node, and what travels with it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Envelope {
-    pub response: Response,
-    pub receipts: Bundle,
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
@@ -201,7 +191,6 @@ pub(crate) enum Reply {
     Window(Window),
     /// `None` from a disk that does not seek, and so makes no read wait for another.
     Queue(Option<Duration>),
-    Received(bool),
     Page(Page),
     Deltas(Vec<Entry>),
     /// With a position that has the changes which were made.
@@ -451,7 +440,7 @@ impl Frame {
 
     /// A response in words, for traces.
     pub fn describe_response(&self) -> Option<String> {
-        Envelope::decode(self.clone()).map(|envelope| format!("{:?}", envelope.response))
+        Response::decode(self.clone()).map(|response| format!("{response:?}"))
     }
 }
 
@@ -472,9 +461,9 @@ impl Wire for Call {
     }
 }
 
-impl Wire for Envelope {
+impl Wire for Response {
     fn blocks(&mut self) -> Option<&mut Vec<Block>> {
-        match &mut self.response {
+        match self {
             Ok(Reply::Window(window) | Reply::Opened(_, Some(Contents { window, .. }))) => {
                 // No object is that long, and the blocks' places could not be counted.
                 (window.offset <= u64::MAX / 2).then_some(&mut window.blocks)
@@ -490,15 +479,14 @@ mod tests {
 
     fn frame() -> Frame {
         let blocks = vec![Block::new("first".into()), Block::new("second".into())];
-        let response = Ok(Reply::Window(Window { offset: 7, blocks }));
-        Envelope { response, receipts: Bundle::new() }.encode()
+        Ok(Reply::Window(Window { offset: 7, blocks })).encode()
     }
 
     #[test]
     fn blocks_cross_uncopied() {
         let frame = frame();
         let sent = frame.payload[1].as_ptr();
-        let Ok(Reply::Window(window)) = Envelope::decode(frame).unwrap().response else { panic!() };
+        let Ok(Reply::Window(window)) = Response::decode(frame).unwrap() else { panic!() };
         assert_eq!((window.end(), window.blocks[1].bytes().as_ptr()), (18, sent));
     }
 
@@ -506,7 +494,7 @@ mod tests {
     fn a_payload_that_was_changed_reordered_or_cut_is_refused() {
         for payload in [&["first", "secont"][..], &["second", "first"], &["first"]] {
             let payload = payload.iter().map(|text| Bytes::from(*text)).collect();
-            assert!(Envelope::decode(Frame { payload, ..frame() }).is_none());
+            assert!(Response::decode(Frame { payload, ..frame() }).is_none());
         }
     }
 
@@ -515,7 +503,7 @@ mod tests {
         let header = frame().header;
         let later_format = [&[FORMAT + 1], &header[1..]].concat().into();
         for header in (0..header.len()).map(|len| header.slice(..len)).chain([later_format]) {
-            assert!(Envelope::decode(Frame { header, ..frame() }).is_none());
+            assert!(Response::decode(Frame { header, ..frame() }).is_none());
         }
     }
 }

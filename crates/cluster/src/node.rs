@@ -14,13 +14,12 @@ use futures::future::BoxFuture;
 use crate::admission::Admission;
 use crate::budget::Budget;
 use crate::cache::Cache;
-use crate::coordinator::Absentees;
+use crate::coordinator::{Absentees, Committed};
 use crate::counters::Counters;
 use crate::follower::{Follower, ProposeError};
 use crate::health::Health;
 use crate::memory::Memory;
-use crate::message::{Call, Envelope, Refusal, Reply, Request, Response, Wire};
-use crate::receipts::Receipts;
+use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
 use crate::route::Route;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
 
@@ -40,7 +39,7 @@ pub struct Node {
     pub(crate) lead: Budget,
     pub(crate) admission: CachePadded<Admission>,
     pub(crate) absentees: Absentees,
-    pub(crate) receipts: Receipts,
+    pub(crate) committed: Committed,
     pub(crate) follower: Arc<Follower>,
     /// Who answers questions about upkeep.
     pub(crate) host: OnceLock<Weak<Host>>,
@@ -67,7 +66,7 @@ impl Node {
             lead: Budget::new(config.lead_bytes),
             admission: Admission::new().into(),
             absentees: Absentees::default(),
-            receipts: Receipts::new(),
+            committed: Committed::new(config.cache_bytes),
             follower,
             host: OnceLock::new(),
             memory,
@@ -200,9 +199,7 @@ impl Node {
 
     /// Answers another node's call. Run it to its end.
     pub fn serve(self: &Arc<Self>, call: Call) -> impl Future<Output = Frame> + use<> {
-        let (node, from) = (self.clone(), call.from);
-        let seal = move |response| Envelope { response, receipts: node.receipts.take_owed(from) };
-        self.dispatch(call).map(seal).map(Wire::encode)
+        self.dispatch(call).map(Wire::encode)
     }
 
     /// Each kind of request gets a box of its own size, so that the common ones stay small.
@@ -238,13 +235,11 @@ impl Node {
         if to == self.id {
             return self.dispatch(call);
         }
-        let node = self.clone();
         let answer = self.env.transport.call(to, call.request.lane(), call.encode());
-        Box::pin(answer.map(move |frame| {
-            let envelope = frame.ok().and_then(Envelope::decode).ok_or(Refusal::Unreachable)?;
-            envelope.receipts.into_iter().for_each(|receipt| node.receipts.keep(receipt));
-            envelope.response
-        }))
+        Box::pin(
+            answer
+                .map(|frame| frame.ok().and_then(Response::decode).ok_or(Refusal::Unreachable)?),
+        )
     }
 
     pub(crate) fn now(&self) -> Instant {

@@ -30,13 +30,19 @@ pub(crate) struct Route {
 impl Route {
     /// `None` for a local key, and before the first placement.
     pub fn of(map: &Map, key: &[u8]) -> Option<Self> {
-        let members = map.members(key::partition(map, key)?)?;
+        let mut members = map.members(key::partition(map, key)?)?;
+        members.doubt = members.doubt.filter(|&doubt| key::may_predate(map, key, doubt));
         Some(Self { landmark: map.landmark(members.basis), members, map_epoch: map.epoch() })
     }
 
     /// The seats of the disks that are not lost.
     pub fn seats(&self) -> impl Iterator<Item = Seat> {
         (0..self.disks.len()).filter(|&seat| !self.disks[seat].is_lost())
+    }
+
+    /// The seats that must have a version before it is acknowledged or shown.
+    pub fn unexcused(&self) -> impl Iterator<Item = Seat> {
+        (0..self.disks.len()).filter(|&seat| !self.disks[seat].excused)
     }
 
     /// Where `disk` sits, unless it is lost.

@@ -29,7 +29,11 @@ impl Map {
         for disk in self.disks() {
             let mut disk = disk.clone();
             disk.unsynced = disk.partitions.clone();
-            disk.behind = disk.partitions.clone();
+            // Where both its peers had yet to catch up with it, it is all that the partition has.
+            // It still hears them before it votes, as they may have caught up and gone on since.
+            let is_copied = |id| self.stands_alone(id, disk.id) && self.losses(id) == 0;
+            let may_lag = |&id: &_| disk.behind.contains(id) || !is_copied(id);
+            disk.behind = disk.partitions.iter().filter(may_lag).collect();
             disk.catching_up_since = Some(now);
             map.disks.insert(disk);
         }

@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, PartitionSet, Presence, REPLICAS, Rule};
+use crate::{
+    Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, PartitionSet, Presence, REPLICAS,
+    Rule,
+};
 
 /// What a round proves about the disk that ran it, from least to most. Each grade clears the disk's
 /// marks, and gives a joining disk its seat.
@@ -104,7 +107,8 @@ impl Map {
     /// The members that have everything below the floor: what they lack there has been deleted.
     /// Unless the floor is zero there is at least one.
     pub fn settled_members(&self, id: PartitionId) -> impl Iterator<Item = DiskId> {
-        let seats = self.partition(id).into_iter().flat_map(|it| it.seats.into_iter().zip(it.newcomers));
+        let seats =
+            self.partition(id).into_iter().flat_map(|it| it.seats.into_iter().zip(it.newcomers));
         seats.filter(|&(seat, newcomer)| !newcomer && !self.seated(seat).is_lost()).map(|it| it.0)
     }
 

@@ -16,7 +16,9 @@ pub enum Trouble {
     Silent { disk: DiskId },
     #[error("{disk} has yet to catch up after a restart, in {partitions} partitions")]
     Unsynced { disk: DiskId, partitions: usize },
-    #[error("{disk} lost writes that it had flushed, and has yet to catch up in {partitions} partitions")]
+    #[error(
+        "{disk} lost writes that it had flushed, and has yet to catch up in {partitions} partitions"
+    )]
     RolledBack { disk: DiskId, partitions: usize },
     #[error(
         "{partitions} partitions give errors because {disk} may have the only copy of some writes; \
@@ -79,6 +81,10 @@ impl Map {
             partition.disks().chain(partition.former_joiners).any(|disk| disk == absent.id)
                 && present.iter().any(is_stuck)
         };
-        absent.partitions.iter().chain(absent.leftover.iter()).filter(move |it| is_away && waits(it))
+        absent
+            .partitions
+            .iter()
+            .chain(absent.leftover.iter())
+            .filter(move |it| is_away && waits(it))
     }
 }

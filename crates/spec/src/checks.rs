@@ -60,7 +60,8 @@ impl World {
             Some(Limit::GivenUp)
         } else if past.roll_backs > 1 {
             Some(Limit::TurnedBack)
-        } else if past.roll_backs == 0 || self.holders().any(|it| !self.current.disk(it).is_lost()) {
+        } else if past.roll_backs == 0 || self.holders().any(|it| !self.current.disk(it).is_lost())
+        {
             None
         } else {
             Some(self.holders().next().map_or(Limit::EveryCopyLost, |_| Limit::GivenUp))
@@ -133,7 +134,8 @@ impl World {
             // A model with so few disks can run out of them.
             let spares_needed =
                 view.seats().iter().filter(|&seat| view.disk(seat).is_gone()).count();
-            return (healed.spares().count() >= spares_needed).then_some(Violation::NeverWhole);
+            let spares = healed.spares().filter(|&spare| healed.clone().forget(spare).is_some());
+            return (spares.count() >= spares_needed).then_some(Violation::NeverWhole);
         }
         let owed = above(view.floor, healed.past.acknowledged);
         let lacks = |disk| match healed[disk].newest() {

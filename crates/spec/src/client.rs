@@ -187,7 +187,8 @@ impl World {
     /// An attempt from an earlier epoch that too many disks would refuse can only start over.
     pub(crate) fn retry_hopeless_attempts(&mut self) {
         for client in 0..self.clients.len() {
-            let Client::Busy(Attempt { view, phase, record, heard, holders, .. }) = &self.clients[client]
+            let Client::Busy(Attempt { view, phase, record, heard, holders, .. }) =
+                &self.clients[client]
             else {
                 continue;
             };

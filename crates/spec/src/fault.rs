@@ -21,7 +21,17 @@ impl World {
         [CancelMove, Seal, Split, Lag, Refound].into_iter().for_each(&mut offer);
         (0..self.clients.len()).map(Fail).for_each(&mut offer);
         for disk in self.current.live() {
-            let kinds = [Crash, Restart, RollBack, LoseFlushes, Restore, Destroy, Declare, GiveUp, MarkBehind];
+            let kinds = [
+                Crash,
+                Restart,
+                RollBack,
+                LoseFlushes,
+                Restore,
+                Destroy,
+                Declare,
+                GiveUp,
+                MarkBehind,
+            ];
             kinds.into_iter().for_each(|kind| offer(kind(disk)));
             self.spares().for_each(|to| offer(Move(disk, to)));
         }
@@ -52,7 +62,9 @@ impl World {
                 self[disk].durable = self[disk].stamped;
                 self.reopen(disk, None)
             }
-            Fault::LoseFlushes(disk) => self.go_back(disk, self[disk].stamped, view.disk(disk).stamp),
+            Fault::LoseFlushes(disk) => {
+                self.go_back(disk, self[disk].stamped, view.disk(disk).stamp)
+            }
             Fault::Restore(disk) => self.go_back(disk, self.backup_of(disk), 1),
             Fault::Destroy(disk) => {
                 self.past.losses += 1;
@@ -66,7 +78,9 @@ impl World {
                 self.propose(Change::LoseDisk { disk: disk.id(), loss: Loss::Declared })
             }
             Fault::GiveUp(disk) => self.set_presence(disk, Presence::GivenUp),
-            Fault::MarkBehind(disk) => self.propose(Change::MarkBehind { disk: disk.id(), partition: view.partition }),
+            Fault::MarkBehind(disk) => {
+                self.propose(Change::MarkBehind { disk: disk.id(), partition: view.partition })
+            }
             Fault::Move(from, to) => self.start_move(from, to),
             Fault::CancelMove => self.propose(Change::CancelMove { partition: view.partition }),
             Fault::Seal => {

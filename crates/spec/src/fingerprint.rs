@@ -165,7 +165,8 @@ impl<'a> Print<'a> {
         if let Some(archive) = &world.archive {
             let (marks, entry) = (archive.disk(disk), &archive.entry);
             let seat = entry.seat_of(disk.id()).map(|at| entry.newcomers[at]);
-            let sets = [&marks.leftover, &marks.rolled_back].map(|it| it.contains(archive.partition));
+            let sets =
+                [&marks.leftover, &marks.rolled_back].map(|it| it.contains(archive.partition));
             let joined = entry.former_joiners.contains(&disk.id());
             (seat, archive.part_in_move(disk), sets, joined, marks.is_lost()).hash(out);
             world.restorable().map(|_| marks.settled_stamp > 1).hash(out);

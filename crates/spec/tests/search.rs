@@ -29,7 +29,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
     Some(match rule {
         Rule::WriteBack => Bounds::new(&[Put, Get], &[]),
         Rule::Fencing => Bounds::new(&[Put], &[Move]),
-        Rule::DurableVersions => Bounds::new(&[Put, Get], &[Crash]),
+        Rule::DurableVersions => Bounds::new(&[Put, Get], &[Crash, Crash]),
         Rule::JointQuorums => Bounds::new(&[Put], &[Move]),
         Rule::UnsyncedDoNotVote => Bounds::new(&[Put], &[RollBack]),
         Rule::BehindRecords => Bounds::new(&[Put], &[Destroy, Destroy]),

@@ -91,7 +91,8 @@ fn a_delete_that_waits_out_the_floor_is_refused() {
     let story = |omitted| Story::writing(Request::Delete, omitted).raise_floor();
     assert!(story(None).refuses(Store(0, A)));
     story(None).ends_with(Some(Value::Initial));
-    story(Some(Rule::Seal)).then([Store(0, A), Store(0, B), Store(0, C)]).goes_wrong(None);
+    let excused = story(Some(Rule::Seal)).then([Fault(MarkBehind(C)), Refresh(0)]);
+    excused.then([Store(0, A), Store(0, B)]).goes_wrong(None);
 }
 
 #[test]
@@ -115,7 +116,9 @@ fn two_old_disks_do_not_agree_with_the_one_that_missed_a_write() {
 
 #[test]
 fn two_old_disks_catch_up_with_the_one_that_missed_nothing() {
-    Story::put([A, B, C], None).then([LoseFlushes(A), Restore(B), Crash(C)].map(Fault)).ends_with(NEW);
+    Story::put([A, B, C], None)
+        .then([LoseFlushes(A), Restore(B), Crash(C)].map(Fault))
+        .ends_with(NEW);
 }
 
 #[test]
@@ -127,7 +130,8 @@ fn an_old_disk_is_not_promoted_as_the_last_survivor() {
 #[test]
 fn a_restored_disk_drops_a_value_whose_tombstone_is_dropped() {
     let story = |omitted| {
-        let deleted = Story::writing(Request::Delete, omitted).then([A, B, C].map(|it| Store(0, it)));
+        let deleted =
+            Story::writing(Request::Delete, omitted).then([A, B, C].map(|it| Store(0, it)));
         deleted.raise_floor().then([A, B, C].map(DropTombstone)).then([Fault(Restore(A))])
     };
     story(None).ends_with(Some(Value::Absent));
@@ -136,7 +140,8 @@ fn a_restored_disk_drops_a_value_whose_tombstone_is_dropped() {
 
 #[test]
 fn a_disk_that_crashed_does_not_merge_with_one_that_is_behind_however_long_the_third_is_away() {
-    let story = |omitted| Story::put_without([A, B, C], omitted).then([GiveUp(B), RollBack(A)].map(Fault));
+    let story =
+        |omitted| Story::put_without([A, B, C], omitted).then([GiveUp(B), RollBack(A)].map(Fault));
     assert!(story(None).refuses(StartRound(A, set(&[C]))));
     story(None).ends_with(NEW);
     story(Some(Rule::CompleteRounds)).round(A, &[C]).goes_wrong(None);
@@ -293,6 +298,6 @@ fn limit_two_disks_that_are_wrongly_declared_lost_go_on_answering_a_node_that_la
 fn a_rebuilt_registry_knows_of_a_joining_disk_that_has_taken_a_write() {
     let joining = Story::new(&[Request::Put, Request::Delete], None).then([Fault(Move(A, D))]);
     let rebuilt = joining.then([Ask(0, B), Ask(0, C), Store(0, D), Fault(Refound)]);
-    let synced = rebuilt.round(A, &[B, C]).round(B, &[A, C]).round(C, &[A, B]).round(D, &[B, C]);
+    let synced = rebuilt.round(A, &[B, C, D]).round(B, &[A, C]).round(C, &[A, B]).round(D, &[B, C]);
     assert_eq!((synced.world.limit(), synced.world.violation()), (None, None));
 }

@@ -56,11 +56,16 @@ pub enum Command {
     DeclareLost(Target),
     /// Removes empty disks, or a node with nothing on it, from the cluster
     Forget(Target),
-    /// Where two copies were lost, takes the third for the truth
-    AcceptSurvivors,
+    /// Where two disks lost their writes, takes what is left for the truth
+    AcceptSurvivors {
+        /// Only in this partition; `cairn admin doubts` lists them
+        #[arg(long)]
+        #[serde(default)]
+        partition: Option<u32>,
+    },
     /// Makes the map anew from the nodes' copies, after the registry was lost or restored
     RebuildRegistry {
-        /// Nodes that will never return, and need not be asked. Their disks are given up
+        /// Nodes that will never return, and need not be asked. Their disks are declared lost
         #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
         #[serde(default)]
         without: Vec<String>,
@@ -132,6 +137,9 @@ pub struct Status {
     pub to_move: usize,
     /// How many have lost two copies, and wait for an operator.
     pub doubted: usize,
+    /// Which those are.
+    #[serde(default)]
+    pub doubts: Vec<Doubt>,
     /// By name.
     pub nodes: Vec<NodeStatus>,
     /// Their names.
@@ -140,6 +148,17 @@ pub struct Status {
     pub public_buckets: Vec<String>,
     /// Without their secrets.
     pub keys: Vec<KeyStatus>,
+}
+
+/// A partition that is in doubt.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Doubt {
+    /// Which one.
+    pub partition: u32,
+    /// The disks that are there to be believed, each as a path on a node.
+    pub survivors: Vec<String>,
+    /// Those that have held it and do not serve. What only they have would be given up.
+    pub absent: Vec<String>,
 }
 
 /// One access key in a [`Status`].

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use cairn_cluster::Operation;
-use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, Right};
+use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Right};
 use serde::de::IgnoredAny;
 
 use super::api::{ALL_BUCKETS, Command, Done, Target};
@@ -57,18 +57,19 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             host.operate(Operation::ForgetDisks(disks(&map, target, |_| true)?)).await?;
             format!("Forgot {target}. Take it out of the node's configuration.")
         }
-        Command::AcceptSurvivors => {
-            host.operate(Operation::AcceptSurvivors).await?;
+        Command::AcceptSurvivors { partition } => {
+            let one = partition.map(|id| Operation::AcceptSurvivor(PartitionId(id)));
+            host.operate(one.unwrap_or(Operation::AcceptSurvivors)).await?;
             "Accepted what survived.".into()
         }
         Command::RebuildRegistry { without } => {
             host.operate(Operation::RebuildRegistry { without: without.clone() }).await?;
-            // Until their disks are given up, nobody in their partitions gets a vote back.
+            // Until their disks are declared lost, nobody in their partitions gets a vote back.
             if !without.is_empty() {
                 let map = host.node().refresh().await?;
                 let nodes = without.iter().filter_map(|name| map.node_named(name));
                 let dead = nodes.flat_map(|node| map.disks_of(node.id)).filter(|it| !it.is_lost());
-                host.operate(Operation::GiveUp(dead.map(|disk| disk.id).collect())).await?;
+                host.operate(Operation::DeclareLost(dead.map(|disk| disk.id).collect())).await?;
             }
             "Rebuilt the registry. Every disk is now synced with its peers again.".into()
         }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use cairn_cluster::key;
-use cairn_map::{AccessKey, Disk, Map, Presence};
+use cairn_map::{AccessKey, Disk, Map, PartitionId, Presence};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
 
 use super::api::{
-    ALL_BUCKETS, DiskState, DiskStatus, KeyStatus, Location, NodeStatus, Replica, Status,
+    ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeStatus, Replica, Status,
 };
 use crate::node::{Daemon, Errand, LocalDisk};
 
@@ -33,11 +33,29 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         partitions: map.partition_count(),
         moving: map.moving().count(),
         doubted: map.doubted().count(),
+        doubts: doubts(&map),
         nodes,
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
         public_buckets: public.map(|bucket| bucket.name.clone()).collect(),
         keys: key_statuses(&map),
     })
+}
+
+fn doubts(map: &Map) -> Vec<Doubt> {
+    let empty =
+        |id: PartitionId| Doubt { partition: id.0, survivors: Vec::new(), absent: Vec::new() };
+    let mut doubts: BTreeMap<_, _> = map.doubted().map(|id| (id, empty(id))).collect();
+    for disk in map.disks() {
+        let node = map.node(disk.node).map_or("?", |node| &node.name);
+        for id in disk.partitions.iter().chain(disk.leftover.iter()) {
+            let Some(Doubt { survivors, absent, .. }) = doubts.get_mut(&id) else { continue };
+            match disk.presence {
+                Presence::Up => survivors.push(format!("{} on {node}", disk.path)),
+                _ => absent.push(format!("{} ({} on {node})", disk.id, disk.path)),
+            }
+        }
+    }
+    doubts.into_values().collect()
 }
 
 fn key_statuses(map: &Map) -> Vec<KeyStatus> {

@@ -54,6 +54,8 @@ enum Action {
     Nodes,
     /// Lists the disks
     Disks,
+    /// Lists the partitions that wait for `accept-survivors`, and what is left of each
+    Doubts,
     /// Lists the buckets
     Buckets,
     /// Shows where an object's copies are, and what each holds
@@ -73,6 +75,7 @@ pub fn run(args: AdminArgs) -> Result<()> {
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
+        Action::Doubts => args.show(&status.doubts, tables::doubts(&status, None)),
         Action::Buckets => args.show(&status.buckets, tables::buckets(&status)),
         Action::Locate(name) => {
             let location = client.locate(name)?;
@@ -84,7 +87,7 @@ pub fn run(args: AdminArgs) -> Result<()> {
             args.show(&status, tables::headline(&status))
         }
         Action::Command(command) => {
-            if let Some(warning) = warning(command).filter(|_| !args.yes) {
+            if let Some(warning) = warning(command, &status).filter(|_| !args.yes) {
                 confirm(&warning)?;
             }
             let done = client.execute(command)?;
@@ -130,7 +133,7 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
 }
 
 /// What a command destroys, if anything.
-fn warning(command: &Command) -> Option<String> {
+fn warning(command: &Command, status: &Status) -> Option<String> {
     Some(match command {
         Command::Add(target) => format!(
             "This formats {target}, where blank. Whatever was at such a path before is given up for ever."
@@ -140,13 +143,17 @@ fn warning(command: &Command) -> Option<String> {
             disk.display()
         ),
         Command::DeclareLost(target) => format!(
-            "What is on {target} will never be used again. Any object with no copy elsewhere is \
-             gone. To rebuild without giving anything up for ever, use `give-up`."
+            "Nothing will wait for {target} again. Any write with no copy elsewhere is given \
+             up. To rebuild without giving anything up for ever, use `give-up`."
         ),
         Command::Forget(target) => format!("This removes {target} from the cluster for ever."),
-        Command::AcceptSurvivors => "Where the survivor missed writes, overwritten and deleted \
-            objects will come back, and newer ones will be gone, without any error."
-            .into(),
+        Command::AcceptSurvivors { partition } => format!(
+            "{}\n\nThis first gathers what every disk within reach has of these partitions. It gives \
+             up the writes that only the other disks have, or that all have lost: objects that those \
+             overwrote or deleted will come back, and those that they made will be gone, without \
+             any error.",
+            tables::doubts(status, *partition)
+        ),
         Command::RebuildRegistry { .. } => "This replaces whatever the registry holds with the \
             newest map that any node has. Every disk is then synced with its peers."
             .into(),

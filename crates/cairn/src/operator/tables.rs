@@ -40,6 +40,18 @@ pub fn nodes(status: &Status) -> String {
     table(&["NODE", "ZONE", "ADDRESS", "STATE", "DISKS", "USED", "CAPACITY"], rows.collect())
 }
 
+/// Of all the partitions that are in doubt, or `only` of one.
+pub fn doubts(status: &Status, only: Option<u32>) -> String {
+    let doubts = status.doubts.iter().filter(|it| only.is_none_or(|id| id == it.partition));
+    let rows: Vec<_> = doubts
+        .map(|it| vec![it.partition.to_string(), it.survivors.join(", "), it.absent.join(", ")])
+        .collect();
+    match rows.is_empty() {
+        true => "No partition is in doubt.".into(),
+        false => table(&["PARTITION", "SURVIVORS", "LOST OR OUT OF REACH"], rows),
+    }
+}
+
 pub fn location(location: &Location) -> String {
     let rows = location.replicas.iter().map(|replica| {
         vec![

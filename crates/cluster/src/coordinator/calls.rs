@@ -25,7 +25,6 @@ pub(super) enum Purpose {
     Open,
     Append,
     Commit,
-    Receipt,
     Pull,
 }
 
@@ -112,11 +111,6 @@ impl Calls {
 
     pub fn is_idle(&self) -> bool {
         self.flights.is_empty()
-    }
-
-    /// Whether `seat` owes an answer of this purpose.
-    pub fn owes(&self, seat: Seat, purpose: Purpose) -> bool {
-        self.flights.iter().any(|flight| flight.seat == seat && flight.purpose == purpose)
     }
 
     /// The reads that are neither answered nor late.

@@ -1,18 +1,14 @@
 //! Making a write durable.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use cairn_store::{Key, Version};
-use futures::future::{Either, select};
 
 use super::attempts::{Access, Attempts, Verdict};
+use super::behind::{Grace, Lacking};
 use super::calls::{Calls, News, Purpose};
-use crate::backoff::Backoff;
 use crate::counters::Event;
-use crate::health::Cost;
 use crate::message::{Content, Op, Refusal, Reply, Response};
-use crate::receipts::Receipt;
 use crate::replica::holds;
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Error, Instant, Node};
@@ -25,11 +21,9 @@ impl Node {
         content: Content,
         size_bytes: u64,
     ) -> Result<Version, Error> {
-        let began = self.now();
         // From here on the version never changes. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
         let version = self.choose_version(key).await?;
-        let round_trip = self.now() - began;
         let mut attempts = Attempts::new(self, self.commit_timeout(size_bytes));
         loop {
             let calls = Calls::new(self, attempts.route(key, Access::Write).await?);
@@ -39,7 +33,6 @@ impl Node {
                 version,
                 calls,
                 deadline: attempts.deadline,
-                round_trip,
                 progress: [Progress::Sent; MAX_SEATS],
                 verdict: Verdict::default(),
             };
@@ -65,8 +58,6 @@ impl Node {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Progress {
     Sent,
-    /// Its store has it, and will flush it unless the disk crashes or fails.
-    Received,
     Flushed,
     Refused(Refusal),
 }
@@ -77,8 +68,6 @@ struct Commit<'a> {
     version: Version,
     calls: Calls,
     deadline: Instant,
-    /// How long the members took over the question about their version.
-    round_trip: Duration,
     progress: [Progress; MAX_SEATS],
     verdict: Verdict,
 }
@@ -95,12 +84,8 @@ impl Commit<'_> {
         }
         let sent = self.calls.node.now();
         self.await_quorum().await?;
-        if !self.collect_receipts() {
-            Box::pin(self.await_receipts(sent)).await;
-        }
-        if self.absentees().next().is_some() {
-            Box::pin(self.await_excuses()).await?;
-        }
+        self.await_the_rest(sent).await?;
+        self.calls.node.committed.insert(self.key, self.version);
         Ok(())
     }
 
@@ -125,7 +110,7 @@ impl Commit<'_> {
             match self.calls.next(self.deadline).await {
                 // The other two could still make a quorum in this epoch, but one may be silent.
                 News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
+                News::Answer(seat, _, response) => self.record(seat, response),
                 News::Late | News::Alarm => return Err(Refusal::Unreachable),
             }
         }
@@ -147,110 +132,31 @@ impl Commit<'_> {
         }
     }
 
-    /// The members that could be the last survivor without this write, and without knowing it.
-    fn absentees(&self) -> impl Iterator<Item = Seat> {
-        self.calls.route.seats().filter(|&seat| {
-            !matches!(self.progress[seat], Progress::Received | Progress::Flushed)
-                && !self.calls.route.disks[seat].excused
-        })
-    }
-
-    /// Counts the receipts that have come unasked. Returns whether nobody is absent any more.
-    fn collect_receipts(&mut self) -> bool {
-        let Calls { node, route, .. } = &self.calls;
-        for seat in route.seats() {
-            if self.progress[seat] == Progress::Sent
-                && node.receipts.has(Receipt::of(self.version, route.target(seat)))
-            {
-                self.progress[seat] = Progress::Received;
-            }
-        }
-        self.absentees().next().is_none()
-    }
-
-    /// Gives the rest a short time to receive the commit. Their flush is not waited for: they are
-    /// asked whether they have it, but not at once, since on fast disks the flush comes first.
-    /// Asking takes a round trip, so that is how long it is worth waiting to be spared it.
-    async fn await_receipts(&mut self, sent: Instant) {
-        let node = self.calls.node.clone();
-        let (limit, began) = (node.config.behind_after, node.now());
-        let mut pauses = Backoff::new(self.round_trip.clamp(limit / 256, limit / 16), limit / 8);
-        // When everything is slow, a record and the round that follows it only add to the load.
-        let leeway = (began - sent).min(2 * limit) + node.queueing(began) * 2;
-        let mut alarm = began + pauses.next_delay();
-        while !self.collect_receipts()
-            && self.absentees().all(|seat| self.progress[seat] == Progress::Sent)
-        {
-            // Other requests may find out meanwhile that it has fallen silent.
-            let silent = self.absentees().any(|seat| self.calls.is_shunned(seat));
-            let end = began + leeway + if silent { limit / 4 } else { limit };
-            match self.calls.next(alarm.min(end)).await {
-                News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
-                _ if self.collect_receipts() || alarm >= end => return,
-                _ => {
-                    self.ask_for_receipts();
-                    alarm = node.now() + pauses.next_delay();
-                }
-            }
-        }
-    }
-
-    fn ask_for_receipts(&mut self) {
-        while let Some(seat) = { self.absentees().find(|&s| !self.calls.owes(s, Purpose::Receipt)) }
-        {
-            let ask = Op::Received { key: self.key.clone(), version: self.version };
-            self.calls.send(seat, Purpose::Receipt, ask);
-        }
-    }
-
-    /// Has the absentees recorded as behind, unless they answer first. The write then starts over
-    /// under the record, so that those who hold it know of the record too, and keep a restored
-    /// registry from forgetting it.
-    async fn await_excuses(&mut self) -> Result<(), Refusal> {
-        let node = self.calls.node.clone();
-        node.counters.note(Event::Behind);
-        for seat in self.absentees().filter(|&seat| self.progress[seat] == Progress::Sent) {
-            self.calls.gauge(seat, Cost::Stream).failed(node.now());
-        }
-        let alarm = self.deadline.min(node.now() + node.config.quorum_timeout / 5);
+    /// Any seat may become the last survivor, and must then have this write or know that it may not.
+    async fn await_the_rest(&mut self, sent: Instant) -> Result<(), Refusal> {
+        let node = &self.calls.node;
+        let mut grace = Grace::new(node, node.now() - sent, self.deadline);
         loop {
-            let route = node.route(self.key)?;
-            if route.basis != self.calls.route.basis {
-                return Err(Refusal::Stale(route.basis));
-            }
-            self.calls.route = route;
-            if self.absentees().next().is_none() {
+            let lacks = |seat: Seat| match self.progress[seat] {
+                Progress::Sent => Some((seat, None)),
+                Progress::Flushed => None,
+                Progress::Refused(refusal) => Some((seat, Some(refusal))),
+            };
+            let lacking: Lacking = self.calls.route.unexcused().filter_map(lacks).collect();
+            if lacking.is_empty() {
                 return Ok(());
             }
-            for seat in self.absentees() {
-                match self.progress[seat] {
-                    Progress::Refused(stale @ Refusal::Stale(_)) => return Err(stale),
-                    _ => node.record_behind(self.calls.route.disks[seat].disk),
-                }
-            }
-            let seen = self.calls.route.map_epoch();
-            let news = {
-                let change = std::pin::pin!(node.map_where(|map| map.epoch() > seen));
-                match select(std::pin::pin!(self.calls.next(alarm)), change).await {
-                    Either::Left((news, _)) => news,
-                    Either::Right(_) => continue,
-                }
-            };
-            match news {
-                News::Answer(seat, purpose, response) => self.record(seat, purpose, response),
-                // With the registry down, only the absentee's return can help: send again.
-                _ => return Err(Refusal::Unreachable),
+            if let Some((seat, response)) = grace.next(&mut self.calls, self.key, &lacking).await? {
+                self.record(seat, response);
             }
         }
     }
 
-    fn record(&mut self, seat: Seat, purpose: Purpose, response: Response) {
-        self.progress[seat] = match (self.progress[seat], response) {
-            (_, Ok(Reply::Done)) => Progress::Flushed,
-            (_, Ok(Reply::Stat(stat))) if holds(stat, self.version) => Progress::Flushed,
-            (Progress::Sent, Ok(Reply::Received(true))) => Progress::Received,
-            (progress, _) if purpose == Purpose::Receipt => progress,
-            (_, other) => {
+    fn record(&mut self, seat: Seat, response: Response) {
+        self.progress[seat] = match response {
+            Ok(Reply::Done) => Progress::Flushed,
+            Ok(Reply::Stat(stat)) if holds(stat, self.version) => Progress::Flushed,
+            other => {
                 let refusal = other.err().unwrap_or(Refusal::Missing);
                 self.verdict.note(refusal);
                 Progress::Refused(refusal)

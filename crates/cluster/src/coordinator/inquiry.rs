@@ -12,6 +12,7 @@ use cairn_store::{Key, Stat, Version};
 use smallvec::SmallVec;
 
 use super::attempts::Verdict;
+use super::behind::{Grace, Lacking};
 use super::calls::{Calls, News, Purpose};
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
@@ -49,7 +50,7 @@ struct Asked {
     vote: bool,
     open: bool,
     pull: bool,
-    failed: bool,
+    refusal: Option<Refusal>,
     /// How long it said that its disk would keep a read waiting.
     wait: Option<Duration>,
 }
@@ -119,6 +120,9 @@ impl<'a> Inquiry<'a> {
         loop {
             if let Some(holding) = self.advance() {
                 self.calls.succeeded();
+                if let Some(stat) = holding.filter(|stat| self.needs_every_seat(stat)) {
+                    self.await_the_rest(stat).await?;
+                }
                 let opened =
                     self.opened.take_if(|(stat, ..)| Some(stat.version) == version(&holding));
                 let source = opened.map(|(_, seat, contents)| (seat, contents));
@@ -130,12 +134,45 @@ impl<'a> Inquiry<'a> {
             match self.calls.next(self.alarm()).await {
                 // The other two could still answer in this epoch, but one may be silent.
                 News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(seat, _, response) => self.record(seat, response),
+                News::Answer(seat, _, response) => {
+                    self.record(seat, response);
+                    self.tally.holding(seat).into_iter().for_each(|stat| self.vote_ahead(stat));
+                }
                 News::Late => self.calls.node.counters.note(Event::Hedge),
                 News::Alarm if self.calls.node.now() >= self.deadline => {
                     return Err(Refusal::Unreachable);
                 }
                 News::Alarm => self.check_votes()?,
+            }
+        }
+    }
+
+    fn needs_every_seat(&self, stat: &Stat) -> bool {
+        let Calls { node, route, .. } = &self.calls;
+        !matches!(self.goal, Goal::Bound) && !node.knows_committed(route, self.key, stat.version)
+    }
+
+    /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other
+    /// seat must get it too, or be put on record as behind.
+    async fn await_the_rest(&mut self, stat: Stat) -> Result<(), Refusal> {
+        let mut grace = Grace::new(&self.calls.node, Duration::ZERO, self.deadline);
+        loop {
+            let (route, holding) = (&self.calls.route, Some(stat));
+            let lacking = self.tally.lacking(route, &holding);
+            let lacking: Lacking = lacking.map(|seat| (seat, self.asked[seat].refusal)).collect();
+            if lacking.is_empty() {
+                self.calls.node.committed.insert(self.key, stat.version);
+                return Ok(());
+            }
+            for &(seat, _) in &lacking {
+                if self.tally.has_answered(seat) {
+                    self.write_back(seat, stat);
+                } else if !self.asked[seat].vote {
+                    self.vote(seat);
+                }
+            }
+            if let Some((seat, response)) = grace.next(&mut self.calls, self.key, &lacking).await? {
+                self.record(seat, response);
             }
         }
     }
@@ -238,7 +275,8 @@ impl<'a> Inquiry<'a> {
         }
         let home = home_seat(self.key) as u64;
         let order = self.calls.node.by_health(&self.calls.route, home, Cost::Disk);
-        let untried = order.iter().filter(|&&s| !self.asked[s].open && !self.asked[s].failed);
+        let untried =
+            order.iter().filter(|&&s| !self.asked[s].open && self.asked[s].refusal.is_none());
         let mut ranked: SmallVec<[_; MAX_SEATS]> =
             untried.map(|&seat| (self.promise(seat, least), seat)).collect();
         ranked.sort_by_key(|&(promise, _)| promise);
@@ -272,20 +310,35 @@ impl<'a> Inquiry<'a> {
         if self.calls.expected().next().is_some() {
             return;
         }
+        for seat in self.order.clone() {
+            if self.write_back(seat, stat) {
+                let node = &self.calls.node;
+                self.deadline = node.now() + node.config.copy_timeout(stat.size_bytes());
+            }
+        }
+    }
+
+    /// Has `seat` copy `stat` from a member that has it. False if there is no call to make.
+    fn write_back(&mut self, seat: Seat, stat: Stat) -> bool {
         let has = |seat: Seat| version(&self.tally.holding(seat)) >= Some(stat.version);
         let holders = self.order.iter().copied().filter(|&seat| has(seat));
         let damaged = |&seat: &Seat| self.tally.holding(seat).is_some_and(|stat| stat.is_damaged());
-        let Some(holder) = holders.min_by_key(damaged) else { return };
+        let is_due = !has(seat) && self.asked[seat].refusal.is_none() && !self.asked[seat].pull;
+        let Some(holder) = holders.min_by_key(damaged).filter(|_| is_due) else { return false };
+        self.asked[seat].pull = true;
         let from = self.calls.route.disks[holder].disk;
-        for &seat in &self.order {
-            if !has(seat) && !self.asked[seat].failed && !self.asked[seat].pull {
-                self.asked[seat].pull = true;
-                let pull = Op::Pull { key: self.key.clone(), version: stat.version, from };
-                self.calls.send(seat, Purpose::Pull, pull);
-                let node = &self.calls.node;
-                node.counters.note(Event::WriteBack);
-                self.deadline = node.now() + node.config.copy_timeout(stat.size_bytes());
-            }
+        let pull = Op::Pull { key: self.key.clone(), version: stat.version, from };
+        self.calls.send(seat, Purpose::Pull, pull);
+        self.calls.node.counters.note(Event::WriteBack);
+        true
+    }
+
+    /// Asks the seats that will be waited for if `stat` is the answer, while its bytes are read.
+    fn vote_ahead(&mut self, stat: Stat) {
+        if self.needs_every_seat(&stat) {
+            let is_unexcused = |&seat: &Seat| !self.calls.route.disks[seat].excused;
+            let seats: SmallVec<[_; MAX_SEATS]> = self.unasked().filter(is_unexcused).collect();
+            seats.into_iter().for_each(|seat| self.vote(seat));
         }
     }
 
@@ -361,8 +414,9 @@ impl<'a> Inquiry<'a> {
                 self.vote(seat);
             }
             other => {
-                self.asked[seat].failed = true;
-                self.verdict.note(other.err().unwrap_or(Refusal::Unreachable));
+                let refusal = other.err().unwrap_or(Refusal::Unreachable);
+                self.asked[seat].refusal = Some(refusal);
+                self.verdict.note(refusal);
             }
         }
     }

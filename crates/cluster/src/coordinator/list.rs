@@ -135,7 +135,7 @@ impl Node {
         let (mut items, mut batch) = (Vec::new(), limit.min(MAX_BATCH));
         while items.len() < limit && !scope.range.is_empty() {
             let survey = self.survey(&scope, batch).await?;
-            if survey.is_in_doubt() && !scope.possibly_stale {
+            if survey.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
                 return Err(Error::PossiblyStale);
             }
             scope.range.start = self.resolve(&scope, &survey, &mut items, limit).await?;
@@ -176,7 +176,7 @@ impl Node {
                 let witnessed = scope.common_prefix(&key).filter(|_| seen_alive).map(key::beyond);
                 let is_witness = witnessed.is_some();
                 surveyed_from = witnessed.unwrap_or(surveyed_from);
-                candidates.push((survey.settle(&key), key, is_witness));
+                candidates.push((survey.settle(self, &key), key, is_witness));
             }
         }
         let mut resolved = futures::stream::iter(candidates)

@@ -9,6 +9,7 @@ mod body;
 mod bucket;
 mod calls;
 mod commit;
+mod committed;
 mod feed;
 mod get;
 mod inquiry;
@@ -22,5 +23,6 @@ mod tally;
 
 pub(crate) use behind::Absentees;
 pub use body::Body;
+pub(crate) use committed::Committed;
 pub use get::Object;
 pub use put::Put;

@@ -69,9 +69,13 @@ impl Survey {
         std::iter::once(&self.first).chain(&self.later)
     }
 
-    /// Whether keys may be missing or stale because a partition lost two disks.
-    pub fn is_in_doubt(&self) -> bool {
-        self.passes().any(|pass| pass.map.doubted().any(|id| pass.concerns(id)))
+    /// Whether keys of the bucket of `anchor` may be missing or stale, after a loss of two disks.
+    pub fn is_in_doubt(&self, anchor: &[u8]) -> bool {
+        self.passes().any(|pass| {
+            let doubted = pass.map.doubted().filter(|&id| pass.concerns(id));
+            let mut doubts = doubted.filter_map(|id| pass.map.partition(id)?.doubt);
+            doubts.any(|doubt| key::may_predate(&pass.map, anchor, doubt))
+        })
     }
 
     /// Where the first disk stopped, if any stopped short. Only keys below it are fully surveyed.
@@ -94,7 +98,7 @@ impl Survey {
     }
 
     /// What `key` holds, if the pages of the first pass alone prove it as a get would.
-    pub fn settle(&self, key: &[u8]) -> Option<Holding> {
+    pub fn settle(&self, node: &Node, key: &[u8]) -> Option<Holding> {
         let route = Route::of(&self.first.map, key)?;
         if !self.first.concerns(route.partition) {
             return Some(None);
@@ -109,12 +113,13 @@ impl Survey {
                 tally.record(seat, at.map(|at| entries[at].1).filter(|it| counts(it, route.floor)));
             }
         }
+        let least = tally.least(&route).filter(|least| tally.is_held(&route, least))?;
+        let Some(stat) = least else { return Some(None) };
+        let is_committed = tally.lacking(&route, &least).next().is_none()
+            || node.knows_committed(&route, key, stat.version);
         // An object in a closed bucket is read singly, which calls off the bucket's removal.
-        let may_show = |least: &Holding| {
-            least.is_none_or(|stat| stat.object.is_none())
-                || !key::is_in_closing_bucket(&self.first.map, key)
-        };
-        tally.least(&route).filter(|least| tally.is_held(&route, least) && may_show(least))
+        let is_closed = stat.object.is_some() && key::is_in_closing_bucket(&self.first.map, key);
+        (is_committed && !is_closed).then_some(least)
     }
 }
 
@@ -190,7 +195,7 @@ impl Pass {
             !self.concerns(id) || self.map.members(id).is_some_and(|it| it.is_quorum(voted))
         };
         let proven = unproven.iter().take_while(|disk| match self.pages.contains_key(&disk.id) {
-            true => disk.voteless.iter().all(quorate),
+            true => disk.unsynced.iter().all(quorate),
             false => disk.partitions.iter().all(quorate),
         });
         *unproven = &unproven[proven.count()..];

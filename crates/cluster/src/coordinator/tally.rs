@@ -1,9 +1,10 @@
 //! What the members' answers about one key prove.
 //!
-//! A read may answer with any version that passes two tests:
+//! A read may answer with any version that passes these tests:
 //!
 //! 1. it is at least [`Tally::least`], so no write that finished before the read began is newer;
-//! 2. it [`is_held`](Tally::is_held), so no read that begins afterwards can find an older one.
+//! 2. it [`is_held`](Tally::is_held), so no read that begins afterwards can find an older one, and
+//!    it is [committed](super::committed), so neither can one after any two disks are lost.
 //!
 //! It need not be the newest that anybody reported. That is why a stream of overwrites cannot keep
 //! a read from finishing.
@@ -59,8 +60,15 @@ impl Tally {
 
     /// Whether a quorum durably has `holding` or something newer.
     pub fn is_held(&self, route: &Route, holding: &Holding) -> bool {
-        route.can_hold(|seat| {
-            self.has_answered(seat) && version(&self.holding(seat)) >= version(holding)
-        })
+        route.can_hold(|seat| self.has(seat, holding))
+    }
+
+    /// The seats that are neither known to have that, nor on record as behind.
+    pub fn lacking(&self, route: &Route, holding: &Holding) -> impl Iterator<Item = Seat> {
+        route.unexcused().filter(move |&seat| !self.has(seat, holding))
+    }
+
+    fn has(&self, seat: Seat, holding: &Holding) -> bool {
+        self.has_answered(seat) && version(&self.holding(seat)) >= version(holding)
     }
 }

@@ -14,7 +14,7 @@ use super::divergence::descends;
 use super::propose::Verdicts;
 use super::{Follower, LONGEST_RETRY};
 use crate::Instant;
-use crate::message::{Call, Envelope, Reply, Request, Wire};
+use crate::message::{Call, Reply, Request, Response, Wire};
 
 /// A single lost race is chance; so many in a row are a crowd.
 const CROWDED_AFTER_LOSSES: u32 = 2;
@@ -97,7 +97,7 @@ impl Follower {
         // Puts wait for a behind record, and must not wait on the very node that is missing.
         let is_its_own = |disk| map.disk(disk).is_some_and(|disk| disk.node == controller);
         let suits = |change: &Change| match *change {
-            Change::MarkBehind { disk } if is_its_own(disk) => false,
+            Change::MarkBehind { disk, .. } if is_its_own(disk) => false,
             _ => change.keeps(),
         };
         if !changes.clone().all(suits) {
@@ -110,8 +110,7 @@ impl Follower {
         let [least, most] = PATIENCE_PERIODS.map(|periods| self.period() * periods);
         let patience = failing_for.clamp(least, most).max(LEAST_PATIENCE);
         let answer = runtime.within(patience, self.env.transport.call(controller, lane, frame));
-        let answer =
-            answer.await.and_then(Result::ok).and_then(Envelope::decode).map(|it| it.response);
+        let answer = answer.await.and_then(Result::ok).and_then(Response::decode);
         let Some(Ok(Reply::Verdicts(judged_by, verdicts))) = answer else {
             let mut relay = self.relay.lock();
             relay.crowded_until = Instant::default();

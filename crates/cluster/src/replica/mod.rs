@@ -141,12 +141,11 @@ impl Visit<'_> {
             Op::Commit { key, version, content } => {
                 self.vouching(Box::pin(self.commit(key, version, content))).await?
             }
-            Op::Received { key, version } => self.received(&key, version).await?,
             Op::Pull { key, version, from } => {
                 self.vouching(Box::pin(self.pull(key, version, from))).await?
             }
-            Op::Bequeath { key, version, content } => {
-                self.vouching(Box::pin(self.inherit(key, version, content))).await?
+            Op::HandOver { key, version, content } => {
+                self.vouching(Box::pin(self.take_over(key, version, content))).await?
             }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
@@ -193,6 +192,9 @@ impl Visit<'_> {
         }
         // A disk that is not a member knows nothing of the key, which is not to say it is absent.
         let seat = route.seat_of(self.replica.disk).ok_or(Refusal::Unreachable)?;
+        if !map.shows(route.partition, self.replica.disk) {
+            return Err(Refusal::Unreachable);
+        }
         // A registry rebuilt from the nodes must know of every disk that has keys of a partition.
         // Otherwise they would never be forgotten, and could outlast their own tombstones.
         let may_be_new = seat == REPLICAS || !route.disks[seat].votes;
@@ -255,7 +257,7 @@ impl Visit<'_> {
     }
 
     /// To pass a write of this epoch is to answer as if its message had been slower. One from an
-    /// earlier epoch may since have come to count on having been received here.
+    /// earlier epoch is waited for, so that nothing of that epoch appears after this answer.
     fn prompt_sight(&self) -> Sight {
         Sight::Past { epoch: self.target.epoch.0 }
     }
@@ -274,15 +276,9 @@ impl Visit<'_> {
         let (floor, admitted_in, found) = self.admit(key, ask).await?;
         let found = found.await?;
         // A read that had to wait sees the index as it is afterwards, and no drain waits for it. By
-        // then the disk may have left the partition, and forgotten the key. Or the key's bucket may
-        // have been closed and seen empty, before a copy arrived.
-        let may_mislead = |map: &Map| {
-            found.is_none()
-                || key::is_in_closing_bucket(map, key)
-                || key::is_in_removed_bucket(map, key)
-        };
-        let map = self.node.peek_map();
-        if map.epoch() > admitted_in && may_mislead(&map) {
+        // then the key may have been forgotten, or its bucket closed; or there may be a write of a
+        // later epoch, which the caller's behind records do not cover.
+        if self.node.peek_map().epoch() > admitted_in {
             self.check(key)?;
         }
         Ok(found.filter(|found| counts(stat_of(found), floor)))

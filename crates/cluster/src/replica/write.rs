@@ -14,7 +14,6 @@ use super::{Replica, Visit, Way, holds};
 use crate::budget::Share;
 use crate::counters::Event;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
-use crate::receipts::Receipt;
 use crate::route::{Route, home_seat};
 use crate::{Node, key};
 
@@ -157,7 +156,7 @@ impl Visit<'_> {
         });
     }
 
-    pub(super) async fn inherit(&self, key: Key, version: Version, content: Content) -> Response {
+    pub(super) async fn take_over(&self, key: Key, version: Version, content: Content) -> Response {
         let submit = |_: &Route| match content {
             Content::Tombstone => Some(self.replica.store.delete(key.clone(), version)),
             Content::Object { attributes, metadata, body: Source::Streamed(lease) } => {
@@ -182,10 +181,6 @@ impl Visit<'_> {
         progress.kept.take_if(|_| is_whole)
     }
 
-    pub(super) async fn received(&self, key: &[u8], version: Version) -> Response {
-        self.admit(key, |_| Reply::Received(self.replica.store.has_accepted(key, version))).await
-    }
-
     /// Admits and submits a client's write, and answers once it is durable.
     async fn write(
         &self,
@@ -202,13 +197,6 @@ impl Visit<'_> {
             submit(&self.replica.store).ok_or(Refusal::Missing)
         };
         let written = self.admit(key, submit).await??;
-        if written.is_accepted() {
-            let (receipts, receipt) = (&self.node.receipts, Receipt::of(version, self.target));
-            match self.from == self.node.id {
-                true => receipts.keep(receipt),
-                false => receipts.owe(self.from, receipt),
-            }
-        }
         if self.node.peek_map().obeys(Rule::DurableVersions) {
             self.replica.pace.time(self.node, Way::In, written).await?;
         }

@@ -58,6 +58,8 @@ pub struct Host {
     /// Told each time that those are brought up to date.
     pub(super) report_due: Notify,
     pub(super) archiving_flush_counts: tokio::sync::Mutex<()>,
+    /// Held while a report is sent, so that an earlier one cannot follow a later.
+    pub(super) reporting: tokio::sync::Mutex<()>,
     pub(super) phase: Latch<Phase>,
     /// By path.
     pub(super) bays: Latch<BTreeMap<String, Bay>>,
@@ -116,6 +118,7 @@ impl Host {
             archived_flush_counts: Mutex::default(),
             report_due: Notify::new(),
             archiving_flush_counts: tokio::sync::Mutex::default(),
+            reporting: tokio::sync::Mutex::default(),
             phase: Latch::default(),
             bays: Latch::default(),
             serving: Mutex::default(),

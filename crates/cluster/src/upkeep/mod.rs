@@ -4,6 +4,7 @@
 //! None of this is trusted for safety. It does the work and proposes what it found; the map's
 //! preconditions decide whether that still counts.
 
+mod accept;
 mod archive;
 mod controller;
 mod disk;

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use cairn_map::{Change, DiskId, Loss, Map, NodeId, Presence, Refusal, placement, registry};
+use cairn_map::{
+    Change, DiskId, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement, registry,
+};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -17,15 +19,17 @@ pub enum Operation {
     Undrain(Vec<DiskId>),
     /// Rebuilds these silent disks without waiting for the timeout. They may still return.
     GiveUp(Vec<DiskId>),
-    /// These disks will never return, or must not be believed if they do. There is no way back.
+    /// These disks will never return, or must not be members if they do. There is no way back.
     DeclareLost(Vec<DiskId>),
     /// Takes empty disks out of the map.
     ForgetDisks(Vec<DiskId>),
     /// Takes a node out of the map, with its empty disks.
     ForgetNode(NodeId),
-    /// Wherever two disks were lost, takes the third for the truth. Keys may go back to older
-    /// values, and deleted ones may return.
+    /// In every partition that is in doubt, takes what is left for the truth. Keys may go back to
+    /// older values, and deleted ones may return.
     AcceptSurvivors,
+    /// The same, in one partition.
+    AcceptSurvivor(PartitionId),
     /// Doubles the number of partitions.
     Split,
     /// Starts a scrub of every disk.
@@ -50,6 +54,12 @@ pub enum OperationError {
     /// A node that had to take part did not.
     #[error("node {0} does not answer; start it, or say that it is gone for good")]
     Unanswered(String),
+    /// A disk that can be read may have newer values than the survivors.
+    #[error(
+        "{0} has yet to hand over what it has, so nothing was accepted; try again later, and see \
+         that the partitions have members with room"
+    )]
+    HandingOver(String),
     /// There is nothing to rebuild.
     #[error("the registry has every change that the nodes have seen, so it was left as it is")]
     RegistryIsSound,
@@ -60,6 +70,11 @@ impl Host {
     pub async fn operate(&self, operation: Operation) -> Result<(), OperationError> {
         match operation {
             Operation::RebuildRegistry { without } => self.rebuild_registry(without).await,
+            Operation::AcceptSurvivors => {
+                let doubted = self.follower().refresh().await?.doubted().collect();
+                self.accept(doubted).await
+            }
+            Operation::AcceptSurvivor(partition) => self.accept(vec![partition]).await,
             Operation::Scrub => self.scrub_everywhere().await,
             operation => {
                 let map = self.follower().refresh().await?;
@@ -122,13 +137,11 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
             let disks = map.disks_of(node).map(|disk| forget(disk.id));
             disks.chain([Change::RemoveNode { node }]).collect()
         }
-        Operation::AcceptSurvivors => map
-            .partitions()
-            .filter(|(id, partition)| partition.doubt.is_some() || map.losses(*id) > 1)
-            .map(|(partition, _)| Change::AcceptSurvivor { partition })
-            .collect(),
         Operation::Split => vec![Change::Split { count: map.partition_count() }],
-        Operation::Scrub | Operation::RebuildRegistry { .. } => Vec::new(),
+        Operation::AcceptSurvivors
+        | Operation::AcceptSurvivor(_)
+        | Operation::Scrub
+        | Operation::RebuildRegistry { .. } => Vec::new(),
     }
 }
 

@@ -27,6 +27,10 @@ pub(crate) enum Question {
     LookUp { disk: DiskId, keys: Vec<Key> },
     /// Copy soon whatever the disk `from` has that is newer. Gives [`Answer::Done`].
     Gather { disk: DiskId, from: DiskId },
+    /// Check with the registry that this node has not been turned back. Gives [`Answer::Done`].
+    Confirm,
+    /// Which disks have yet to hand over their keys of these partitions. Gives [`Answer::Paths`].
+    HandingOver(Vec<PartitionId>),
     /// Gives [`Answer::Report`].
     Report,
     /// Scrub every disk now. Gives [`Answer::Done`].
@@ -45,6 +49,7 @@ pub(crate) enum Answer {
     Differing(Vec<(PartitionId, Vec<Digest>)>),
     Entries(Stretch),
     Stats(Vec<Option<Stat>>),
+    Paths(Vec<String>),
     Report(NodeReport),
     /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.
     Standing {
@@ -97,6 +102,12 @@ impl Host {
             Question::Gather { disk, from } => {
                 serving(disk)?.strays.expect_at(from);
                 Ok(Answer::Done)
+            }
+            Question::Confirm => {
+                self.confirm_last_report().await.map(|()| Answer::Done).ok_or(Refusal::Unreachable)
+            }
+            Question::HandingOver(partitions) => {
+                self.handing_over(&partitions).await.map(Answer::Paths)
             }
             Question::Report => Ok(Answer::Report(self.report())),
             Question::Scrub => {

@@ -1,9 +1,10 @@
 //! What a node says about itself, and whether the cluster is whole.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use cairn_map::{DiskId, Epoch, NodeId, registry};
+use cairn_map::{DiskId, Epoch, Map, NodeId, Trouble, registry};
 use futures::StreamExt;
 use futures::future::select;
 use serde::{Deserialize, Serialize};
@@ -86,6 +87,14 @@ impl Host {
             futures::stream::iter(nodes).map(ask).buffered(NODES_AT_ONCE).collect().await;
         // Afterwards, so that the map knows of whatever opening a node has reported.
         runtime.within(self.upkeep.peer_timeout, self.follower().refresh()).await;
+        // A healthy disk that missed one write catches up in moments, which is no news.
+        let is_passing = |map: &Map| {
+            let troubles = map.troubles();
+            !troubles.is_empty() && troubles.iter().all(|it| matches!(it, Trouble::Behind { .. }))
+        };
+        runtime
+            .within(self.upkeep.peer_timeout, self.follower().until(|map| !is_passing(map)))
+            .await;
 
         let map = self.node.map();
         let mut troubles: Vec<_> = map.troubles().iter().map(ToString::to_string).collect();
@@ -135,7 +144,7 @@ impl Host {
         problems.extend(names.map(|name| format!("cannot reach {name}; check the network")));
 
         let mut ledger = self.ledger.lock();
-        // A rebuilt registry may lack a loss, and the disk must then be found old again.
+        // A rebuilt registry may lack a loss, and the disk's count then matters again.
         ledger.retain(|&id, _| map.disk(id).is_some() || map.awaits_ratification());
         let unlost = |it: &&DiskReport| map.disk(it.disk).is_some_and(|disk| !disk.is_lost());
         let is_serving = |id| serving.iter().any(|disk| disk.id() == id);
@@ -175,19 +184,64 @@ impl Host {
         Ok(())
     }
 
+    /// Goes on from the lower `flush_count` of a disk whose roll-back is on record. Wherever the
+    /// higher one were left, the disk would be found rolled back again at its next opening.
+    pub(super) async fn reset_flush_count(
+        &self,
+        disk: DiskId,
+        flush_count: u64,
+    ) -> Result<(), String> {
+        self.note(DiskReport { disk, flush_count, ..DiskReport::default() });
+        self.node.memory.archive.note_flush_count(disk, flush_count);
+        self.archive_flush_counts().await?;
+        self.send_report().await.map(drop).ok_or_else(|| "the registry does not answer".into())
+    }
+
+    /// Compares this node's last report with what it remembers sending. A machine that is restored
+    /// from a snapshot with its memory never opens its disks, so nothing else would find it out.
+    pub(super) async fn confirm_last_report(&self) -> Option<()> {
+        let reports = self.node.env.registry.reports(Some(self.id())).await.ok()?;
+        let Some(last) = reports.first().and_then(|it| NodeReport::decode(&it.body)) else {
+            return Some(());
+        };
+        let serving: Vec<_> = self.serving.lock().values().cloned().collect();
+        let is_turned_back = serving.iter().any(|disk| {
+            let sent = (disk.opened_at, disk.reported_flush_count.load(SeqCst));
+            last.disk(disk.id()).is_some_and(|it| it.opened_at == sent.0 && it.flush_count > sent.1)
+        });
+        if is_turned_back {
+            tracing::error!(
+                path = "turned-back",
+                "this machine has gone back to before its last report"
+            );
+            serving.iter().for_each(|disk| disk.turned_back.notify_one());
+        }
+        (!is_turned_back).then_some(())
+    }
+
+    /// Gives what was sent.
+    async fn send_report(&self) -> Option<NodeReport> {
+        let _turn = self.reporting.lock().await;
+        self.confirm_last_report().await?;
+        let mut report = self.report();
+        // The registry may lose its reports, so it must never be alone in knowing a count.
+        let saved = self.archived_flush_counts.lock().clone();
+        for disk in &mut report.disks {
+            disk.flush_count = saved.iter().find(|it| it.0 == disk.disk).map_or(0, |it| it.1);
+            if let Some(serving) = self.serving.lock().get(&disk.disk) {
+                serving.reported_flush_count.fetch_max(disk.flush_count, SeqCst);
+            }
+        }
+        self.node.env.registry.report(self.id(), Some(report.encode())).await.ok()?;
+        Some(report)
+    }
+
     pub(super) async fn keep_reporting(&self) {
         loop {
-            let mut report = self.report();
-            // The registry may lose its reports, so it must never be alone in knowing a count.
-            let saved = self.archived_flush_counts.lock().clone();
-            for disk in &mut report.disks {
-                disk.flush_count = saved.iter().find(|it| it.0 == disk.disk).map_or(0, |it| it.1);
-            }
             // A failure needs no handling: the next report is due soon, and says more.
-            self.node.env.registry.report(self.id(), Some(report.encode())).await.ok();
-            let started = self
-                .bays
-                .until(|bays| !report.started && bays.values().all(|bay| bay.is_decided()));
+            let had_started = self.send_report().await.is_none_or(|report| report.started);
+            let started =
+                self.bays.until(|bays| !had_started && bays.values().all(|bay| bay.is_decided()));
             let due = self.report_due.notified();
             let (started, due) = (pin!(started), pin!(due));
             let patience = self.upkeep.report_every * 5 / 4;

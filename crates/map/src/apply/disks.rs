@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::{Applied, require};
-use crate::{Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Partition, Presence, Refusal, Rule, Say};
+use crate::{
+    Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Partition, Presence, Refusal, Rule, Say,
+};
 
 impl Map {
     pub(super) fn put_node(&mut self, name: &str, zone: &str, address: &str) -> Applied {

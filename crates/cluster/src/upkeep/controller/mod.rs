@@ -103,7 +103,7 @@ impl<'a> Controller<'a> {
         let Host { node, upkeep, .. } = self.host;
         let map = node.map();
         let mut changes = self.liveness.verdicts(&map, upkeep);
-        let spent = map.disks().filter(|disk| disk.is_lost() && disk.partitions.is_empty());
+        let spent = map.disks().filter(|disk| disk.partitions.is_empty() && map.may_erase(disk.id));
         changes.extend(spent.map(|disk| Change::RemoveDisk { disk: disk.id }));
         node.follower.propose_each(changes).await?;
 
@@ -175,9 +175,6 @@ fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);
         disk.behind.is_empty().hash(&mut hasher);
-        if disk.is_lost() {
-            map.partitions_of(disk).for_each(|(_, it)| it.promoted.hash(&mut hasher));
-        }
     }
     hasher.finish()
 }

@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Map, Presence, Rule};
-use cairn_store::{Event, Handle, OpenError, Opened, Start, Tail};
+use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Presence, Refusal, Rule};
+use cairn_store::{Error, Event, Handle, OpenError, Opened, Start, Tail};
 use tokio::sync::mpsc;
 
 use super::stamp::Stamp;
 use super::{DiskSpec, Format, label};
-use crate::Instant;
 use crate::upkeep::Host;
 
 /// Why a device is not serving.
 pub(super) enum Setback {
     /// It will be tried again.
     Passing(String),
+    /// It is this lost disk, which may have the last copy of something. It will be tried again.
+    Kept(DiskId),
     /// It needs an operator.
     Lasting(String),
 }
@@ -43,8 +44,9 @@ struct Candidate {
 
 /// What is on a device that cannot serve as it is.
 struct Remains {
-    /// The disk that it was, if that is known.
-    disk: Option<DiskId>,
+    /// Whether all that was on it is known to be elsewhere too.
+    is_redundant: bool,
+    /// What has become of the disk that the map expects here, if that is nowhere else.
     loss: Loss,
     /// The least permission under which it may be overwritten.
     needs: Format,
@@ -55,13 +57,12 @@ pub(super) struct Admission<'a> {
     pub host: &'a Arc<Host>,
     pub spec: &'a DiskSpec,
     /// What may be overwritten now. An operator's leave ends when the disk opens.
-    format: Format,
-    unreadable_since: Option<Instant>,
+    pub format: Format,
 }
 
 impl<'a> Admission<'a> {
     pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Format) -> Self {
-        Self { host, spec, format: spec.format.max(leave), unreadable_since: None }
+        Self { host, spec, format: spec.format.max(leave) }
     }
 
     pub async fn attempt(&mut self) -> Result<Admitted, Setback> {
@@ -76,8 +77,12 @@ impl<'a> Admission<'a> {
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
         let claimed = self.claim(disk);
-        let unreadable_since = self.unreadable_since.take();
-        let remains = |loss, needs, reason| Remains { disk: None, loss, needs, reason };
+        let remains = |loss, needs, reason| Remains {
+            is_redundant: needs == Format::Blank,
+            loss,
+            needs,
+            reason,
+        };
         // That may only mean a wrong path, with the real disk intact, so no loss is recorded.
         let foreign = |reason| match self.format {
             Format::Anything => Ok(remains(Loss::Blank, Format::Anything, reason)),
@@ -108,23 +113,14 @@ impl<'a> Admission<'a> {
                 OpenError::Blank => remains(Loss::Blank, Format::Blank, error.to_string()),
                 OpenError::Foreign => foreign(error.to_string())?,
                 OpenError::Damaged(_) => remains(Loss::Failed, Format::Anything, error.to_string()),
-                OpenError::Io(_) => {
-                    let since = unreadable_since.unwrap_or(self.host.node.now());
-                    self.unreadable_since = Some(since);
-                    self.despair_of_unreadable(since).await;
-                    return Err(error.into());
-                }
+                // However long that lasts, the disk may be intact. It is given up, and never lost.
+                OpenError::Io(_) => return Err(error.into()),
                 OpenError::OtherFormat(_) | OpenError::Geometry(_) => {
                     return Err(Setback::Lasting(error.to_string()));
                 }
             },
         };
         self.replace(remains).await
-    }
-
-    /// The store on the device, for looking at only.
-    pub async fn reopen(&self) -> Option<Handle> {
-        Some(self.start(Start::Existing).await.ok()?.store)
     }
 
     async fn start(&self, start: Start) -> Result<Candidate, OpenError> {
@@ -149,69 +145,86 @@ impl<'a> Admission<'a> {
         })
     }
 
-    /// Opens a disk of this cluster, unless it is lost or turns out to be old.
+    /// Opens a disk of this cluster, unless it is lost.
     async fn judge(
         &self,
         candidate: Candidate,
         id: DiskId,
     ) -> Result<Result<Admitted, Remains>, Setback> {
-        let rolled_back = self.is_rolled_back(id, candidate.opened.flush_count).await;
+        let (store, flush_count) = (candidate.store.clone(), candidate.opened.flush_count);
+        let lost_flushes = self.has_lost_flushes(id, flush_count).await;
         let map = self.host.follower().refresh().await?;
-        let remains = |loss, reason: String| {
-            let needs = if loss == Loss::Old { Format::Never } else { Format::Anything };
-            Ok(Err(Remains { disk: Some(id), loss, needs, reason }))
-        };
-        let stamp = match Stamp::read(&candidate.store).await {
-            Err(error @ cairn_store::Error::Unknown) => {
-                return remains(Loss::Failed, error.to_string());
-            }
+        let stamp = match Stamp::read(&store).await {
+            Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
             stamp => stamp?,
         };
         if stamp.seen > map.epoch() {
             let reason = "it has seen a later map than the registry's; rebuild the registry";
             return Err(Setback::Passing(reason.into()));
         }
-        let Some(disk) = map.disk(id) else {
-            return remains(
-                Loss::Declared,
-                format!("{id} is no longer in the cluster; remove or replace it"),
-            );
+        let Some(disk) = map.disk(id).filter(|disk| !disk.is_lost()) else {
+            return self.retire(id, &store).await.map(Err);
         };
-        if let Presence::Lost(loss) = disk.presence {
-            return remains(loss, format!("{id} is lost ({loss}); replace it"));
-        }
         if disk.node != self.host.id() {
             return Err(Setback::Lasting(format!("it is {id} of {}; put it back", disk.node)));
         }
-        let before_its_stop = disk.stopped > Some(candidate.opened.flush_count);
-        let old = rolled_back || before_its_stop || stamp.count() < disk.stamp;
-        let too_old = || {
-            tracing::warn!(path = "old-disk", "{id} lacks writes that it had flushed");
-            remains(Loss::Old, format!("{id} is old"))
-        };
-        if old && map.obeys(Rule::OldDisks) {
-            return too_old();
+        let (found, mut opened_at) = (stamp.count(), disk.opened_at);
+        let is_old = lost_flushes || disk.stopped > Some(flush_count) || found < disk.stamp;
+        if is_old && map.obeys(Rule::OldDisks) {
+            opened_at = self.record_roll_back(id, opened_at, found).await?;
+            self.host.reset_flush_count(id, flush_count).await.map_err(Setback::Passing)?;
         }
-        let (found, opened_before) = (stamp.count(), disk.opened_at);
-        let store = candidate.store.clone();
-        let opened = self.open(candidate, disk, stamp).await;
+        if is_old {
+            stamp.skip_to(self.host.node.map().disk(id).map_or(0, |disk| disk.stamp));
+        }
+
+        let opened = self.open(candidate, id, stamp).await;
         // The rot may lie where only the first write looks, and would stop every attempt there.
-        if opened.is_err()
-            && let Err(error @ cairn_store::Error::Unknown) = store.flush().await
-        {
-            return remains(Loss::Failed, error.to_string());
+        if opened.is_err() && store.flush().await == Err(Error::Unknown) {
+            return self.retire(id, &store).await.map(Err);
         }
-        // What the disk told the map in its last life may have arrived only now.
-        let outstamped = |now: &Disk| now.opened_at == opened_before && now.stamp > found;
-        if opened.is_err() && self.host.node.map().disk(id).is_some_and(outstamped) {
-            return too_old();
+        // What the disk told the map in its last life may have arrived only now. Its stamp has just
+        // been raised, so a later attempt could not tell.
+        let outstamped = |now: &Disk| now.opened_at == opened_at && now.stamp > found;
+        if opened.is_err() && !is_old && self.host.node.map().disk(id).is_some_and(outstamped) {
+            self.record_roll_back(id, opened_at, found).await?;
         }
         opened.map(Ok)
     }
 
+    /// Done when no registry can forget it, since the disk is about to hide the signs. Gives the
+    /// disk's new `opened_at`.
+    async fn record_roll_back(
+        &self,
+        disk: DiskId,
+        opened_at: Epoch,
+        stamp: u64,
+    ) -> Result<Epoch, Setback> {
+        let host = self.host;
+        tracing::warn!(path = "old-disk", "{disk} lacks writes that it had flushed");
+        host.insist(Change::RollBack { disk, opened_at, stamp }).await?;
+        let map = host.node.map();
+        host.node.secure(map.shape()).await.map_err(|_| unratified())?;
+        Ok(map.disk(disk).ok_or(Refusal::NoSuchDisk(disk))?.opened_at)
+    }
+
+    /// Deals with a disk that can be opened but cannot serve: it is lost, or its index is damaged.
+    async fn retire(&self, disk: DiskId, store: &Handle) -> Result<Remains, Setback> {
+        self.host.insist(Change::LoseDisk { disk, loss: Loss::Failed }).await.ok();
+        let reason = match self.host.node.map().disk(disk).map(|it| it.presence) {
+            Some(Presence::Lost(loss)) => format!("{disk} is lost ({loss}); replace it"),
+            _ => format!("{disk} is no longer in the cluster; remove or replace it"),
+        };
+        let is_redundant = self.hand_over(disk, store).await?;
+        if !is_redundant && !self.host.node.map().may_erase(disk) {
+            return Err(Setback::Kept(disk));
+        }
+        Ok(Remains { is_redundant: true, loss: Loss::Blank, needs: Format::Anything, reason })
+    }
+
     /// Whether a disk shows a lower flush count than it was known to have. An open store may raise
     /// the count by itself, so this is remembered at once, whether or not the registry can be told.
-    async fn is_rolled_back(&self, disk: DiskId, flush_count: u64) -> bool {
+    async fn has_lost_flushes(&self, disk: DiskId, flush_count: u64) -> bool {
         match self.host.ledger.lock().get_mut(&disk) {
             Some(known) if flush_count < known.flush_count => known.flush_count = u64::MAX,
             _ => return false,
@@ -223,16 +236,13 @@ impl<'a> Admission<'a> {
     async fn open(
         &self,
         candidate: Candidate,
-        before: &Disk,
+        disk: DiskId,
         stamp: Stamp,
     ) -> Result<Admitted, Setback> {
         let Candidate { store, opened, events } = candidate;
-        let (node, disk) = (&self.host.node, before.id);
-        let mut count = stamp.raise(&store, || node.map().epoch()).await?;
-        // Only where old disks are let in, for a simulation to catch.
-        while count <= before.stamp {
-            count = stamp.raise(&store, || node.map().epoch()).await?;
-        }
+        let node = &self.host.node;
+        let before = node.map().disk(disk).ok_or(Refusal::NoSuchDisk(disk))?.clone();
+        let count = stamp.raise(&store, || node.map().epoch()).await?;
         let closed = (opened.tail == Tail::Clean).then_some(opened.flush_count);
         let path = self.spec.path.clone();
         let verdict = self.host.insist(Change::OpenDisk { disk, path, stamp: count, closed }).await;
@@ -240,36 +250,26 @@ impl<'a> Admission<'a> {
         let made = |entry: &&Disk| entry.stamp == count && entry.opened_at > before.opened_at;
         match node.map().disk(disk).filter(|entry| made(entry) && !entry.is_lost()) {
             Some(entry) => Ok(Admitted { disk, opened_at: entry.opened_at, store, stamp, events }),
-            None => Err(verdict.err().unwrap_or(cairn_map::Refusal::Overtaken).into()),
+            None => Err(verdict.err().unwrap_or(Refusal::Overtaken).into()),
         }
     }
 
-    /// Records the loss, waits until the remains cannot be wanted, and starts afresh.
+    /// Records the loss, and starts afresh if the remains cannot be wanted.
     async fn replace(&self, remains: Remains) -> Result<Admitted, Setback> {
         let (host, spec) = (self.host, self.spec);
-        let mut lost: Vec<_> = remains.disk.into_iter().collect();
-        if let Some(disk) = remains.disk {
-            host.insist(Change::LoseDisk { disk, loss: remains.loss }).await.ok();
-        }
         if let Some(disk) = self.displaced().await? {
-            let loss = if remains.disk.is_some() { Loss::Old } else { remains.loss };
-            host.insist(Change::LoseDisk { disk, loss }).await.ok();
-            lost.push(disk);
+            host.insist(Change::LoseDisk { disk, loss: remains.loss }).await.ok();
         }
         if self.format < remains.needs {
             return Err(Setback::Lasting(remains.reason));
         }
-        if remains.needs != Format::Blank {
-            let map = host.node.map();
-            let earlier = map.disks_of(host.id()).filter(|it| it.is_lost() && it.path == spec.path);
-            lost.extend(earlier.map(|disk| disk.id));
-            lost.sort_unstable();
-            lost.dedup();
-            for disk in lost {
-                self.keep_lost(disk, remains.disk == Some(disk)).await?;
-            }
+        // What cannot be read may be any of the disks that were lost here.
+        let map = host.node.map();
+        let mut earlier = map.disks_of(host.id()).filter(|it| it.is_lost() && it.path == spec.path);
+        match earlier.find(|disk| !remains.is_redundant && !map.may_erase(disk.id)) {
+            Some(disk) => Err(Setback::Kept(disk.id)),
+            None => self.format().await,
         }
-        self.format().await
     }
 
     /// The disk that the map expects at this path, if it has held data and is nowhere else.
@@ -292,36 +292,23 @@ impl<'a> Admission<'a> {
             .await?;
         let map = host.node.map();
         let unused = map.disk_at(host.id(), path).filter(|disk| disk.opened_at == Epoch(0));
-        let unused = unused.ok_or(cairn_map::Refusal::Overtaken)?;
+        let unused = unused.ok_or(Refusal::Overtaken)?;
         let disk = unused.id;
-        let unratified = |_| Setback::Passing("most nodes must answer before it is added".into());
-        host.node.secure(map.shape()).await.map_err(unratified)?;
+        host.node.secure(map.shape()).await.map_err(|_| unratified())?;
 
         tracing::info!(path = "format", "formatting {path} as {disk}");
         let label = label::write(map.cluster(), disk);
         let candidate = self.start(Start::Format { label, geometry: *geometry }).await?;
         self.claim(Some(disk));
         let store = candidate.store.clone();
-        let opened = async { self.open(candidate, unused, Stamp::read(&store).await?).await }.await;
+        let opened = async { self.open(candidate, disk, Stamp::read(&store).await?).await }.await;
         if opened.is_err() {
             store.close().await.ok();
         }
         opened
     }
-
-    /// Reports a disk as lost once it has been unreadable for as long as a node may be silent.
-    /// Never the last of a partition: while there is hope for it, there is hope for the data.
-    async fn despair_of_unreadable(&self, since: Instant) {
-        let (host, map) = (self.host, self.host.node.map());
-        if let Some(disk) = map.disk_at(host.id(), &self.spec.path)
-            && host.node.now() - since >= host.upkeep.rebuild_after
-            && !is_last_anywhere(&map, disk)
-        {
-            host.ensure(Change::LoseDisk { disk: disk.id, loss: Loss::Failed }).await.ok();
-        }
-    }
 }
 
-fn is_last_anywhere(map: &Map, disk: &Disk) -> bool {
-    disk.partitions.iter().any(|partition| map.losses(partition) > 1)
+fn unratified() -> Setback {
+    Setback::Passing("most nodes must answer before it can be used".into())
 }

@@ -1,62 +1,65 @@
-//! A lost disk is left as it is for as long as somebody might want what is on it.
+//! A lost disk is left as it is for as long as it may have the last copy of anything.
 
 use std::collections::BTreeSet;
 
-use cairn_map::{DiskId, Map, PartitionId};
+use cairn_map::{DiskId, PartitionId};
+use cairn_store::{Error, Handle, Key};
 
-use super::DiskState;
 use super::admit::{Admission, Setback};
-use super::bequest::Bequest;
-use crate::message::Refusal;
+use crate::upkeep::sync::{HandOver, PAGE_ENTRIES};
 
 impl Admission<'_> {
-    /// Done when `disk` may be erased. It is `comparable` if it is the one on this device.
-    ///
-    /// A partition with two losses needs new disks before it can do without the lost ones, and in a
-    /// small cluster there are no others. So one gives the survivor what that lacks, and may then go.
-    pub(super) async fn keep_lost(
-        &self,
-        disk: DiskId,
-        mut comparable: bool,
-    ) -> Result<(), Setback> {
+    /// Gives the members whatever they lack of the keys in `store`, which is that of the lost `disk`.
+    /// False if its index cannot be read to the end.
+    pub(super) async fn hand_over(&self, disk: DiskId, store: &Handle) -> Result<bool, Setback> {
         let host = self.host;
-        let is_revived = |map: &Map| map.disk(disk).is_some_and(|it| !it.is_lost());
-        let is_over = |map: &Map| is_revived(map) || map.may_erase(disk);
-        if !is_over(&host.node.map()) {
-            host.set_state(&self.spec.path, DiskState::Kept(disk));
-            tracing::debug!(path = "lost-disk-kept");
-        }
-        let mut backoff = host.upkeep.backoff();
-        loop {
-            let is_stranded = |map: &Map| comparable && stranded(map, disk).is_some();
-            let map = host.follower().until(|map| is_over(map) || is_stranded(map)).await;
-            if is_revived(&map) {
-                return Err(Setback::Passing("a rebuilt registry lacks its loss".into()));
-            }
-            let Some(partitions) = stranded(&map, disk) else {
-                return Ok(());
-            };
-            let Some(store) = self.reopen().await else {
-                comparable = false;
-                continue;
-            };
-            let bequest = Bequest { node: &host.node, store: &store, map: &map };
-            let made = bequest.make(&partitions).await;
-            store.close().await.ok();
-            match made {
-                Ok(()) => {
-                    tracing::info!(path = "lost-disk-redundant", "survivors have all of {disk}");
-                    return Ok(());
+        host.update_bay(&self.spec.path, |bay| _ = bay.handing_over.get_or_insert(Pending::All));
+        let map = host.node.map();
+        // Or a rebuilt registry might lack the members that are about to be relied on.
+        host.node.secure(map.shape()).await.map_err(|_| Setback::Kept(disk))?;
+        let mut hand_over = HandOver::new(host, disk, store, &map);
+        let (mut next, mut is_readable) = (Some(Key::new()), true);
+        while let Some(start) = next.take() {
+            match store.scan(start, None, PAGE_ENTRIES).await {
+                Err(Error::Unknown) => is_readable = false,
+                page => {
+                    let page = page?;
+                    hand_over.release(page.entries).await;
+                    next = page.next;
                 }
-                Err(Refusal::Damaged) => comparable = false,
-                Err(_) => host.sleep(backoff.next_delay()).await,
             }
         }
+        let is_done = hand_over.unfinished.is_empty();
+        let pending =
+            Pending::These { count: map.partition_count(), partitions: hand_over.unfinished };
+        host.update_bay(&self.spec.path, |bay| bay.handing_over = Some(pending));
+        if !is_done {
+            return Err(Setback::Kept(disk));
+        }
+        tracing::info!(path = "lost-disk-redundant", "the members have all of {disk}");
+        Ok(is_readable)
     }
 }
 
-/// The partitions for whose sake `disk` is kept, if there are some and all wait for new disks.
-fn stranded(map: &Map, disk: DiskId) -> Option<BTreeSet<PartitionId>> {
-    let wanting: BTreeSet<_> = map.wanting(map.disk(disk)?).collect();
-    (!wanting.is_empty() && wanting.iter().all(|&id| map.awaits_reseating(id))).then_some(wanting)
+/// The partitions of which a lost disk may have something that the members lack.
+#[derive(Debug, Clone)]
+pub(super) enum Pending {
+    All,
+    /// Out of so many.
+    These {
+        count: u32,
+        partitions: BTreeSet<PartitionId>,
+    },
+}
+
+impl Pending {
+    pub fn includes(&self, id: PartitionId) -> bool {
+        match self {
+            Self::All => true,
+            // Partitions may have split since, and a half keeps the low bits of its number.
+            Self::These { count, partitions } => {
+                partitions.contains(&PartitionId(id.0 % count.max(&1)))
+            }
+        }
+    }
 }

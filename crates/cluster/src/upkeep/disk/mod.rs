@@ -1,14 +1,13 @@
 //! The life of one disk, from being handed to the node until the node stops.
 //!
 //! ```text
-//! examine ── ours and current ──────────────────────▶ open ─▶ serve ─▶ stop cleanly
+//! examine ── ours ─▶ record any roll-back ──────────▶ open ─▶ serve ─▶ stop cleanly
 //!    │  ▲                                               ▲        │
 //!    │  └───────────────────────────────────────────────┼─ fail ─┘
-//!    └ blank, old or lost ─▶ record the loss ─▶ wait ─▶ format under a new id
+//!    └ blank or lost ─▶ record the loss ─▶ hand over ─▶ format under a new id
 //! ```
 
 mod admit;
-mod bequest;
 mod kept;
 mod label;
 mod scrub;
@@ -19,10 +18,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use cairn_disk::Device;
-use cairn_map::DiskId;
+use cairn_map::{DiskId, Map, PartitionId};
 use cairn_store::Geometry;
 
 use self::admit::{Admission, Setback};
+use self::kept::Pending;
 pub use self::label::read as read_label;
 use self::serving::Ending;
 pub(super) use self::serving::ServingDisk;
@@ -45,7 +45,7 @@ pub struct DiskSpec {
 }
 
 /// What may be overwritten. Whichever is chosen, a disk of this cluster is never erased while its
-/// contents could be wanted, and an old one always is after that.
+/// contents could be wanted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
     /// Nothing else.
@@ -63,7 +63,7 @@ pub enum DiskState {
     Opening,
     /// In use.
     Serving(DiskId),
-    /// Lost, and kept untouched until its partitions are safe without it.
+    /// Lost, and kept untouched while it may have the last copy of something.
     Kept(DiskId),
     /// Out of use, for this reason.
     Unused(String),
@@ -82,8 +82,8 @@ impl fmt::Display for DiskState {
             Self::Serving(disk) => write!(f, "serving as {disk}"),
             Self::Kept(disk) => write!(
                 f,
-                "{disk} is lost, and is kept until its partitions have two voting members or an \
-                 accepted survivor"
+                "{disk} is lost, and is kept until the members of its partitions are known to have \
+                 all that it had"
             ),
             Self::Unused(reason) => f.write_str(reason),
         }
@@ -97,6 +97,8 @@ pub(super) struct Bay {
     examined: bool,
     /// The disk whose label was found there.
     label: Option<DiskId>,
+    /// What it has yet to hand over, if that disk is lost and can be read.
+    handing_over: Option<Pending>,
     /// Whether a task looks after it.
     pub kept: bool,
     /// Whether that task should give up after the attempt that it is making.
@@ -106,6 +108,15 @@ pub(super) struct Bay {
 impl Bay {
     pub fn is_decided(&self) -> bool {
         self.state != DiskState::Opening
+    }
+
+    /// Whether it can be read, and may have something of partition `id` that the members lack.
+    pub fn is_handing_over(&self, map: &Map, id: PartitionId) -> bool {
+        match self.state {
+            DiskState::Opening => true,
+            DiskState::Serving(disk) => !map.shows(id, disk),
+            _ => self.kept && self.handing_over.as_ref().is_some_and(|it| it.includes(id)),
+        }
     }
 }
 
@@ -143,6 +154,7 @@ impl Host {
                     state: DiskState::Opening,
                     examined: false,
                     label: None,
+                    handing_over: None,
                     kept: true,
                     released: false,
                 };
@@ -168,6 +180,7 @@ impl Host {
         while let Some(admitted) = self.unless_stopping(admission.attempt()).await {
             let setback = match admitted {
                 Ok(opened) => {
+                    self.update_bay(&spec.path, |bay| bay.handing_over = None);
                     self.set_state(&spec.path, DiskState::Serving(opened.disk));
                     match self.serve(opened).await {
                         Ending::Stopped => break,
@@ -175,15 +188,31 @@ impl Host {
                             Setback::Passing("its opening is not in the map".into())
                         }
                         Ending::Failed(error) => Setback::Passing(error.to_string()),
+                        Ending::TurnedBack => {
+                            Setback::Passing("this machine has been turned back in time".into())
+                        }
+                        // It is examined once more, to hand over its keys, and then left alone.
                         Ending::Dismissed => {
-                            Setback::Lasting("it was taken out of the cluster".into())
+                            admission.format = Format::Never;
+                            self.update_bay(&spec.path, |bay| {
+                                bay.handing_over = Some(Pending::All)
+                            });
+                            Setback::Passing("it was taken out of the cluster".into())
                         }
                     }
                 }
                 Err(setback) => setback,
             };
-            let (Setback::Passing(reason) | Setback::Lasting(reason)) = &setback;
-            self.set_state(&spec.path, DiskState::Unused(reason.clone()));
+            let state = match &setback {
+                Setback::Passing(reason) | Setback::Lasting(reason) => {
+                    DiskState::Unused(reason.clone())
+                }
+                &Setback::Kept(disk) => {
+                    tracing::debug!(path = "lost-disk-kept");
+                    DiskState::Kept(disk)
+                }
+            };
+            self.set_state(&spec.path, state);
             let released = self.bays.until(|bays| bays[&spec.path].released);
             let pause = self.node.env.runtime.within(backoff.next_delay(), released);
             if matches!(setback, Setback::Lasting(_))

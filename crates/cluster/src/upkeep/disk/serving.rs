@@ -1,6 +1,7 @@
 //! A disk in service: the tasks that tend it, and the ways in which its service ends.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use cairn_map::{Change, DiskId, Epoch, Loss, Map, Presence};
 use cairn_store::{Error, Event};
@@ -23,6 +24,9 @@ pub(in crate::upkeep) struct ServingDisk {
     pub leisure: Leisure,
     pub strays: Strays,
     pub scrub_now: Notify,
+    /// The highest flush count that has been sent to the registry.
+    pub reported_flush_count: AtomicU64,
+    pub turned_back: Notify,
     /// For each lane of rounds, whether its last one ran out of room.
     pub lacks_room: Mutex<[bool; 2]>,
     /// The bytes of copies that are on their way here for partitions that it is joining.
@@ -37,6 +41,8 @@ pub(super) enum Ending {
     Dismissed,
     /// The map was rebuilt from a copy that lacks this opening.
     Superseded,
+    /// The registry has a report from this opening that the node does not remember making.
+    TurnedBack,
     Failed(Error),
 }
 
@@ -89,6 +95,8 @@ impl Host {
             leisure: Leisure::default(),
             strays: Strays::default(),
             scrub_now: Notify::new(),
+            reported_flush_count: AtomicU64::new(0),
+            turned_back: Notify::new(),
             lacks_room: Mutex::default(),
             arriving: Budget::new(u64::MAX),
             stamp,
@@ -99,7 +107,12 @@ impl Host {
         self.serving.lock().remove(&id);
         self.node.detach(id);
 
-        self.note(DiskReport { failed: matches!(ending, Ending::Failed(_)), ..disk.report() });
+        let report = disk.report();
+        self.note(match ending {
+            // No count can match this, so the disk will be found rolled back.
+            Ending::TurnedBack => DiskReport { flush_count: u64::MAX, ..report },
+            _ => DiskReport { failed: matches!(ending, Ending::Failed(_)), ..report },
+        });
         let closed = store.close().await;
         match (&ending, closed) {
             (Ending::Stopped, Ok(flush_count)) => {
@@ -148,26 +161,21 @@ impl Host {
         // Each chore has a waker of its own in this set, so one's progress does not poll the rest.
         let chores: futures::stream::FuturesUnordered<_> = chores.into_iter().collect();
         let chores = futures::StreamExt::count(chores).then(|_| std::future::pending());
-        futures::future::select_all([failure.boxed(), dismissal.boxed(), chores.boxed()]).await.0
+        let turned_back = disk.turned_back.notified().map(|()| Ending::TurnedBack);
+        let endings = [turned_back.boxed(), failure.boxed(), dismissal.boxed(), chores.boxed()];
+        futures::future::select_all(endings).await.0
     }
 
     /// Has a failed disk's partitions rebuilt at once.
     ///
-    /// It is lost for good only if they can all do without it. Otherwise the cause may be one that
-    /// is common to several disks and will pass, and the disk is opened again as after a crash.
+    /// The cause may pass, and may be common to many disks. So unless it no longer knows its keys,
+    /// the disk is not lost, and is opened again as after a crash.
     async fn report_failure(&self, disk: &ServingDisk, error: &Error) {
         let (id, opened_at) = (disk.id(), disk.opened_at);
         tracing::error!(path = "disk-failed", "{id}: {error}");
         let presence = Presence::GivenUp;
         self.insist(Change::SetPresence { disk: id, opened_at, presence }).await.ok();
-        let map = self.node.map();
-        let sound = |member: &cairn_map::Member| {
-            member.disk != id && member.votes && member.presence == Presence::Up
-        };
-        let dispensable = map.disk(id).is_some_and(|disk| {
-            disk.partitions.iter().filter_map(|it| map.members(it)).all(|it| it.is_quorum(sound))
-        });
-        if dispensable || *error == Error::Unknown {
+        if *error == Error::Unknown {
             self.insist(Change::LoseDisk { disk: id, loss: Loss::Failed }).await.ok();
         }
     }

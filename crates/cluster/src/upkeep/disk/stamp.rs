@@ -2,8 +2,8 @@
 //!
 //! It is raised, durably, before each thing that the disk tells the map about its contents: that
 //! it opened, finished a round, or forgot a partition. So a disk that was rolled back past any of
-//! them shows a lower count than the map's. An old disk never raises it, however often it is
-//! restarted, which is not true of the store's own counts.
+//! them shows a lower count than the map's. Such a disk does not raise it until that is on
+//! record, however often it is restarted, which is not true of the store's own counts.
 //!
 //! It is the version of a tombstone, as those can be written to a full disk.
 
@@ -26,6 +26,11 @@ impl Stamp {
 
     pub fn count(&self) -> u64 {
         self.count.load(SeqCst)
+    }
+
+    /// Goes on from the map's `count`, after a roll-back.
+    pub fn skip_to(&self, count: u64) {
+        self.count.fetch_max(count, SeqCst);
     }
 
     /// Flushes all that the store has accepted, and then a higher count, which it gives.

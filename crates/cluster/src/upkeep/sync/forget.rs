@@ -1,12 +1,14 @@
-//! Dropping entries that are no longer needed: tombstones below the floor, and all the keys of
-//! partitions that the disk has left.
+//! Dropping entries that are no longer needed: tombstones below the floor, the keys of partitions
+//! that the disk has left, and deleted values that a roll-back has brought back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_map::{Change, Epoch, Map, PartitionId};
 use cairn_store::{Key, Stat};
 use futures::future::try_join_all;
 
+use super::HandOver;
+use crate::replica::counts;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -24,59 +26,71 @@ impl Host {
             let leftovers = self.follower().until(has_leftovers);
             self.node.env.runtime.within(self.upkeep.seal_every / 2, leftovers).await;
             self.sleep(backoff.next_delay()).await;
-            if let Some(floors) = self.forget(disk, &dropped).await {
-                dropped = floors;
+            if self.forget(disk, &mut dropped).await == Some(true) {
                 backoff = self.upkeep.backoff();
             }
         }
     }
 
-    /// One pass over the index, unless the digests show that it would find nothing.
-    async fn forget(&self, disk: &ServingDisk, dropped: &Floors) -> Option<Floors> {
+    /// One pass over the index, unless the digests show that it would find nothing. Says whether
+    /// it has dealt with every leftover.
+    async fn forget(&self, disk: &ServingDisk, dropped: &mut Floors) -> Option<bool> {
         let map = self.node.map();
-        let entry = map.disk(disk.id())?;
+        let (entry, store) = (map.disk(disk.id())?, &disk.replica.store);
         disk.replica.drain().await.ok()?;
         let table = self.table_of(disk, map.partition_count()).await.ok()?;
         let floors: Floors = map.partitions_of(entry).map(|(id, it)| (id, it.floor)).collect();
         let risen = |(id, floor): (&PartitionId, &Epoch)| {
             *floor > dropped.get(id).copied().unwrap_or_default() && table.has_tombstones(*id)
         };
-        let worthwhile =
-            floors.iter().any(risen) || entry.leftover.iter().any(|id| table.entries(id) > 0);
+        let mut hand_over = HandOver::new(self, disk.id(), store, &map);
+        let (possible, impossible): (BTreeSet<_>, _) = (entry.leftover.iter())
+            .filter(|&id| table.entries(id) > 0)
+            .partition(|&id| hand_over.is_possible(id));
+        hand_over.unfinished = impossible;
 
-        let mut from = worthwhile.then(Key::new);
+        let mut from = (floors.iter().any(risen) || !possible.is_empty()).then(Key::new);
         while let Some(start) = from {
             // A floor rests on the shape too, since rounds pass over the keys of removed buckets.
             self.node.secure(map.shape()).await.ok()?;
             self.node.archive_through(map.epoch()).await.ok()?;
             let page = self.browse(disk, None, start, |_| true).await.ok()?;
+            let is_leftover =
+                |key: &Key| table.partition_of(key).is_some_and(|id| possible.contains(&id));
+            let (leftovers, mut needless): (Vec<_>, Vec<_>) =
+                page.entries.into_iter().partition(|(key, _)| is_leftover(key));
+            needless.retain(|(key, stat)| {
+                let floor = table.partition_of(key).and_then(|id| floors.get(&id));
+                floor.is_some_and(|&floor| !counts(stat, floor))
+            });
+            let mut released = hand_over.release(leftovers).await;
+
             // An earlier word that they were forgotten may have reached the map only now, and the
             // disk have joined again. Whatever it took in since shows under a map that says so.
             let latest = self.node.map();
             let still_left = &latest.disk(disk.id())?.leftover;
-            let needless = |(key, stat): &(Key, Stat)| {
-                table.partition_of(key).is_some_and(|id| match floors.get(&id) {
-                    Some(&floor) => !crate::replica::counts(stat, floor),
-                    None => entry.leftover.contains(id) && still_left.contains(id),
-                })
-            };
             if latest.partition_count() != map.partition_count() {
                 return None;
             }
+            released.retain(|(key, _)| {
+                table.partition_of(key).is_some_and(|id| still_left.contains(id))
+            });
             let forget = |(key, stat): (Key, Stat)| {
                 tracing::trace!(path = "entry-forgotten");
-                disk.replica.store.forget(key, stat.version)
+                store.forget(key, stat.version)
             };
-            try_join_all(page.entries.into_iter().filter(needless).map(forget)).await.ok()?;
+            try_join_all(needless.into_iter().chain(released).map(forget)).await.ok()?;
             from = page.next;
         }
+        *dropped = floors;
 
-        if !entry.leftover.is_empty() {
+        let done = entry.leftover.iter().filter(|id| !hand_over.unfinished.contains(id));
+        let partitions: Vec<_> = done.collect();
+        if !partitions.is_empty() {
             let stamp = disk.vouch(&self.node).await.ok()?;
-            let (began, partitions) = (map.epoch(), entry.leftover.iter().collect());
-            let (disk, opened_at) = (disk.id(), disk.opened_at);
+            let (disk, opened_at, began) = (disk.id(), disk.opened_at, map.epoch());
             self.ensure(Change::Forgot { disk, opened_at, stamp, began, partitions }).await.ok()?;
         }
-        Some(floors)
+        Some(hand_over.unfinished.is_empty())
     }
 }

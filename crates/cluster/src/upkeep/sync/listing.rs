@@ -15,7 +15,7 @@ use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
 /// How many entries the store is asked for at a time. It is locked meanwhile.
-pub(super) const PAGE_ENTRIES: usize = 512;
+pub(in crate::upkeep) const PAGE_ENTRIES: usize = 512;
 /// A stretch is no more pages than this, nor more than about so many bytes of keys.
 const STRETCH_PAGES: usize = 1024;
 const STRETCH_KEY_BYTES: usize = 256 * 1024;

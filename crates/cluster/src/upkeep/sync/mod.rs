@@ -13,6 +13,7 @@
 
 mod digests;
 mod forget;
+mod hand_over;
 mod listing;
 mod pull;
 mod recent;
@@ -24,7 +25,8 @@ mod strays;
 
 pub(super) use digests::Digests;
 pub(crate) use digests::{Digest, Root, Selection};
-pub(super) use listing::Leisure;
+pub(super) use hand_over::HandOver;
+pub(super) use listing::{Leisure, PAGE_ENTRIES};
 pub(crate) use listing::{Listing, Stretch};
 pub(super) use round::Lane;
 pub(super) use strays::Strays;

@@ -13,8 +13,8 @@ use super::pull::{Crew, Pull};
 use crate::Instant;
 use crate::backoff::Backoff;
 use crate::message::Refusal;
-use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
+use crate::upkeep::{Host, Question};
 
 /// How many partitions one round of the bulk lane takes on. Each round costs its sources a pass
 /// over their indexes, but nothing counts until the round is recorded.
@@ -150,8 +150,11 @@ impl Rounds<'_> {
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
         self.disk.lacks_room.lock()[self.lane as usize] = no_room;
 
-        let proved = |Errand { partition, mut sources }| {
-            sources.retain(|source| !failures.contains_key(&(partition, *source)));
+        for Errand { partition, sources } in &mut errands {
+            sources.retain(|source| !failures.contains_key(&(*partition, *source)));
+        }
+        self.confirm_sole_sources(map, &mut errands).await;
+        let proved = |Errand { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
             Some(Synced { partition, began: map.epoch(), sources, grade, seal })
@@ -212,15 +215,19 @@ impl Rounds<'_> {
             let lane = match partition.seat_of(disk.id) {
                 None => Lane::Bulk,
                 Some(seat) if partition.newcomers[seat] => Lane::Bulk,
-                Some(_) if !disk.is_unmarked(id) || map.losses(id) > 1 => Lane::CatchUp,
+                Some(_) if !disk.is_unmarked(id) => Lane::CatchUp,
                 Some(_) if self.settling && partition.awaits_settling(disk.id) => Lane::Bulk,
                 Some(_) => return None,
             };
-            let usable =
-                |&peer: &DiskId| peer != disk.id && !map.seated(peer).is_lost() && present(peer);
-            let sources: SmallVec<_> = partition.seats.into_iter().filter(usable).collect();
-            (lane == self.lane && self.gain(map, id, &sources).is_some())
-                .then_some(Errand { partition: id, sources })
+            if lane != self.lane {
+                return None;
+            }
+            let usable = |&peer: &DiskId| peer != disk.id && map.shows(id, peer) && present(peer);
+            // A joining disk is a source only where the members are not enough.
+            let members = partition.seats.into_iter().filter(usable).collect();
+            let choices: [SmallVec<_>; 2] = [members, partition.disks().filter(usable).collect()];
+            let sources = choices.into_iter().find(|it| self.gain(map, id, it).is_some())?;
+            Some(Errand { partition: id, sources })
         };
         map.partitions_of(disk).filter_map(errand).collect()
     }
@@ -228,12 +235,23 @@ impl Rounds<'_> {
     /// What a round with `sources` would prove, if that would change anything.
     fn gain(&self, map: &Map, id: PartitionId, sources: &[DiskId]) -> Option<Grade> {
         let (disk, partition) = (map.disk(self.disk.id())?, map.partition(id)?);
-        map.grade(id, disk.id, sources).filter(|grade| match grade {
-            Grade::Promoted => !partition.promoted,
-            Grade::Merged => disk.voteless.contains(id),
-            Grade::CaughtUp => disk.behind.contains(id) || disk.voteless.contains(id),
-            Grade::Synced => true,
-        })
+        let wants_any = !disk.is_unmarked(id) || partition.is_joined_by(disk.id);
+        map.grade(id, disk.id, sources).filter(|&grade| wants_any || grade == Grade::Synced)
+    }
+
+    /// Passes over the partitions that would rest on the word of one peer, if its node cannot show
+    /// that it has not been turned back. Nothing else would ever make up for what it has lost.
+    async fn confirm_sole_sources(&self, map: &Map, errands: &mut Vec<Errand>) {
+        let sole_node = |errand: &Errand| match errand.sources[..] {
+            [source] => Some(map.seated(source).node),
+            _ => None,
+        };
+        let nodes: BTreeSet<_> = errands.iter().filter_map(sole_node).collect();
+        let asked = nodes
+            .into_iter()
+            .map(|node| async move { self.host.ask(node, Question::Confirm).await.map(|_| node) });
+        let confirmed: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
+        errands.retain(|errand| sole_node(errand).is_none_or(|node| confirmed.contains(&node)));
     }
 
     /// Which of the peers that could help are there.
@@ -292,8 +310,7 @@ impl Rounds<'_> {
 
 fn trace(disk: DiskId, synced: &Synced) {
     let path = match synced.grade {
-        Grade::Promoted => "round-promoted",
-        Grade::Merged => "round-merged",
+        Grade::Doubtful => "round-doubtful",
         Grade::CaughtUp => "round-caught-up",
         Grade::Synced => "round-synced",
     };

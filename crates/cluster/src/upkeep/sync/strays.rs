@@ -1,8 +1,7 @@
 //! Giving three copies to writes that were never acknowledged.
 //!
-//! Such a write may have reached only one or two members, and no mark in the map says so. Yet a
-//! get may have shown it, and clients then rely on it as on any other. And left until it is
-//! old, it would cost every later round between those members a pass over a whole index.
+//! Such a write may have reached only one or two members, and no mark in the map says so. Left until
+//! it is old, it would cost every later round between those members a pass over a whole index.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,7 +66,10 @@ impl Host {
         for (id, partition) in map.partitions_of(map.disk(disk.id())?) {
             let peers = partition.seats.into_iter().filter(|&seat| seat != disk.id());
             for peer in peers.filter(|&peer| wanted(peer) && !map.seated(peer).is_gone()) {
-                if !partition.is_joined_by(disk.id()) {
+                if !partition.is_joined_by(disk.id())
+                    && map.shows(id, peer)
+                    && map.shows(id, disk.id())
+                {
                     by_source.entry(peer).or_default().push(id);
                 }
             }

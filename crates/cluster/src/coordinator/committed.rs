@@ -1,0 +1,56 @@
+//! Remembering which versions are committed.
+//!
+//! A version is *committed* once a quorum has flushed it, and every other seat has flushed it too or
+//! is on record as behind. Only then may it be acknowledged or shown, because a sole survivor with
+//! no record against it is taken to have everything. Rounds keep it so for ever.
+//!
+//! A read that does not know this of its answer has to ask the third member. Whatever lies below
+//! the floor is committed; for younger versions, this table spares a node asking more than once.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use cairn_map::Rule;
+use cairn_store::Version;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Node;
+use crate::route::Route;
+
+/// The table has a slot of eight bytes for each so many bytes of the node's cache.
+const CACHE_BYTES_PER_SLOT: u64 = 512;
+
+/// Fingerprints of committed versions. One that is overwritten by another only costs a vote.
+pub(crate) struct Committed(Box<[AtomicU64]>);
+
+impl Committed {
+    pub fn new(cache_bytes: u64) -> Self {
+        Self((0..=cache_bytes / CACHE_BYTES_PER_SLOT).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    pub fn insert(&self, key: &[u8], version: Version) {
+        let (slot, fingerprint) = self.locate(key, version);
+        slot.store(fingerprint, Relaxed);
+    }
+
+    fn contains(&self, key: &[u8], version: Version) -> bool {
+        let (slot, fingerprint) = self.locate(key, version);
+        slot.load(Relaxed) == fingerprint
+    }
+
+    /// The slot follows from the key alone, so that a version takes the place of the one before.
+    fn locate(&self, key: &[u8], version: Version) -> (&AtomicU64, u64) {
+        let of_key = xxh3_64_with_seed(key, 0);
+        let fields = [version.epoch, version.counter, version.writer, version.step.into()];
+        let fingerprint = xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), of_key);
+        (&self.0[of_key as usize % self.0.len()], fingerprint)
+    }
+}
+
+impl Node {
+    /// Whether a read may show `version` on the word of a quorum alone.
+    pub(super) fn knows_committed(&self, route: &Route, key: &[u8], version: Version) -> bool {
+        version.epoch < route.floor.0
+            || self.committed.contains(key, version)
+            || !self.peek_map().obeys(Rule::ReadsNeedEverySeat)
+    }
+}

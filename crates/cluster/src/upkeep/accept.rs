@@ -1,0 +1,53 @@
+//! Taking what is left of a partition for the truth, once all of it has been gathered.
+
+use cairn_map::{Change, PartitionId};
+use futures::future::join_all;
+
+use super::{Answer, Host, OperationError, Question};
+use crate::message::Refusal;
+
+impl Host {
+    /// Ends the doubt in `partitions`. First every disk within reach must have handed over what it
+    /// has of them, which each does unasked.
+    pub(super) async fn accept(&self, partitions: Vec<PartitionId>) -> Result<(), OperationError> {
+        if partitions.is_empty() {
+            return Ok(());
+        }
+        let deadline = self.node.now() + self.upkeep.work_timeout();
+        let mut backoff = self.upkeep.backoff();
+        while let Some(disk) = self.any_handing_over(&partitions).await {
+            if self.node.now() >= deadline {
+                return Err(OperationError::HandingOver(disk));
+            }
+            self.sleep(backoff.next_delay()).await;
+        }
+        let changes = partitions.into_iter().map(|partition| Change::AcceptSurvivor { partition });
+        Ok(self.follower().propose_together(changes.collect(), |_| Ok(())).await??)
+    }
+
+    /// Names one such disk. A node that does not answer is out of reach.
+    async fn any_handing_over(&self, partitions: &[PartitionId]) -> Option<String> {
+        let map = self.node.map();
+        let answers = join_all(map.nodes().map(|node| async move {
+            match self.ask_briefly(node.id, Question::HandingOver(partitions.to_vec())).await? {
+                Answer::Paths(paths) => Some(format!("{} on {}", paths.first()?, node.name)),
+                _ => None,
+            }
+        }));
+        answers.await.into_iter().flatten().next()
+    }
+
+    /// This node's devices that may have something of `partitions` that their members lack.
+    pub(super) async fn handing_over(
+        &self,
+        partitions: &[PartitionId],
+    ) -> Result<Vec<String>, Refusal> {
+        let map = self.follower().refresh().await.map_err(|_| Refusal::Unreachable)?;
+        Ok(self.bays.read(|bays| {
+            let busy = bays
+                .iter()
+                .filter(|(_, bay)| partitions.iter().any(|&id| bay.is_handing_over(&map, id)));
+            busy.map(|(path, _)| path.clone()).collect()
+        }))
+    }
+}

@@ -1,0 +1,241 @@
+//! Making sure that the members have a disk's keys, before it forgets them or is erased.
+//!
+//! No mark in the map can say that: the members may have lost their copies since. So each key is
+//! looked up at the members, and given to them if they lack it. Nothing is concluded from what they
+//! are given. A partition that is in doubt stays so, but has the newest value that any disk had.
+//!
+//! Below the floor it is the other way round: what a settled member lacks there has been deleted. A
+//! member that was rolled back past the floor finds its deleted values by the same look-ups.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_disk::Priority;
+use cairn_map::{DiskId, Epoch, Map, PartitionId, Presence, REPLICAS, Rule};
+use cairn_store::{Handle, Key, Span, Stat, Version};
+use futures::future::join_all;
+
+use crate::counters::Event;
+use crate::key::{self, Kind};
+use crate::message::{Content, LeaseId, Op, Refusal, Reply, Source, length};
+use crate::replica::{counts, holds};
+use crate::route::{Route, Seat};
+use crate::upkeep::{Answer, Host, Question};
+
+const KEYS_AT_ONCE: usize = 32;
+/// So many members must have a key, unless fewer are left.
+const QUORUM: usize = REPLICAS / 2 + 1;
+
+type Entry = (Key, Stat);
+
+/// One pass over one disk's keys.
+pub(in crate::upkeep) struct HandOver<'a> {
+    host: &'a Host,
+    disk: DiskId,
+    store: &'a Handle,
+    map: &'a Map,
+    /// The partitions in which some key could not be dealt with. Their other keys are not tried.
+    pub unfinished: BTreeSet<PartitionId>,
+}
+
+impl<'a> HandOver<'a> {
+    pub fn new(host: &'a Host, disk: DiskId, store: &'a Handle, map: &'a Map) -> Self {
+        Self { host, disk, store, map, unfinished: BTreeSet::new() }
+    }
+
+    /// Whether enough members of a partition are up for it to be worth trying.
+    pub fn is_possible(&self, id: PartitionId) -> bool {
+        let (heirs, is_there) = (heirs(self.map, id), |disk| is_there(self.map, id, disk));
+        match self.is_in(id) {
+            true => self.map.settled_members(id).any(is_there),
+            false => {
+                heirs.iter().filter(|&&disk| is_there(disk)).count() >= heirs.len().clamp(1, QUORUM)
+            }
+        }
+    }
+
+    /// Those of a page of entries that the disk may drop, once the members have been given what they
+    /// lack. Of a partition that the disk is still in, those are the ones that have been deleted.
+    pub async fn release(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        let partition = |key: &Key| key::partition(self.map, key);
+        entries.retain(|(key, _)| partition(key).is_some_and(|id| !self.unfinished.contains(&id)));
+        let theirs = self.look_up(&entries).await;
+        let (mut released, mut unsure) = (Vec::new(), Vec::new());
+        for (entry, theirs) in entries.into_iter().zip(theirs) {
+            match self.judge(&entry, &theirs) {
+                Some(true) => released.push(entry),
+                Some(false) => {}
+                None => unsure.push(entry),
+            }
+        }
+        for entries in unsure.chunks(KEYS_AT_ONCE) {
+            let verdicts = join_all(entries.iter().map(|entry| self.settle(entry))).await;
+            for (entry, verdict) in entries.iter().zip(verdicts) {
+                match verdict {
+                    Ok(may_go) => released.extend(may_go.then(|| entry.clone())),
+                    Err(refusal) => {
+                        tracing::debug!("cannot hand over {:?}: {refusal:?}", entry.0);
+                        self.unfinished.extend(partition(&entry.0));
+                    }
+                }
+            }
+        }
+        released
+    }
+
+    /// Whether an entry may go, if that follows from what the members were seen to have.
+    fn judge(&self, (key, stat): &Entry, theirs: &[Option<Stat>]) -> Option<bool> {
+        let id = key::partition(self.map, key)?;
+        let floor = self.map.partition(id)?.floor;
+        if !counts(stat, floor) || key::is_in_removed_bucket(self.map, key) {
+            return Some(true);
+        }
+        if self.is_in(id) {
+            let is_alive = theirs.iter().flatten().any(|stat| counts(stat, floor));
+            return (is_alive || !is_below(stat.version, floor)).then_some(false);
+        }
+        let holders = theirs.iter().filter(|&&it| holds(it, stat.version)).count();
+        let is_safe = holders >= heirs(self.map, id).len().clamp(1, QUORUM);
+        (is_safe || stat.is_damaged() || !self.map.obeys(Rule::HandOver)).then_some(true)
+    }
+
+    fn is_in(&self, id: PartitionId) -> bool {
+        self.map.disk(self.disk).is_some_and(|disk| !disk.is_lost() && disk.partitions.contains(id))
+    }
+
+    /// What the members have under each key, as far as they say. These calls are not fenced, so only
+    /// what they have counts, and never what they lack.
+    async fn look_up(&self, entries: &[Entry]) -> Vec<Vec<Option<Stat>>> {
+        let mut by_disk = BTreeMap::<_, Vec<_>>::new();
+        for (at, (key, _)) in entries.iter().enumerate() {
+            let Some(id) = key::partition(self.map, key) else { continue };
+            let asked = match self.is_in(id) {
+                true => self.map.settled_members(id).collect(),
+                false => heirs(self.map, id),
+            };
+            for disk in asked.into_iter().filter(|&disk| is_there(self.map, id, disk)) {
+                by_disk.entry(disk).or_default().push(at);
+            }
+        }
+        let answers = join_all(by_disk.iter().map(|(&disk, places)| {
+            let keys = places.iter().map(|&at| entries[at].0.clone()).collect();
+            self.host.ask(self.map.seated(disk).node, Question::LookUp { disk, keys })
+        }));
+        let mut found = vec![Vec::new(); entries.len()];
+        for (places, answer) in by_disk.values().zip(answers.await) {
+            if let Some(Answer::Stats(stats)) = answer {
+                places.iter().zip(stats).for_each(|(&at, stat)| found[at].push(stat));
+            }
+        }
+        found
+    }
+
+    /// Asks the members about one entry within one epoch, and gives it to those that lack it. Says
+    /// whether it may go.
+    async fn settle(&self, (key, stat): &Entry) -> Result<bool, Refusal> {
+        let map = self.host.node.map();
+        let route = Route::of(&map, key).filter(|it| !self.unfinished.contains(&it.partition));
+        let route = route.ok_or(Refusal::Unreachable)?;
+        let id = route.partition;
+        let seats = |disks: Vec<DiskId>| {
+            let there = disks.into_iter().filter(|&disk| is_there(&map, id, disk));
+            there.filter_map(|disk| route.seat_of(disk)).collect::<Vec<_>>()
+        };
+        if is_below(stat.version, route.floor) {
+            let seat =
+                *seats(map.settled_members(id).collect()).first().ok_or(Refusal::Unreachable)?;
+            // All that was acknowledged below the floor is there, unless it has been deleted.
+            match self.stat(&route, seat, key).await? {
+                None => return Ok(true),
+                Some(theirs) if theirs.version < stat.version => return Ok(!self.is_in(id)),
+                Some(_) => {}
+            }
+        }
+        if self.is_in(id) {
+            return Ok(false);
+        }
+
+        let heirs = heirs(&map, id);
+        let needed = heirs.len().clamp(1, QUORUM);
+        let seats = seats(heirs);
+        let outcomes =
+            join_all(seats.iter().map(|&seat| self.give(&route, seat, key, *stat))).await;
+        if outcomes.iter().flatten().count() >= needed {
+            return Ok(true);
+        }
+        // Reading it may have shown that there is nothing intact to give.
+        if self.store.stat(key.clone()).await?.is_some_and(|ours| ours.is_damaged()) {
+            return Ok(true);
+        }
+        Err(outcomes.into_iter().find_map(Result::err).unwrap_or(Refusal::Unreachable))
+    }
+
+    async fn stat(&self, route: &Route, seat: Seat, key: &Key) -> Result<Option<Stat>, Refusal> {
+        match self.host.node.ask_once(route, seat, Op::Stat { key: key.clone() }).await? {
+            Reply::Stat(stat) => Ok(stat),
+            _ => Err(Refusal::Unreachable),
+        }
+    }
+
+    async fn give(&self, route: &Route, seat: Seat, key: &Key, ours: Stat) -> Result<(), Refusal> {
+        let (node, version) = (&self.host.node, ours.version);
+        let target = match self.stat(route, seat, key).await? {
+            theirs if holds(theirs, version) => return Ok(()),
+            // The newer version is damaged, so this may be the last good value.
+            Some(theirs) if theirs.version > version && key::is_object(key) => {
+                key::as_kind(key, Kind::Salvage)
+            }
+            Some(theirs) if theirs.version > version => return Ok(()),
+            _ => key.clone(),
+        };
+        let content = match ours.object {
+            Some(_) => self.stream(route, seat, key, version).await?,
+            None => Content::Tombstone,
+        };
+        node.ask_once(route, seat, Op::HandOver { key: target, version, content }).await?;
+        node.counters.note(Event::HandOver);
+        Ok(())
+    }
+
+    async fn stream(
+        &self,
+        route: &Route,
+        seat: Seat,
+        key: &Key,
+        version: Version,
+    ) -> Result<Content, Refusal> {
+        let node = &self.host.node;
+        let reader = self.store.open(key.clone()).await?;
+        let reader = reader.filter(|it| it.stat().version == version).ok_or(Refusal::Missing)?;
+        let object = reader.stat().object.ok_or(Refusal::Missing)?;
+        let (lease, size_bytes) = (LeaseId(node.env.runtime.random()), object.size_bytes);
+        let read =
+            |range, metadata| reader.read(Span { range, metadata, priority: Priority::Bulk });
+        let metadata = read(0..0, true).await?.metadata.unwrap_or_default();
+        let mut offset = 0;
+        loop {
+            let blocks = read(offset..size_bytes, false).await?.blocks;
+            let end = offset + length(&blocks);
+            let append = Op::Append { lease, size_bytes, offset, home: false, blocks };
+            node.ask_once(route, seat, append).await?;
+            if end == size_bytes {
+                let body = Source::Streamed(lease);
+                return Ok(Content::Object { attributes: object.attributes, metadata, body });
+            }
+            offset = end;
+        }
+    }
+}
+
+/// The members that are expected to keep a partition.
+fn heirs(map: &Map, id: PartitionId) -> Vec<DiskId> {
+    let seats = map.partition(id).into_iter().flat_map(|partition| partition.seats);
+    seats.filter(|&seat| !map.seated(seat).is_gone()).collect()
+}
+
+fn is_there(map: &Map, id: PartitionId, disk: DiskId) -> bool {
+    map.seated(disk).presence == Presence::Up && map.shows(id, disk)
+}
+
+fn is_below(version: Version, floor: Epoch) -> bool {
+    version.epoch < floor.0
+}
