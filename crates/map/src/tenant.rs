@@ -14,6 +14,8 @@ pub struct Bucket {
     pub name: String,
     /// In milliseconds since 1970.
     pub created_ms: u64,
+    /// None of its keys is older.
+    pub created_at: Epoch,
     /// When it was created or last reopened. It takes no requests until this epoch is ratified, as
     /// in another history of the map its id could name another bucket, or its removal go through.
     pub opened_at: Epoch,

@@ -316,15 +316,14 @@ fn a_move_onto_a_disk_that_is_given_up_is_cancelled() {
 }
 
 #[test]
-fn partitions_that_lost_two_disks_are_reseated_once_the_survivor_has_been_judged() {
+fn partitions_that_lost_two_disks_are_reseated_once_there_are_disks_for_them() {
     let mut cluster = Cluster::even(3, 1, 1);
     cluster.lose(&[DiskId(1), DiskId(2)]);
+    assert!(cluster.start(1).steps.is_empty());
+
     cluster.add_disk(NodeId(1), 16);
     cluster.add_disk(NodeId(2), 16);
-    assert_eq!(cluster.start(1), Plan::default());
-
     let count = cluster.map.partition_count();
-    (0..count).for_each(|id| cluster.change(Change::AcceptSurvivor { partition: PartitionId(id) }));
     assert_eq!(cluster.settle(1), count as usize);
     assert!(cluster.audit() < 0.001);
 }

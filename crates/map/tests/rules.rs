@@ -57,6 +57,10 @@ impl Cluster {
         self.make(Change::LoseDisk { disk, loss: Loss::Blank });
     }
 
+    fn roll_back(&mut self, disk: DiskId, stamp: u64) {
+        self.make(Change::RollBack { disk, opened_at: self.opened_at(disk), stamp });
+    }
+
     fn ratify(&mut self) {
         self.make(Change::Ratify { through: self.0.epoch() });
     }
@@ -132,43 +136,87 @@ fn a_clean_stop_keeps_the_vote_once_and_only_at_its_own_flush_count() {
 }
 
 #[test]
-fn merging_with_one_peer_gives_the_vote_back_but_leaves_the_disk_unsynced() {
+fn two_crashed_disks_that_are_not_behind_get_their_votes_back_from_each_other() {
     let mut cluster = Cluster::new();
     cluster.crash(A);
     cluster.crash(B);
     cluster.sync(A, &[B]);
-    assert!(cluster.member(A).votes && !cluster.0.seated(A).is_unmarked(P));
+    assert!(cluster.member(A).votes && !cluster.member(B).votes);
 }
 
 #[test]
-fn a_peer_that_is_behind_cannot_vouch_until_the_absent_one_is_given_up() {
+fn where_one_is_behind_and_one_has_crashed_the_third_is_awaited_until_it_is_lost() {
     let mut cluster = Cluster::new();
-    cluster.make(Change::MarkBehind { disk: B });
+    cluster.make(Change::MarkBehind { disk: B, partition: P });
     cluster.crash(A);
-    assert_eq!(cluster.0.grade(P, A, &[B]), None);
     let opened_at = cluster.opened_at(C);
     cluster.make(Change::SetPresence { disk: C, opened_at, presence: Presence::GivenUp });
-    assert_eq!(cluster.0.grade(P, A, &[B]), Some(Grade::Merged));
+    assert_eq!((cluster.0.grade(P, A, &[B]), cluster.0.grade(P, B, &[A])), (None, None));
+    assert!(cluster.0.troubles().contains(&Trouble::Awaited { disk: C, partitions: 1 }));
+    cluster.lose(C);
+    assert_eq!(cluster.0.grade(P, A, &[B]), Some(Grade::CaughtUp));
+}
+
+#[test]
+fn a_few_missed_writes_mark_their_own_partitions_and_an_outage_marks_all() {
+    let mut cluster = Cluster::new();
+    (0..6).for_each(|doublings| cluster.make(Change::Split { count: 1 << doublings }));
+    let marked = |partition| {
+        cluster.attempt(Change::MarkBehind { disk: C, partition: PartitionId(partition) }).ok();
+        cluster.0.seated(C).behind.len()
+    };
+    let counts: Vec<_> = (0..20).map(marked).collect();
+    assert_eq!((counts[0], counts[7], counts[19]), (1, 8, 64));
+}
+
+#[test]
+fn a_disk_that_was_rolled_back_keeps_its_seat_and_voids_its_own_late_record() {
+    let mut cluster = Cluster::new();
+    cluster.crash(A);
+    let round = cluster.copy(A, &[B, C]);
+    cluster.roll_back(A, cluster.0.seated(A).stamp);
+    assert_eq!(cluster.record(round), Err(Refusal::Overtaken));
+    assert_eq!(cluster.0.troubles(), [Trouble::RolledBack { disk: A, partitions: 1 }]);
+    cluster.sync(A, &[B]);
+    assert!(cluster.is_whole());
+}
+
+#[test]
+fn the_floor_falls_when_every_member_that_settled_it_has_gone_back_past_it() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::Seal { partition: P, seal: cluster.members().epoch });
+    for (disk, peers) in [(A, [B, C]), (B, [A, C]), (C, [A, B])] {
+        cluster.sync(disk, &peers);
+    }
+    cluster.roll_back(A, 1);
+    cluster.roll_back(B, 1);
+    assert!(!cluster.0.shows(P, A) && cluster.members().floor > Epoch(0));
+    cluster.roll_back(C, 1);
+    assert!(cluster.0.shows(P, A) && cluster.members().floor == Epoch(0));
+    assert_eq!(cluster.0.grade(P, A, &[B, C]), Some(Grade::Doubtful));
 }
 
 #[test]
 fn one_behind_record_covers_a_whole_outage() {
     let mut cluster = Cluster::new();
-    cluster.make(Change::MarkBehind { disk: C });
+    cluster.make(Change::MarkBehind { disk: C, partition: P });
     cluster.crash(A);
     cluster.sync(A, &[B]);
     assert!(cluster.member(C).excused && cluster.member(C).votes);
-    assert_eq!(cluster.attempt(Change::MarkBehind { disk: C }), Err(Refusal::AlreadySo));
+    assert_eq!(
+        cluster.attempt(Change::MarkBehind { disk: C, partition: P }),
+        Err(Refusal::AlreadySo)
+    );
 }
 
 #[test]
 fn a_record_that_a_running_round_will_clear_excuses_nobody() {
     let mut cluster = Cluster::new();
-    cluster.make(Change::MarkBehind { disk: C });
+    cluster.make(Change::MarkBehind { disk: C, partition: P });
     cluster.begin(C);
     assert!(!cluster.member(C).excused);
     let round = cluster.copy(C, &[A, B]);
-    cluster.make(Change::MarkBehind { disk: C });
+    cluster.make(Change::MarkBehind { disk: C, partition: P });
     assert_eq!(cluster.record(round), Ok(()));
     assert_eq!(cluster.0.troubles(), [Trouble::Behind { disk: C, partitions: 1 }]);
 }
@@ -176,7 +224,7 @@ fn a_record_that_a_running_round_will_clear_excuses_nobody() {
 #[test]
 fn a_round_from_before_the_fence_clears_no_record() {
     let mut cluster = Cluster::new();
-    cluster.make(Change::MarkBehind { disk: C });
+    cluster.make(Change::MarkBehind { disk: C, partition: P });
     let round = cluster.copy(C, &[A, B]);
     cluster.begin(C);
     assert_eq!(cluster.record(round), Ok(()));
@@ -205,6 +253,7 @@ fn a_move_needs_joint_quorums_and_ends_with_the_newcomers_round() {
     cluster.make(Change::StartMove { partition: P, from: C, to: D });
     assert!(cluster.is_quorum(&[A, B]) && cluster.is_quorum(&[A, C, D]));
     assert!(!cluster.is_quorum(&[A, C]) && !cluster.is_quorum(&[A, D]));
+    cluster.make(Change::MarkBehind { disk: A, partition: P });
     cluster.crash(B);
     assert_eq!(cluster.0.grade(P, D, &[A, B]), None);
     cluster.sync(D, &[A, C]);
@@ -294,16 +343,17 @@ fn the_floor_stands_still_during_a_move() {
 }
 
 #[test]
-fn an_unmarked_survivor_is_waited_for_and_promoted() {
+fn a_survivor_that_is_not_behind_is_promoted_even_if_it_crashed() {
     let mut cluster = Cluster::new();
+    cluster.crash(C);
     cluster.lose(A);
     cluster.lose(B);
-    let reseat = Change::Reseat { partition: P, seats: [D, E, C] };
-    assert_eq!(cluster.attempt(reseat.clone()), Err(Refusal::Overtaken));
+    let record = Change::MarkBehind { disk: C, partition: P };
+    assert_eq!(cluster.attempt(record), Err(Refusal::Overtaken));
     assert!(!cluster.0.may_erase(A));
     cluster.sync(C, &[]);
     assert!(cluster.0.may_erase(A));
-    cluster.make(reseat);
+    cluster.make(Change::Reseat { partition: P, seats: [D, E, C] });
     assert_eq!(cluster.0.grade(P, D, &[E]), None, "two empty disks vouch for nothing");
     cluster.sync(D, &[C, E]);
     cluster.sync(E, &[C, D]);
@@ -311,18 +361,22 @@ fn an_unmarked_survivor_is_waited_for_and_promoted() {
 }
 
 #[test]
-fn a_survivor_that_is_behind_or_unsynced_leaves_doubt_until_it_is_accepted() {
-    let fall_behind = |cluster: &mut Cluster, disk| cluster.make(Change::MarkBehind { disk });
-    for mark in [fall_behind, Cluster::crash] {
+fn a_survivor_that_is_behind_or_rolled_back_leaves_doubt_until_it_is_accepted() {
+    let fall_behind = |it: &mut Cluster| it.make(Change::MarkBehind { disk: C, partition: P });
+    for mark in [fall_behind, |it: &mut Cluster| it.roll_back(C, 1)] {
         let mut cluster = Cluster::new();
-        mark(&mut cluster, C);
+        mark(&mut cluster);
         cluster.lose(A);
         cluster.lose(B);
-        assert_eq!(cluster.0.grade(P, C, &[]), None);
         cluster.make(Change::Reseat { partition: P, seats: [D, E, C] });
+        cluster.crash(C);
+        cluster.sync(C, &[D, E]);
         assert_eq!(cluster.members().doubt, Some(cluster.0.epoch()));
+        cluster.sync(D, &[C, E]);
+        cluster.sync(E, &[C, D]);
+        assert!(!cluster.0.may_erase(A));
         cluster.make(Change::AcceptSurvivor { partition: P });
-        assert_eq!(cluster.members().doubt, None);
+        assert!(cluster.is_whole() && cluster.0.may_erase(A));
     }
 }
 
@@ -331,11 +385,11 @@ fn losing_the_survivor_before_it_is_copied_casts_doubt() {
     let mut cluster = Cluster::new();
     cluster.lose(A);
     cluster.lose(B);
-    cluster.sync(C, &[]);
     cluster.make(Change::Reseat { partition: P, seats: [D, E, C] });
     cluster.lose(C);
+    assert!(!cluster.member(D).votes && !cluster.member(E).votes);
+    cluster.sync(D, &[E]);
     assert!(cluster.members().doubt.is_some());
-    assert_eq!(cluster.0.grade(P, D, &[E]), Some(Grade::Merged));
 }
 
 #[test]
@@ -344,7 +398,7 @@ fn both_halves_of_a_split_inherit_marks_moves_and_the_seal() {
     cluster.make(Change::Seal { partition: P, seal: Epoch(3) });
     cluster.make(Change::StartMove { partition: P, from: C, to: D });
     cluster.crash(A);
-    cluster.make(Change::MarkBehind { disk: B });
+    cluster.make(Change::MarkBehind { disk: B, partition: P });
     let (round, before) = (cluster.copy(A, &[B, C]), cluster.members());
     cluster.make(Change::Split { count: 1 });
     for partition in [P, PartitionId(1)] {
@@ -375,7 +429,7 @@ fn a_rebuilt_map_trusts_nobody_and_reuses_no_epoch() {
 fn a_delta_with_one_refused_change_changes_nothing() {
     let Cluster(mut map) = Cluster::new();
     let before = map.clone();
-    let changes = [Change::MarkBehind { disk: A }, Change::RemoveDisk { disk: B }];
+    let changes = [Change::MarkBehind { disk: A, partition: P }, Change::RemoveDisk { disk: B }];
     assert_eq!(map.apply(&changes), Err(Refusal::DiskInUse(B)));
     assert_eq!(map, before);
 }

@@ -37,7 +37,7 @@ fn happen(map: &mut Map, (kind, disk, partition): (u8, u32, u32)) {
     let seat = |at: usize| map.partition(partition).expect("it is placed").seats[at];
     let change = match kind {
         0 => Change::OpenDisk { disk, path: String::new(), stamp, closed: None },
-        1 => Change::MarkBehind { disk },
+        1 => Change::MarkBehind { disk, partition },
         2 => Change::BeginRound { disk, opened_at },
         3 => Change::Seal { partition, seal: Epoch(map.epoch().0 - 1) },
         4..7 => Change::StartMove { partition, from: seat(usize::from(kind - 4)), to: disk },

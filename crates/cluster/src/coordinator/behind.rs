@@ -79,9 +79,7 @@ impl Grace {
         if now >= self.end {
             return Err(Refusal::Unreachable);
         }
-        let is_suspect =
-            |seat| calls.is_shunned(seat) || calls.gauge(seat, Cost::Stream).is_shunned();
-        if is_refused || now >= self.long || lacking.iter().any(|&(seat, _)| is_suspect(seat)) {
+        if is_refused || now >= self.long || lacking.iter().any(|it| is_suspect(calls, it.0)) {
             self.record(calls, lacking);
         }
         let alarm = if self.is_recording { self.end } else { self.long };
@@ -104,6 +102,11 @@ impl Grace {
             node.record_behind(route.disks[seat].disk, route.partition);
         }
     }
+}
+
+/// Whether `seat` has lately been silent, or too slow for a write.
+fn is_suspect(calls: &Calls, seat: Seat) -> bool {
+    calls.is_shunned(seat) || calls.gauge(seat, Cost::Stream).is_shunned()
 }
 
 fn answer(news: News) -> Option<(Seat, Response)> {

@@ -15,7 +15,7 @@ mod write;
 
 use std::sync::Arc;
 
-use cairn_map::{DiskId, Epoch, Landmark, Map, NodeId, REPLICAS, Rule};
+use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Sight, Stat, Version};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};

@@ -53,7 +53,11 @@ async fn a_put_and_the_removal_of_its_bucket_never_both_succeed() {
 async fn a_put_that_waits_for_room_on_its_second_disk_keeps_its_bucket_from_looking_empty() {
     let stage = Stage::new().await;
 
-    stage.client.propose(Change::MarkBehind { disk: DiskId(3) }).await.unwrap();
+    stage
+        .client
+        .propose(Change::MarkBehind { disk: DiskId(3), partition: cairn_map::PartitionId(0) })
+        .await
+        .unwrap();
     stage.slow_disk(2, Duration::from_millis(100));
     let _cramping = stage.cramp(2);
     let bytes = body(1, 10);

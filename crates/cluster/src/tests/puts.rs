@@ -70,50 +70,33 @@ async fn with_the_registry_down_a_write_needs_all_three() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_third_replica_need_only_have_received_the_commit() {
+async fn a_put_waits_for_the_flush_of_a_third_replica_that_is_a_little_slower() {
+    let stage = Stage::new().await;
+    let delay = Stage::config().behind_after / 4;
+    stage.slow_disk(3, delay);
+    let (outcome, took) = timed(stage.put("k", &body(1, 10))).await;
+    assert!(outcome.is_ok() && took >= delay, "{took:?}");
+    assert!(!stage.is_behind(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_third_replica_that_is_slow_to_flush_is_put_on_record_and_costs_one_delay() {
     let stage = Stage::new().await;
     stage.slow_disk(3, Duration::from_secs(2));
     let (outcome, took) = timed(stage.put("k", &body(1, 10))).await;
-    assert!(outcome.is_ok() && took < Duration::from_millis(50), "{took:?}");
-    assert!(!stage.is_behind(3));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_receipt_travels_with_the_answer_to_another_call() {
-    let stage = with_a_slow_third().await;
-    stage.obstruct(&[(3, "Received", Fate::Ignored)]);
-    put_beside_gets(&stage).await;
-    assert!(!stage.is_behind(3));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_commit_that_waits_for_room_gets_no_receipt() {
-    let stage = with_a_slow_third().await;
-    let _cramping = stage.cramp(3);
-    put_beside_gets(&stage).await;
+    assert!(outcome.is_ok() && took < Stage::config().behind_after * 2, "{took:?}");
     assert!(stage.is_behind(3));
+    let (outcome, took) = timed(stage.put("k", &body(2, 10))).await;
+    assert!(outcome.is_ok() && took < Duration::from_millis(50), "{took:?}");
 }
 
-async fn with_a_slow_third() -> Stage {
+#[tokio::test(start_paused = true)]
+async fn a_third_replica_whose_commit_waits_for_room_is_put_on_record() {
     let stage = Stage::new().await;
-    stage.put("other", &body(1, 10)).await.unwrap();
-    stage.slow_disk(1, Duration::from_millis(20));
-    stage.slow_disk(2, Duration::from_millis(20));
     stage.slow_disk(3, Duration::from_secs(2));
-    stage
-}
-
-/// Meanwhile the client's node asks the third replica about another key.
-async fn put_beside_gets(stage: &Stage) {
-    let (key, bytes) = (key::object(&stage.bucket, "other").unwrap(), body(2, 10));
-    let route = stage.client.route(&key).unwrap();
-    let gets = async {
-        for _ in 0..10 {
-            sleep(Duration::from_millis(5)).await;
-            drop(stage.client.ask_once(&route, 2, Op::Stat { key: key.clone() }).await);
-        }
-    };
-    tokio::join!(stage.put("k", &bytes), gets).0.unwrap();
+    let _cramping = stage.cramp(3);
+    stage.put("k", &body(2, 10)).await.unwrap();
+    assert!(stage.is_behind(3));
 }
 
 #[tokio::test(start_paused = true)]

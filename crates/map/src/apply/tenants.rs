@@ -23,6 +23,7 @@ impl Map {
             id,
             name: name.into(),
             created_ms,
+            created_at: opened_at,
             opened_at,
             grouping_depth,
             closing: None,

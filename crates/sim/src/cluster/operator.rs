@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::Image;
-use cairn_map::Partition;
 use futures::future::join_all;
 
 use super::machinery::executor;
@@ -67,10 +66,7 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
 /// First gives the cluster a last chance to answer wrongly where it should refuse.
 async fn accept_survivors(world: &Rc<World>) {
     let map = world.map();
-    let unproven = |(id, partition): (_, Partition)| {
-        partition.doubt.is_some() || (map.awaits_reseating(id) && !partition.promoted)
-    };
-    if !map.partitions().any(unproven) {
+    if map.doubted().next().is_none() {
         return;
     }
     let hasty = || world.client(world.any_machine().id).hanging_up_after(ms(500));

@@ -47,7 +47,7 @@ fn a_node_that_was_down_since_the_backup_does_not_go_on_from_a_restored_registry
 fn a_registry_is_not_rebuilt_from_an_older_map_while_the_newest_is_cut_off_from_it() {
     holds(async |stage| {
         let deaf = [A, B, C, READER].map(|node| stage.isolate(node));
-        let mark = Change::MarkBehind { disk: stage.disk(C).id };
+        let mark = Change::MarkBehind { disk: stage.disk(C).id, partition: PARTITION };
         let writer = stage.machine(WRITER);
         writer.perform(async |host| host.node().propose(mark).await.is_ok()).await;
         until("only the writer knows", || !stage.disk(C).behind.is_empty()).await?;

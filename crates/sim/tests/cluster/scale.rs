@@ -56,9 +56,11 @@ fn every_listing_is_answered_though_some_partition_changes_epoch_during_each() {
         }
         let churn = async |_| {
             while busy.get() {
-                let disk = dice::pick(world.map().disks()).expect("there are disks").id;
+                let (partition, entry) =
+                    dice::pick(world.map().partitions()).expect("it is placed");
+                let disk = entry.seats[0];
                 let mark = async move |host: Arc<Host>| {
-                    host.node().propose(Change::MarkBehind { disk }).await.is_ok()
+                    host.node().propose(Change::MarkBehind { disk, partition }).await.is_ok()
                 };
                 world.any_machine().perform(mark).await;
             }

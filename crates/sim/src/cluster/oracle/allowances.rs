@@ -170,7 +170,10 @@ impl Allowances {
     /// The map shows when that can be: the disk votes without having heard from both peers.
     fn review_votes(&self, world: &World, map: &Map) {
         for disk in map.disks().filter(|disk| self.is_forgetful(world, disk) && !disk.is_lost()) {
-            let unvouched = |id| disk.unsynced.contains(id) && !disk.voteless.contains(id);
+            let unvouched = |id| {
+                disk.unsynced.contains(id)
+                    && map.members(id).is_some_and(|it| it.disks.iter().any(|it| it.is_lost()))
+            };
             for name in world.history.names() {
                 if unvouched(world.partition(map, &name)) && !self.is_void(&name) {
                     tracing::info!(path = "excused: a forgetful disk voted with a peer away", name);
