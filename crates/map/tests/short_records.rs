@@ -81,7 +81,10 @@ proptest! {
         }
         long.amend(&Change::FinishRound { disk: OWNER, opened_at, stamp, synced }).ok();
 
-        prop_assert!(short.disks().eq(long.disks()));
+        // The stamp of a settled seal goes with that seal, which may be left for later.
+        let marks = |disk: &Disk| Disk { settled_stamp: 0, ..disk.clone() };
+        prop_assert!(short.disks().map(marks).eq(long.disks().map(marks)));
+        prop_assert!(short.disks().eq(long.disks()) || short.partitions().ne(long.partitions()));
         for ((id, short), (_, long)) in short.partitions().zip(long.partitions()) {
             let fenced = map.members(id).is_some_and(|it| it.epoch > began.epoch());
             // The seal of a partition that was fenced meanwhile is left for another round.

@@ -30,7 +30,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::WriteBack => Bounds::new(&[Put, Get], &[]),
         Rule::Fencing => Bounds::new(&[Put], &[Move]),
         Rule::DurableVersions => Bounds::new(&[Put, Get], &[Crash, Crash]),
-        Rule::JointQuorums => Bounds::new(&[Put], &[Move]),
+        Rule::JointQuorums => Bounds::new(&[Put], &[Move, MarkBehind]),
         Rule::UnsyncedDoNotVote => Bounds::new(&[Put], &[RollBack]),
         Rule::BehindRecords => Bounds::new(&[Put], &[Destroy, Destroy]),
         Rule::Seal => Bounds::new(&[Delete], &[Seal]),

@@ -111,7 +111,7 @@ fn is_suspect(calls: &Calls, seat: Seat) -> bool {
 
 fn answer(news: News) -> Option<(Seat, Response)> {
     match news {
-        News::Answer(seat, _, response) => Some((seat, response)),
+        News::Answer(seat, response) => Some((seat, response)),
         News::Late | News::Alarm => None,
     }
 }

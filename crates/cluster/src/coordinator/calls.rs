@@ -41,7 +41,7 @@ impl Purpose {
 
 /// What happened next.
 pub(super) enum News {
-    Answer(Seat, Purpose, Response),
+    Answer(Seat, Response),
     /// A read has taken so long that another member should be asked. It may still be answered.
     Late,
     /// The time that was given has come.
@@ -176,7 +176,7 @@ impl Calls {
             }
             _ => presence.recovered(),
         }
-        Some(News::Answer(seat, purpose, response))
+        Some(News::Answer(seat, response))
     }
 
     fn poll_time(&mut self, alarm: Instant, context: &mut Context<'_>) -> Poll<News> {

@@ -109,8 +109,8 @@ impl Commit<'_> {
             }
             match self.calls.next(self.deadline).await {
                 // The other two could still make a quorum in this epoch, but one may be silent.
-                News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(seat, _, response) => self.record(seat, response),
+                News::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                News::Answer(seat, response) => self.record(seat, response),
                 News::Late | News::Alarm => return Err(Refusal::Unreachable),
             }
         }

@@ -216,13 +216,13 @@ impl Feed {
 
     fn record(&mut self, news: News) {
         match news {
-            News::Answer(seat, _, Ok(_)) => {
+            News::Answer(seat, Ok(_)) => {
                 if let Some(sent_at) = self.sent_at[seat].pop_front() {
                     self.calls.gauge(seat, Cost::Stream).sample(self.calls.node.now() - sent_at);
                 }
                 self.taken[seat] = self.taken[seat].map(|taken| taken + 1);
             }
-            News::Answer(seat, _, Err(refusal)) => {
+            News::Answer(seat, Err(refusal)) => {
                 self.verdict.note(refusal);
                 self.dismiss(seat);
             }

@@ -133,8 +133,8 @@ impl<'a> Inquiry<'a> {
             }
             match self.calls.next(self.alarm()).await {
                 // The other two could still answer in this epoch, but one may be silent.
-                News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(seat, _, response) => {
+                News::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                News::Answer(seat, response) => {
                     self.record(seat, response);
                     self.tally.holding(seat).into_iter().for_each(|stat| self.vote_ahead(stat));
                 }

@@ -74,7 +74,9 @@ impl Map {
         }
         let (entry, now) = (self.placed(partition), self.epoch);
         let seat = entry.seat_of(id);
-        let settles = grade == Grade::Synced && entry.awaits_settling(id);
+        let settles = grade == Grade::Synced
+            && entry.awaits_settling(id)
+            && seat.is_some_and(|seat| entry.settled[seat] < seal);
 
         let disk = self.disk_mut(id);
         disk.unsynced.remove(partition);
@@ -90,7 +92,7 @@ impl Map {
         self.partitions.update(partition, |entry| {
             entry.newcomers[seat] = false;
             if settles {
-                entry.settled[seat] = entry.settled[seat].max(seal.min(entry.seal));
+                entry.settled[seat] = seal.min(entry.seal);
                 let settled = entry.settled.into_iter().min().unwrap_or_default();
                 if settled > entry.floor {
                     entry.floor = settled;
