@@ -40,7 +40,8 @@ impl Committed {
     /// The slot follows from the key alone, so that a version takes the place of the one before.
     fn locate(&self, key: &[u8], version: Version) -> (&AtomicU64, u64) {
         let of_key = xxh3_64_with_seed(key, 0);
-        let fields = [version.epoch, version.counter, version.writer, version.step.into()];
+        let Version { epoch, counter, writer, step, born } = version;
+        let fields = [epoch, counter, writer, step, born];
         let fingerprint = xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), of_key);
         (&self.0[of_key as usize % self.0.len()], fingerprint)
     }
@@ -49,7 +50,7 @@ impl Committed {
 impl Node {
     /// Whether a read may show `version` on the word of a quorum alone.
     pub(super) fn knows_committed(&self, route: &Route, key: &[u8], version: Version) -> bool {
-        version.epoch < route.floor.0
+        version.born < route.floor.0
             || self.committed.contains(key, version)
             || !self.peek_map().obeys(Rule::ReadsNeedEverySeat)
     }

@@ -237,5 +237,5 @@ fn is_there(map: &Map, id: PartitionId, disk: DiskId) -> bool {
 }
 
 fn is_below(version: Version, floor: Epoch) -> bool {
-    version.epoch < floor.0
+    version.born < floor.0
 }
