@@ -149,7 +149,8 @@ impl<'a> Inquiry<'a> {
 
     fn needs_every_seat(&self, stat: &Stat) -> bool {
         let Calls { node, route, .. } = &self.calls;
-        !matches!(self.goal, Goal::Bound) && !node.knows_committed(route, self.key, stat.version)
+        !matches!(self.goal, Goal::Bound { .. })
+            && !node.knows_committed(route, self.key, stat.version)
     }
 
     /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other

@@ -7,13 +7,12 @@
 //!
 //! It is the version of a tombstone, as those can be written to a full disk.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-
 use cairn_map::Epoch;
 use cairn_store::{Error, Handle, Key, Version};
+use parking_lot::Mutex;
 
 pub(super) struct Stamp {
-    count: AtomicU64,
+    count: Mutex<u64>,
     /// The epoch of the node's map when it was last raised before this opening.
     pub seen: Epoch,
 }
@@ -21,24 +20,29 @@ pub(super) struct Stamp {
 impl Stamp {
     pub async fn read(store: &Handle) -> Result<Self, Error> {
         let version = store.stat(key()).await?.map(|stat| stat.version).unwrap_or_default();
-        Ok(Self { count: AtomicU64::new(version.counter), seen: Epoch(version.epoch) })
+        Ok(Self { count: Mutex::new(version.counter), seen: Epoch(version.epoch) })
     }
 
     pub fn count(&self) -> u64 {
-        self.count.load(SeqCst)
+        *self.count.lock()
     }
 
     /// Goes on from the map's `count`, after a roll-back.
     pub fn skip_to(&self, count: u64) {
-        self.count.fetch_max(count, SeqCst);
+        let mut own = self.count.lock();
+        *own = count.max(*own);
     }
 
     /// Flushes all that the store has accepted, and then a higher count, which it gives.
     pub async fn raise(&self, store: &Handle, now: impl FnOnce() -> Epoch) -> Result<u64, Error> {
         store.flush().await?;
-        let counter = self.count.fetch_add(1, SeqCst) + 1;
-        let version = Version { epoch: now().0, counter, ..Version::default() };
-        store.delete(key(), version).await.map(|_| counter)
+        // Both under the lock: versions sort by epoch first, and the higher count must win.
+        let version = {
+            let mut count = self.count.lock();
+            *count += 1;
+            Version { epoch: now().0, counter: *count, ..Version::default() }
+        };
+        store.delete(key(), version).await.map(|_| version.counter)
     }
 }
 

@@ -180,6 +180,12 @@ impl<'a> HandOver<'a> {
         let (node, version) = (&self.host.node, ours.version);
         let target = match self.stat(route, seat, key).await? {
             theirs if holds(theirs, version) => return Ok(()),
+            // A later conditional write found this one absent, so it had failed and must stay so.
+            Some(theirs)
+                if is_later_conditional(theirs.version, version) && route.doubt.is_none() =>
+            {
+                return Ok(());
+            }
             // The newer version is damaged, so this may be the last good value.
             Some(theirs) if theirs.version > version && key::is_object(key) => {
                 key::as_kind(key, Kind::Salvage)
@@ -238,4 +244,9 @@ fn is_there(map: &Map, id: PartitionId, disk: DiskId) -> bool {
 
 fn is_below(version: Version, floor: Epoch) -> bool {
     version.born < floor.0
+}
+
+/// A conditional write sorts next to the version that it replaced, and so may sort below `earlier`.
+fn is_later_conditional(version: Version, earlier: Version) -> bool {
+    version < earlier && version.step > 0 && version.born > earlier.born
 }
