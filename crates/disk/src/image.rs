@@ -1,9 +1,9 @@
 //! Sparse memory.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use imbl::OrdMap;
 
 const ZEROS: [u8; 2048] = [0; 2048];
 const WORD_BYTES: usize = 128;
@@ -12,7 +12,7 @@ const WORD_BYTES: usize = 128;
 #[derive(Debug, Clone, Default)]
 pub struct Image {
     /// By offset. None is empty, and no two overlap.
-    pieces: BTreeMap<u64, Bytes>,
+    pieces: OrdMap<u64, Bytes>,
 }
 
 impl Image {
@@ -26,7 +26,8 @@ impl Image {
     }
 
     fn erase(&mut self, Range { start: offset, end }: Range<u64>) {
-        for (start, piece) in self.excerpt(offset..end).pieces {
+        let touched = self.touching(offset..end).map(|(&start, piece)| (start, piece.clone()));
+        for (start, piece) in touched.collect::<Vec<_>>() {
             if start + piece.len() as u64 > end {
                 self.pieces.insert(end, piece.slice((end - start) as usize..));
             }

@@ -28,6 +28,7 @@ pub struct SimDisk {
     rng: Xoshiro256PlusPlus,
     faults: Faults,
     medium: Image,
+    revision: u64,
     cache: WriteCache,
     unreadable_sectors: BTreeSet<u64>,
     in_flight: IndexMap<IoId, InFlight, FxBuildHasher>,
@@ -68,6 +69,7 @@ impl SimDisk {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             faults: Faults::default(),
             medium: Image::default(),
+            revision: 0,
             cache: WriteCache::default(),
             unreadable_sectors: BTreeSet::new(),
             in_flight: IndexMap::default(),
@@ -94,6 +96,11 @@ impl SimDisk {
     /// Applies to requests that complete from now on, and outlasts crashes.
     pub fn set_faults(&mut self, faults: Faults) {
         self.faults = faults;
+    }
+
+    /// What was last set.
+    pub fn faults(&self) -> Faults {
+        self.faults
     }
 
     /// Puts `io` in flight.
@@ -179,11 +186,13 @@ impl SimDisk {
         let mut byte = self.medium.read(offset, 1);
         Fault::Flip(self.rng.random_range(0..8)).corrupt(&mut byte);
         self.medium.write(offset, byte.into());
+        self.revision += 1;
     }
 
     /// Rot: reads of the sector that holds `offset` fail until it is written again.
     pub fn spoil_sector(&mut self, offset: u64) {
         self.unreadable_sectors.insert(offset / self.sector_bytes as u64);
+        self.revision += 1;
     }
 
     /// What a faultless read would return now.
@@ -198,13 +207,30 @@ impl SimDisk {
         self.medium.clone()
     }
 
+    /// Rises whenever what is durable changes.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// An idle disk with what is durable on this one, and the same bad sectors.
+    pub fn durable(&self) -> Self {
+        let (medium, unreadable_sectors) = (self.medium.clone(), self.unreadable_sectors.clone());
+        Self { medium, unreadable_sectors, ..Self::new(self.size_bytes, self.sector_bytes, 0) }
+    }
+
     /// Makes `image` the disk's contents, and forgets all else: what is in flight, cached or
     /// unreadable. An empty image makes a blank disk.
     pub fn roll_back(&mut self, image: Image) {
         self.abandon_in_flight();
-        self.cache = WriteCache::default();
+        self.swap_medium(image);
+    }
+
+    /// The same behind the submitter's back: what is in flight goes on, and meets `image`.
+    pub fn swap_medium(&mut self, image: Image) {
+        self.cache.take_before(self.cache.mark());
         self.unreadable_sectors.clear();
         self.medium = image;
+        self.revision += 1;
     }
 
     fn read(&mut self, offset: u64, len: usize, fault: Option<Fault>) -> Result<Bytes, IoError> {
@@ -243,6 +269,7 @@ impl SimDisk {
     }
 
     fn persist(&mut self, writes: Vec<CachedWrite>) {
+        self.revision += u64::from(!writes.is_empty());
         for write in writes {
             match self.size_bytes >= SPARSE_FROM_BYTES {
                 true => self.medium.write_sparsely(write.offset, write.data),

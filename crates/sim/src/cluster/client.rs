@@ -5,8 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_cluster::{ByteRange, Error, ListQuery, Listing, Node, ObjectInfo, Put, Read, UploadId};
-use cairn_map::NodeId;
+use cairn_bench::history::{Action, Outcome};
+use cairn_cluster::{
+    ByteRange, Error, ListQuery, Listing, Node, ObjectInfo, Put, Read, UploadId, key,
+};
+use cairn_map::{Bucket, NodeId};
+use cairn_store::{Key, Version};
 
 use super::layout::{NEVER, WINDOW_BYTES};
 use super::machinery::{dice, executor, trace};
@@ -17,13 +21,14 @@ use super::{Value, World, oracle};
 pub struct Client {
     world: Rc<World>,
     node: NodeId,
+    bucket: Arc<Bucket>,
     patience: Duration,
 }
 
 impl World {
     /// A client of `node` that waits for every answer.
     pub fn client(self: &Rc<Self>, node: NodeId) -> Client {
-        Client { world: self.clone(), node, patience: NEVER }
+        Client { world: self.clone(), node, bucket: self.bucket.clone(), patience: NEVER }
     }
 }
 
@@ -31,6 +36,15 @@ impl Client {
     /// The same, but it hangs up after `patience`, so that the node drops its request midway.
     pub fn hanging_up_after(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// The same, for another bucket than the usual one.
+    pub fn in_bucket(self, bucket: Arc<Bucket>) -> Self {
+        Self { bucket, ..self }
+    }
+
+    fn key(&self, name: &str) -> Key {
+        key::object(&self.bucket, name).expect("the simulator's names are short")
     }
 
     /// Starts `request` in the node's process, where it goes on whether or not anybody waits.
@@ -61,7 +75,7 @@ impl Client {
         let name = name.to_owned();
         self.ask(async move |client, node| {
             let value = client.world.history.new_value(size_bytes);
-            let put = node.put(&client.world.bucket, &name, size_bytes);
+            let put = node.put(&client.bucket, &name, size_bytes);
             let put = send_body(put, value.bytes(0..size_bytes)).await?;
             client.write(&name, value, put.commit(value.etag(), value.metadata())).await
         })
@@ -72,8 +86,7 @@ impl Client {
         let name = name.to_owned();
         let create = self.ask(async move |client, node| {
             let value = client.world.history.new_value(size_bytes);
-            let create = node.create_upload(&client.world.bucket, &name, value.metadata());
-            let id = client.world.history.create_upload(&name, create).await?;
+            let id = node.create_upload(&client.bucket, &name, value.metadata()).await?;
             Ok(Upload { name, id, value, parts: Vec::new(), sent_bytes: 0 })
         });
         create.await
@@ -84,10 +97,13 @@ impl Client {
         let Upload { name, id, value, parts, sent_bytes } = upload.clone();
         let number = parts.len() as u16 + 1;
         let put = self.ask(async move |client, node| {
-            let put = node.put_part(&client.world.bucket, &name, id, number, size_bytes).await?;
+            let put = node.put_part(&client.bucket, &name, id, number, size_bytes).await?;
             let put = send_body(put, value.bytes(sent_bytes..sent_bytes + size_bytes)).await?;
-            let commit = put.commit([number as u8; 16], Bytes::new());
-            client.world.history.put_part((id, number), commit).await
+            let info = put.commit([number as u8; 16], Bytes::new()).await?;
+            let part = key::part(&key::upload(&client.bucket, &name, id)?, number);
+            oracle::check_acknowledgement(&client.world, &part, info.version);
+            trace::count("acknowledged parts");
+            Ok(info)
         });
         upload.parts.push((number, put.await?.attributes.etag));
         upload.sent_bytes += size_bytes;
@@ -98,7 +114,7 @@ impl Client {
     pub async fn complete(&self, upload: Upload) -> Result<Value, Error> {
         let Upload { name, id, value, parts, .. } = upload;
         let complete = self.ask(async move |client, node| {
-            let (bucket, etag) = (&client.world.bucket, value.etag());
+            let (bucket, etag) = (&client.bucket, value.etag());
             let commit =
                 node.complete_upload(bucket, &name, id, &parts, etag, |_| value.metadata());
             client.write(&name, value, commit).await
@@ -109,7 +125,7 @@ impl Client {
     /// Aborts an upload.
     pub fn abort(&self, upload: &Upload) -> impl Future<Output = Result<(), Error>> + use<> {
         let Upload { name, id, .. } = upload.clone();
-        self.ask(async move |client, node| node.abort_upload(&client.world.bucket, &name, id).await)
+        self.ask(async move |client, node| node.abort_upload(&client.bucket, &name, id).await)
     }
 
     async fn write(
@@ -118,26 +134,39 @@ impl Client {
         value: Value,
         commit: impl Future<Output = Result<ObjectInfo, Error>>,
     ) -> Result<Value, Error> {
-        let entry = self.world.history.begin_write(self.node, name, Some(value));
-        let written = commit.await;
-        tracing::info!("put {name} = {:#x}: {:?}", value.id.0, written.map(|info| info.version));
-        let version = written?.version;
-        self.world.history.acknowledge(entry);
-        self.world.history.note_version(name, version);
-        oracle::check_acknowledgement(&self.world, self.node, name, version);
+        let put = Action::Put(value.id, Outcome::Unknown);
+        self.record(name, put, async { Ok(commit.await?.version) }).await?;
         trace::count("acknowledged puts");
         Ok(value)
+    }
+
+    /// Runs `write`, and enters it in the history. If it is dropped, its outcome stays unknown.
+    async fn record(
+        &self,
+        name: &str,
+        action: Action,
+        write: impl Future<Output = Result<Version, Error>>,
+    ) -> Result<(), Error> {
+        let (history, key) = (&self.world.history, self.key(name));
+        let ticket = history.begin_write(self.node, &key, action);
+        let written = write.await;
+        tracing::info!("{name}: {action:x?} gives {written:?}");
+        match written {
+            Ok(version) => {
+                history.acknowledge(ticket, version);
+                oracle::check_acknowledgement(&self.world, &key, version);
+            }
+            Err(error) => history.fail(ticket, is_refusal(error)),
+        }
+        written.map(drop)
     }
 
     /// Deletes an object.
     pub fn delete(&self, name: &str) -> impl Future<Output = Result<(), Error>> + use<> {
         let name = name.to_owned();
         self.ask(async move |client, node| {
-            let entry = client.world.history.begin_write(client.node, &name, None);
-            let deleted = node.delete(&client.world.bucket, &name).await;
-            tracing::info!("delete {name}: {deleted:?}");
-            deleted?;
-            client.world.history.acknowledge(entry);
+            let delete = node.delete(&client.bucket, &name);
+            client.record(&name, Action::Delete(Outcome::Unknown), delete).await?;
             trace::count("acknowledged deletes");
             Ok(())
         })
@@ -157,31 +186,31 @@ impl Client {
         self.read(name, range.into())
     }
 
-    /// Reads the value that was kept when a newer one was lost; `None` if none was. The history
-    /// holds that to be the key's value, so it shows if anything acknowledged is gone.
+    /// Reads whatever is left of an object, as "possibly stale"; `None` if nothing is. Only its
+    /// bytes are checked, since a client that asks for this is promised no more.
     pub async fn get_salvaged(&self, name: &str) -> Result<Option<Value>, Error> {
-        let start = self.world.history.begin_read(name);
         let read = self.read(name, Read { range: ByteRange::ALL, possibly_stale: true }).await;
-        if read != Err(Error::Damaged) {
-            return read;
-        }
-        self.world.history.read(self.node, name, start, None);
-        Ok(None)
+        if read == Err(Error::Damaged) { Ok(None) } else { read }
     }
 
     fn read(
         &self,
         name: &str,
-        read @ Read { range, .. }: Read,
+        read @ Read { range, possibly_stale }: Read,
     ) -> impl Future<Output = Result<Option<Value>, Error>> + use<> {
         let name = name.to_owned();
         self.ask(async move |client, node| {
             let history = &client.world.history;
             let start = history.begin_read(&name);
-            let mut object = match node.get(&client.world.bucket, &name, read).await {
+            let enter = |info: Option<&ObjectInfo>| {
+                if !possibly_stale {
+                    history.read(client.node, &client.key(&name), start, info);
+                }
+            };
+            let mut object = match node.get(&client.bucket, &name, read).await {
                 Ok(object) => object,
                 Err(Error::NoSuchKey) => {
-                    history.read(client.node, &name, start, None);
+                    enter(None);
                     return Ok(None);
                 }
                 Err(error) => {
@@ -190,7 +219,7 @@ impl Client {
                 }
             };
             let value = Value::of(&object.info);
-            history.read(client.node, &name, start, Some(&object.info));
+            enter(Some(&object.info));
             let wanted = range.clip(value.size_bytes);
             let mut at = wanted.start;
             let mut right = object.metadata == value.metadata() && object.range == wanted;
@@ -200,9 +229,6 @@ impl Client {
             }
             if !right || at != wanted.end {
                 executor::fail(format!("a get of {range:?} of {name} garbled {value:?}"));
-            }
-            if wanted == (0..value.size_bytes) {
-                history.note_whole_read(value.id);
             }
             trace::count("answered gets");
             Ok(Some(value))
@@ -217,7 +243,7 @@ impl Client {
         self.ask(async move |client, node| {
             let history = &client.world.history;
             let start = history.begin_read("a listing");
-            let page = node.list(&client.world.bucket, &query).await?;
+            let page = node.list(&client.bucket, &query).await?;
             let covered = |name: &&String| {
                 name.starts_with(&query.prefix)
                     && query.after.as_ref().is_none_or(|after| *name > after)
@@ -225,9 +251,9 @@ impl Client {
                     && !page.prefixes.iter().any(|prefix| name.starts_with(prefix))
             };
             let mut entries = page.entries.iter().peekable();
-            for name in history.names().iter().filter(covered) {
+            for name in client.world.names_in(&client.bucket).iter().filter(covered) {
                 let entry = entries.next_if(|(listed, _)| listed == name);
-                history.read(client.node, name, start, entry.map(|(_, info)| info));
+                history.read(client.node, &client.key(name), start, entry.map(|(_, info)| info));
             }
             if let Some((name, _)) = entries.next() {
                 executor::fail(format!("{query:?} listed {name} out of place"));
@@ -246,6 +272,12 @@ pub struct Upload {
     value: Value,
     parts: Vec<(u16, [u8; 16])>,
     sent_bytes: u64,
+}
+
+/// Whether `error` says that a write had no effect.
+fn is_refusal(error: Error) -> bool {
+    use Error::{InvalidPart, NoSuchUpload, TooLarge, WrongLength};
+    matches!(error, InvalidPart(_) | NoSuchUpload | TooLarge | WrongLength)
 }
 
 async fn send_body(mut put: Put, mut body: Bytes) -> Result<Put, Error> {

@@ -1,18 +1,17 @@
 //! How every run ends: with the faults lifted, the cluster must heal, and then empty itself.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use cairn_cluster::key::Parsed;
+use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
-use cairn_map::{Disk, DiskId, REPLICAS};
-use cairn_store::{Key, Page};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use cairn_map::Disk;
+use cairn_store::Key;
+use futures::{StreamExt, TryStreamExt};
 
 use super::machinery::executor::{self, Scheduling};
-use super::oracle::Autopsy;
 use super::world::{until, until_nothing};
-use super::{Value, World, operator};
+use super::{Client, Value, World, operator, oracle};
 use crate::Violation;
 
 /// Further ahead than any clock has jumped, so that every upload is seen to be abandoned.
@@ -23,18 +22,21 @@ const NAMES_AT_ONCE: usize = 32;
 impl World {
     /// Checks every promise that can only be checked at the end.
     pub async fn finale(self: &Rc<Self>) -> Result<(), Violation> {
-        // A wrong answer says more than the trouble that may follow from it.
-        self.history.check(&self.allowances)?;
+        // A wrong answer or a lost copy says more than the trouble that may follow from it.
+        let ending = async {
+            self.history.check(self)?;
+            self.heal_and_empty().await
+        };
+        let ended = ending.await;
+        oracle::check_destructions(self).and(self.history.check(self)).and(ended)
+    }
+
+    async fn heal_and_empty(self: &Rc<Self>) -> Result<(), Violation> {
         executor::set_scheduling(Scheduling { stall_chance: 0.0, ..self.layout.scheduling });
         self.machines().iter().for_each(|machine| machine.start());
         executor::spawn(operator::attend(self.clone()));
         self.heal().await?;
         self.read_everything().await?;
-        self.history.check(&self.allowances)?;
-        if self.allowances.is_reckless() {
-            // An open upload may have lost every copy of a part. In other runs it must be repaired.
-            self.expire_uploads();
-        }
         self.demand_three_good_copies().await?;
         self.expire_uploads();
         self.delete_everything().await?;
@@ -63,51 +65,54 @@ impl World {
 
     async fn read_everything(self: &Rc<Self>) -> Result<(), Violation> {
         tracing::info!("FINALE: everything must be readable");
-        self.insist_for_each_name(async |name| {
-            let error = self.client(self.any_machine().id).get(name).await.err()?;
-            if error == Error::Damaged && self.excuse_damage(name).await {
-                self.client(self.any_machine().id).delete(name).await.ok();
+        self.insist_for_each_object(async |client, key, name| {
+            let error = client.get(name).await.err()?;
+            if error == Error::Damaged && oracle::is_beyond_repair(self, key) {
+                self.give_up(key).await;
             }
             Some(format!("{name} cannot be read: {error}"))
         })
         .await
     }
 
-    /// Whether `name` may read as damaged. Unless the run was reckless, its last acknowledged value
-    /// must then still be had as possibly stale.
-    async fn excuse_damage(self: &Rc<Self>, name: &str) -> bool {
-        if self.allowances.is_reckless() {
-            tracing::info!(path = "an object was lost, and that was reported");
-            return true;
-        }
-        let lost = self.newest_value(name);
-        lost.is_some_and(|value| self.allowances.excuse_loss_of(self, name, value.id)) && {
-            tracing::info!(path = "a failed put rotted, and was taken for a loss");
-            self.client(self.any_machine().id).get_salvaged(name).await.is_ok()
+    /// A client of any node for the bucket of `key`, unless that was removed, and the key's name.
+    fn client_for(self: &Rc<Self>, key: &Key) -> Option<(Client, String)> {
+        let key = Parsed::of(key)?;
+        let bucket = self.map().bucket(key.bucket)?.clone();
+        let client = self.client(self.any_machine().id).in_bucket(bucket);
+        Some((client, String::from_utf8_lossy(key.name).into()))
+    }
+
+    /// Has a key that is beyond repair removed, as its owner would.
+    async fn give_up(self: &Rc<Self>, key: &Key) {
+        if Parsed::of(key).is_some_and(|it| matches!(it.kind, Kind::Upload | Kind::Part)) {
+            self.expire_uploads();
+        } else if let Some((client, name)) = self.client_for(key) {
+            client.delete(&name).await.ok();
         }
     }
 
-    /// The newest value of `name` that a member has durably.
-    fn newest_value(&self, name: &str) -> Option<Value> {
-        let map = self.map();
-        let stat = |disk| {
-            let image = self.drive(map.seated(disk)).disk().snapshot();
-            Autopsy::of(image, self.layout.geometry)?.stat(self.store_key(name))
-        };
-        let newest = self.holders(name).into_iter().filter_map(stat).max_by_key(|it| it.version)?;
-        ObjectInfo::of(&newest).map(|info| Value::of(&info))
-    }
-
-    /// Repeats `attempt` on each name until it meets no obstacle.
-    async fn insist_for_each_name(
-        &self,
-        attempt: impl AsyncFn(&str) -> Option<String>,
+    /// Repeats `attempt` on each object until it meets no obstacle.
+    async fn insist_for_each_object(
+        self: &Rc<Self>,
+        attempt: impl AsyncFn(Client, &Key, &str) -> Option<String>,
     ) -> Result<(), Violation> {
-        let names = self.history.names();
-        let attempt = &attempt;
-        let insist = |name| until_nothing(async move || attempt(name).await);
-        let names = futures::stream::iter(&names).map(|name| Ok(name.as_str()));
-        names.try_for_each_concurrent(NAMES_AT_ONCE, insist).await
+        let (keys, attempt) = (self.objects(), &attempt);
+        let insist = |key| {
+            until_nothing(async move || {
+                let (client, name) = self.client_for(key)?;
+                attempt(client, key, &name).await
+            })
+        };
+        futures::stream::iter(&keys).map(Ok).try_for_each_concurrent(NAMES_AT_ONCE, insist).await
+    }
+
+    /// The objects in the history whose buckets are still there.
+    fn objects(&self) -> Vec<Key> {
+        let (map, mut keys) = (self.map(), self.history.keys());
+        let is_wanted = |it: Parsed| it.kind == Kind::Object && map.bucket(it.bucket).is_some();
+        keys.retain(|key| Parsed::of(key).is_some_and(is_wanted));
+        keys
     }
 
     async fn demand_three_good_copies(self: &Rc<Self>) -> Result<(), Violation> {
@@ -115,60 +120,48 @@ impl World {
         until_nothing(async || {
             let flaw = self.trouble().or_else(|| self.bad_copy())?;
             self.operate(self.any_machine().id, Operation::Scrub).await.ok();
-            if self.allowances.is_reckless() {
-                self.read_everything().await.ok();
-            } else if self.has_lost_only_failed_uploads() {
-                tracing::info!(path = "a failed part or upload rotted, and was taken for a loss");
-                self.expire_uploads();
+            for key in self.damaged_keys().iter().filter(|it| oracle::is_beyond_repair(self, it)) {
+                self.give_up(key).await;
             }
             Some(flaw)
         })
         .await
     }
 
-    /// Whether there is damage, and all of it is to upload records and parts that were never
-    /// acknowledged and that no member can repair.
-    fn has_lost_only_failed_uploads(&self) -> bool {
-        let mut damaged = BTreeMap::<Key, usize>::new();
-        for replica in self.machines().iter().flat_map(|machine| machine.replicas()) {
-            let scan = replica.store.scan(Key::new(), None, 4096).now_or_never();
-            let Some(Ok(Page { entries, next: None })) = scan else { return false };
-            for (key, _) in entries.into_iter().filter(|(_, stat)| stat.is_damaged()) {
-                *damaged.entry(key).or_default() += 1;
-            }
+    /// Those that a disk in service knows to be damaged.
+    fn damaged_keys(&self) -> BTreeSet<Key> {
+        let (map, mut keys) = (self.map(), BTreeSet::new());
+        let has_damage = |it: &&Disk| self.replica(it).is_some_and(|it| it.damaged_count() > 0);
+        for disk in map.disks().filter(has_damage) {
+            let autopsy = self.drive(disk).contents().autopsy();
+            let damaged = autopsy.entries.iter().filter(|(_, stat)| stat.is_damaged());
+            keys.extend(damaged.map(|(key, _)| key.clone()));
         }
-        let excused = |entry| self.allowances.excuses_lost_upload(self, entry);
-        !damaged.is_empty()
-            && damaged
-                .iter()
-                .all(|(key, &count)| count >= REPLICAS && Parsed::of(key).is_some_and(excused))
+        keys
     }
 
     /// Looks only at durable bytes, and behind the nodes' backs: a read would set off the repair
     /// that the scrub is expected to.
     fn bad_copy(&self) -> Option<String> {
         let map = self.map();
-        let mut autopsies: BTreeMap<DiskId, Option<Autopsy>> = BTreeMap::new();
-        for name in self.history.names() {
+        for key in self.objects() {
             let mut copies = Vec::new();
-            for disk in self.holders(&name) {
-                let image = || self.drive(map.seated(disk)).disk().snapshot();
-                let open = || Autopsy::of(image(), self.layout.geometry);
-                let Some(autopsy) = autopsies.entry(disk).or_insert_with(open) else {
-                    return Some(format!("{disk} would not open again"));
-                };
-                let key = self.store_key(&name);
-                let info = autopsy.stat(key.clone()).and_then(|stat| ObjectInfo::of(&stat));
+            for disk in self.disks_for(&map, &key) {
+                let autopsy = self.drive(disk).contents().autopsy();
+                if autopsy.opened.is_err() {
+                    return Some(format!("{} would not open again", disk.id));
+                }
+                let info = autopsy.stat(&key).and_then(|stat| ObjectInfo::of(&stat));
                 let contents = info
                     .map(|info| Value::of(&info))
                     .map(|value| (value.metadata(), value.bytes(0..value.size_bytes).to_vec()));
-                if autopsy.read(key) != contents {
-                    return Some(format!("the copy of {name} on {disk} is bad"));
+                if autopsy.read(&key) != contents {
+                    return Some(format!("the copy of {key:?} on {} is bad", disk.id));
                 }
-                copies.push((disk, info.map(|info| info.version)));
+                copies.push((disk.id, info.map(|info| info.version)));
             }
             if copies.iter().any(|(_, version)| *version != copies[0].1) {
-                return Some(format!("the copies of {name} differ: {copies:?}"));
+                return Some(format!("the copies of {key:?} differ: {copies:?}"));
             }
         }
         None
@@ -176,8 +169,8 @@ impl World {
 
     async fn delete_everything(self: &Rc<Self>) -> Result<(), Violation> {
         tracing::info!("FINALE: with everything deleted, nothing may be left");
-        self.insist_for_each_name(async |name| {
-            let error = self.client(self.any_machine().id).delete(name).await.err()?;
+        self.insist_for_each_object(async |client, _, name| {
+            let error = client.delete(name).await.err()?;
             Some(format!("{name} cannot be deleted: {error}"))
         })
         .await

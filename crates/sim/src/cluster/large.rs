@@ -75,7 +75,6 @@ async fn survive(world: &Rc<World>, loss: Loss) -> Result<(), Violation> {
     struck.for_each(|machine| machine.crash(Crash::Power));
     match loss {
         Loss::Disk => {
-            world.allowances.note_harm(world, disk.node, Machine::slot(&disk.path));
             world.drive(disk).disk().set_faults(Faults { failed: true, ..Faults::default() });
             let replaced = || world.map().disk(disk.id).is_none_or(|it| it.partitions.is_empty());
             until("others have the failed disk's seats", replaced).await?;

@@ -49,6 +49,8 @@ pub struct Layout {
     pub grouping_depth: u8,
     /// Whether the run begins as the nodes first start, and not once the cluster is whole.
     pub from_birth: bool,
+    /// Whether nodes format what they like. In production they wait for an operator.
+    pub formats_unasked: bool,
     /// A rule of the protocol to leave out.
     pub omit: Option<Rule>,
 }
@@ -97,6 +99,7 @@ impl Layout {
             store: cairn_store::Config::default(),
             grouping_depth: 0,
             from_birth: false,
+            formats_unasked: true,
             omit: None,
         }
     }
@@ -107,6 +110,7 @@ impl Layout {
         layout.drives = dice::one_of([1, 1, 1, 2]);
         layout.zones = dice::one_of([1, 1, 3]);
         layout.grouping_depth = dice::one_of([0, 0, 1]);
+        layout.formats_unasked = dice::chance(0.5);
         layout.timing = dice::one_of([
             Timing::Random(ms(1)),
             Timing::Random(ms(10)),

@@ -1,21 +1,18 @@
 //! One machine: its drives, and the node that it may be running.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::{Archive, DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
-use cairn_map::registry::{Position, Snapshot};
-use cairn_map::{Disk, DiskId, Epoch, Landmark, Map, NodeId};
-use futures::future::BoxFuture;
+use cairn_cluster::{DiskSpec, Env, FlushCounts, Format, Host, Replica, Setup};
+use cairn_map::{Disk, Epoch, Map, NodeId};
 use parking_lot::Mutex;
 
 use super::layout::ms;
 use super::machinery::executor::{self, Process};
 use super::machinery::{Drive, Network, SimRegistry, SimRuntime, address_of, dice, trace};
-use super::{Allowances, Layout};
+use super::{Folder, Layout};
 use crate::Counters;
 
 /// Where one node runs, or may.
@@ -25,10 +22,19 @@ pub struct Machine {
     layout: Layout,
     network: Network,
     registry: SimRegistry,
-    allowances: Rc<Allowances>,
     drives: RefCell<Vec<Drive>>,
-    archive: Arc<SimArchive>,
+    folder: Arc<Folder>,
     life: RefCell<Option<Life>>,
+    starts: RefCell<Vec<Start>>,
+    is_dead: Cell<bool>,
+}
+
+/// The flush counts that were on record when a node started.
+#[derive(Clone)]
+pub(super) struct Start {
+    pub at: Duration,
+    pub in_folder: FlushCounts,
+    pub in_registry: FlushCounts,
 }
 
 /// One run of a node's process.
@@ -51,15 +57,9 @@ pub enum Crash {
 }
 
 impl Machine {
-    pub(super) fn new(
-        id: NodeId,
-        layout: Layout,
-        network: Network,
-        registry: SimRegistry,
-        allowances: Rc<Allowances>,
-    ) -> Self {
-        let (drives, archive, life) = Default::default();
-        Self { id, layout, network, registry, allowances, drives, archive, life }
+    pub(super) fn new(id: NodeId, layout: Layout, network: Network, registry: SimRegistry) -> Self {
+        let (drives, folder, life, starts, is_dead) = Default::default();
+        Self { id, layout, network, registry, drives, folder, life, starts, is_dead }
     }
 
     /// The name, zone and address that node `id` gives.
@@ -108,33 +108,28 @@ impl Machine {
 
     /// The epoch of the map that it has saved.
     pub fn archived(&self) -> Epoch {
-        self.archive.map.lock().as_ref().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
-    }
-
-    /// Where each map was that it has saved, in any of its lives.
-    pub fn maps_ever_saved(&self) -> Vec<Landmark> {
-        self.archive.ever_saved.lock().clone()
+        self.folder.map().map(|snapshot| snapshot.position.epoch).unwrap_or_default()
     }
 
     /// Whether the map that it has saved has its node.
     pub fn has_joined(&self) -> bool {
-        let map = self.archive.map.lock().as_ref().and_then(|it| Map::decode(&it.map).ok());
+        let map = self.folder.map().and_then(|it| Map::decode(&it.map).ok());
         map.is_some_and(|map| self.id_in(&map).is_some())
     }
 
-    /// The flush count that it has saved or noted for `disk`.
-    pub fn archived_flush_count(&self, disk: DiskId) -> Option<u64> {
-        self.archive.counts().into_iter().filter(|it| it.0 == disk).map(|it| it.1).max()
+    /// Its node's own folder.
+    pub fn folder(&self) -> &Folder {
+        &self.folder
     }
 
-    /// The same, of those that a power cut leaves.
-    pub fn saved_flush_count(&self, disk: DiskId) -> Option<u64> {
-        self.archive.flush_counts.lock().iter().find(|it| it.0 == disk).map(|it| it.1)
+    /// Every start of its node, in order.
+    pub(super) fn starts(&self) -> Vec<Start> {
+        self.starts.borrow().clone()
     }
 
-    /// Makes each save in its node's folder take up to `longest`, or the usual time.
-    pub fn slow_folder(&self, longest: Option<Duration>) {
-        *self.archive.longest_save.lock() = longest;
+    /// Whether it will never start again.
+    pub fn is_dead(&self) -> bool {
+        self.is_dead.get()
     }
 
     /// The disks that its node serves.
@@ -159,30 +154,35 @@ impl Machine {
         self.offer_drives();
     }
 
-    /// Has its node try every drive that it does not use, such as one taken out of the cluster.
+    /// Has its node try every drive that it does not use, with an operator's leave to format it.
     pub fn offer_drives(&self) {
-        if let (Some(life), Some(host)) = (self.life(), self.host()) {
-            let specs = self.disk_specs(life.process);
-            life.process.spawn(async move { specs.into_iter().for_each(|it| host.add_disk(it)) });
+        let Some((life, host)) = self.life().zip(self.host()) else { return };
+        for spec in self.disk_specs(life.process) {
+            let host = host.clone();
+            life.process.spawn(async move { drop(host.admit_disk(spec, Format::Anything).await) });
         }
     }
 
     fn disk_specs(&self, process: Process) -> Vec<DiskSpec> {
+        // In production a node is told at its first start that it may format blank drives.
+        let asked = if self.starts.borrow().len() > 1 { Format::Never } else { Format::Blank };
         let spec = |(slot, drive): (usize, &Drive)| DiskSpec {
             path: Self::path(slot),
             device: drive.plug_into(process),
             geometry: self.layout.geometry,
             store: self.layout.store.clone(),
-            format: Format::Anything,
+            format: if self.layout.formats_unasked { Format::Anything } else { asked },
         };
         self.drives.borrow().iter().enumerate().map(spec).collect()
     }
 
-    /// Starts its node, unless it has one.
+    /// Starts its node, unless it has one or is dead.
     pub fn start(self: &Rc<Self>) {
-        if self.life().is_some() {
+        if self.life().is_some() || self.is_dead() {
             return;
         }
+        let (in_folder, in_registry) = (self.folder.flush_counts(), self.registry.flush_counts());
+        self.starts.borrow_mut().push(Start { at: executor::now(), in_folder, in_registry });
         let (id, network, config) = (self.id, self.network.clone(), self.layout.config.clone());
         let [name, zone, address] = Self::identity(id, &self.layout);
         tracing::info!("{name} starts");
@@ -194,7 +194,7 @@ impl Machine {
             registry: self.registry.client(id),
         };
         let disks = self.disk_specs(process);
-        let (upkeep, archive) = (self.layout.upkeep.clone(), self.archive.clone());
+        let (upkeep, archive) = (self.layout.upkeep.clone(), self.folder.clone());
         let setup = Setup { name, zone, address, disks, upkeep, archive };
         let started = life.host.clone();
         self.life.replace(Some(life));
@@ -234,6 +234,12 @@ impl Machine {
         self.end(crash);
     }
 
+    /// Cuts its power for good. Its drives keep what they have, where nobody can read it.
+    pub fn die(&self) {
+        self.crash(Crash::Power);
+        self.is_dead.set(true);
+    }
+
     /// Asks its node to stop, and kills it if that takes long, as an init system would.
     pub async fn stop(&self) {
         let Some(life) = self.life() else { return };
@@ -253,79 +259,13 @@ impl Machine {
             life.process.kill();
         }
         if crash == Crash::Power {
-            self.archive.flush_notes.lock().clear();
-            self.allowances.note_power_cut(self);
+            self.folder.lose_power();
         }
         for drive in self.drives() {
             match crash {
                 Crash::Process => drive.disk().kill_process(),
-                Crash::Power => drive.disk().lose_power(),
+                Crash::Power => drive.lose_power(),
             }
         }
-    }
-}
-
-/// The node's own copy of the map. A save takes time, and a crash meanwhile leaves the one before.
-#[derive(Default)]
-struct SimArchive {
-    map: Mutex<Option<Snapshot>>,
-    ever_saved: Mutex<Vec<Landmark>>,
-    vow: Mutex<Option<Position>>,
-    flush_counts: Mutex<FlushCounts>,
-    /// Lost with the power.
-    flush_notes: Mutex<BTreeMap<DiskId, u64>>,
-    longest_save: Mutex<Option<Duration>>,
-}
-
-impl SimArchive {
-    fn take_time(&self) -> executor::Sleep {
-        executor::sleep(dice::up_to(self.longest_save.lock().unwrap_or(ms(20))))
-    }
-
-    fn counts(&self) -> FlushCounts {
-        self.flush_counts.lock().iter().copied().chain(self.flush_notes.lock().clone()).collect()
-    }
-}
-
-impl Archive for SimArchive {
-    fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
-        Box::pin(async { self.map.lock().clone() })
-    }
-
-    fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async {
-            self.take_time().await;
-            self.ever_saved.lock().push(snapshot.position.into());
-            *self.map.lock() = Some(snapshot);
-            Ok(())
-        })
-    }
-
-    fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {
-        Box::pin(async { *self.vow.lock() })
-    }
-
-    fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async move {
-            self.take_time().await;
-            *self.vow.lock() = Some(vow);
-            Ok(())
-        })
-    }
-
-    fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
-        Box::pin(async { self.counts() })
-    }
-
-    fn note_flush_count(&self, disk: DiskId, flush_count: u64) {
-        self.flush_notes.lock().insert(disk, flush_count);
-    }
-
-    fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async {
-            self.take_time().await;
-            *self.flush_counts.lock() = counts;
-            Ok(())
-        })
     }
 }

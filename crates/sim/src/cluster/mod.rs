@@ -6,6 +6,7 @@
 
 mod client;
 mod finale;
+mod folder;
 mod large;
 mod layout;
 mod machine;
@@ -13,6 +14,7 @@ pub mod machinery;
 mod operator;
 mod oracle;
 mod storm;
+mod truth;
 mod value;
 mod workload;
 mod world;
@@ -25,10 +27,11 @@ use cairn_map::Rule;
 use futures::future::join;
 
 pub use client::{Client, Upload};
+pub use folder::{Files, Folder};
 pub use large::simulate_large;
 pub use layout::{Layout, NEVER, WINDOW_BYTES, ms};
 pub use machine::{Crash, Life, Machine};
-pub use oracle::{Allowances, History};
+pub use oracle::{Excuse, History};
 pub use storm::Storm;
 pub use value::Value;
 pub use workload::Workload;
@@ -69,11 +72,7 @@ pub fn simulate_swarm(run: Run) -> Result<Counters, Violation> {
 
 /// The same, but with a rule of the protocol left out if one is given.
 pub fn simulate_swarm_without(omit: Option<Rule>, run: Run) -> Result<Counters, Violation> {
-    let swarm = async |world: Rc<World>| {
-        executor::spawn(oracle::watch_marks(world.clone()));
-        Storm::swarm(world).await;
-    };
-    weather(omit, run, (Layout::draw_cramped, Workload::draw_busy), swarm)
+    weather(omit, run, (Layout::draw_cramped, Workload::draw_busy), Storm::swarm)
         .map(|passed| passed.counters)
 }
 

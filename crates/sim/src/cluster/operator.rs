@@ -8,7 +8,7 @@ use cairn_disk::Image;
 use futures::future::join_all;
 
 use super::machinery::executor;
-use super::{Machine, World, ms};
+use super::{Machine, World, ms, oracle};
 
 /// How long after the faults a drive that does not open is given to recover.
 const HOPE: Duration = ms(5000);
@@ -16,6 +16,9 @@ const HOPE: Duration = ms(5000);
 /// Makes the rounds for the rest of the run. Rot may come to light long after the faults.
 pub(super) async fn attend(world: Rc<World>) {
     let hopeless_at = executor::now() + HOPE;
+    for _ in world.machines().iter().filter(|machine| machine.is_dead()) {
+        world.add_machine(world.layout.drives).start();
+    }
     loop {
         for machine in world.machines() {
             machine.offer_drives();
@@ -24,9 +27,8 @@ pub(super) async fn attend(world: Rc<World>) {
             }
         }
         rebuild_registry(&world).await;
-        if world.allowances.is_reckless() {
-            accept_survivors(&world).await;
-        }
+        write_off_the_dead(&world).await;
+        accept_survivors(&world).await;
         executor::sleep(ms(500)).await;
     }
 }
@@ -39,12 +41,13 @@ pub(super) async fn rebuild_registry(world: &World) {
     }
     // A node that has yet to join cannot start. If none has joined, there is no cluster yet.
     let machines = world.machines();
-    let unborn = machines.iter().filter(|it| it.host().is_none() && !it.has_joined());
-    let without: Vec<_> = unborn.map(|machine| Machine::name(machine.id)).collect();
-    if without.len() == machines.len() {
+    let is_unborn = |it: &Machine| it.host().is_none() && !it.has_joined();
+    if machines.iter().all(|machine| is_unborn(machine)) {
         registry.execute(world.founding.clone()).ok();
         return;
     }
+    let absent = machines.iter().filter(|machine| is_unborn(machine) || machine.is_dead());
+    let without = absent.map(|machine| Machine::name(machine.id)).collect();
     let (rebuild, restorations) = (Operation::RebuildRegistry { without }, registry.restorations());
     let outcome = world.operate(world.any_machine().id, rebuild).await;
     let still_so = registry.has_amnesia() && restorations == registry.restorations();
@@ -55,22 +58,40 @@ pub(super) async fn rebuild_registry(world: &World) {
 
 fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
     for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
-        if state.to_string().contains("is unreadable); replace it") {
+        let slot = Machine::slot(&path);
+        if state.to_string().contains("is unreadable); replace it")
+            && machine.drives()[slot].contents().autopsy().opened.is_err()
+        {
             tracing::info!(path = "an operator had to replace a drive");
-            world.roll_back(machine.id, Machine::slot(&path), Image::default());
+            world.roll_back(machine.id, slot, Image::default());
             machine.start();
         }
     }
 }
 
-/// First gives the cluster a last chance to answer wrongly where it should refuse.
+/// Declares the disks lost whose nodes will never return.
+pub(super) async fn write_off_the_dead(world: &World) {
+    let map = world.map();
+    let dead = map.disks().filter(|disk| !disk.is_lost() && world.machine_of(disk).is_dead());
+    let disks: Vec<_> = dead.map(|disk| disk.id).collect();
+    if !disks.is_empty() {
+        world.operate(world.any_machine().id, Operation::DeclareLost(disks)).await.ok();
+    }
+}
+
+/// Only where there is cause for the doubt. First the cluster gets a last chance to answer wrongly
+/// where it should refuse.
 async fn accept_survivors(world: &Rc<World>) {
     let map = world.map();
-    if map.doubted().next().is_none() {
+    let is_stuck =
+        |&id: &_| map.awaits_reseating(id) && map.partition(id).is_some_and(|it| !it.promoted);
+    let stuck = map.partitions().map(|(id, _)| id).filter(is_stuck);
+    let doubted: Vec<_> = map.doubted().chain(stuck).collect();
+    if doubted.is_empty() || !doubted.iter().all(|&id| oracle::may_be_in_doubt(world, id)) {
         return;
     }
     let hasty = || world.client(world.any_machine().id).hanging_up_after(ms(500));
-    join_all(world.history.names().iter().map(|name| hasty().get(name))).await;
+    join_all(world.names().iter().map(|name| hasty().get(name))).await;
     tracing::info!(path = "an operator had to accept survivors");
     world.operate(world.any_machine().id, Operation::AcceptSurvivors).await.ok();
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Operation, Replica};
 use cairn_disk::Image;
 use cairn_map::registry::{Call, Position, Snapshot};
@@ -13,7 +14,7 @@ use cairn_store::Key;
 
 use super::layout::ms;
 use super::machinery::{Drive, Network, REGISTRY, SimRegistry, address_of, dice, executor};
-use super::oracle::{self, Allowances, Autopsy, History};
+use super::oracle::{self, History, Order};
 use super::{Crash, Layout, Machine};
 use crate::Violation;
 
@@ -34,8 +35,7 @@ pub struct World {
     pub bucket: Arc<Bucket>,
     /// What clients asked and were told.
     pub history: History,
-    /// Where faults have gone beyond what Cairn promises to survive.
-    pub allowances: Rc<Allowances>,
+    pub(super) orders: RefCell<Vec<Order>>,
     machines: RefCell<Vec<Rc<Machine>>>,
     pub(super) founding: Call,
     /// Each request in flight holds a clone.
@@ -56,14 +56,14 @@ impl World {
         let founding = Call::Found { replacing: None, snapshot };
         registry.execute(founding.clone()).expect("it is empty");
 
-        let (history, allowances, machines, requests) = Default::default();
+        let (history, orders, machines, requests) = Default::default();
         let world = Rc::new(Self {
             layout,
             network,
             registry,
             bucket,
             history,
-            allowances,
+            orders,
             machines,
             requests,
             founding,
@@ -80,13 +80,7 @@ impl World {
     pub fn add_machine(&self, drives: usize) -> Rc<Machine> {
         let id = NodeId(self.machines.borrow().len() as u32 + 1);
         let (network, registry) = (self.network.clone(), self.registry.clone());
-        let machine = Rc::new(Machine::new(
-            id,
-            self.layout.clone(),
-            network,
-            registry,
-            self.allowances.clone(),
-        ));
+        let machine = Rc::new(Machine::new(id, self.layout.clone(), network, registry));
         (0..drives).for_each(|_| machine.add_drive());
         self.machines.borrow_mut().push(machine.clone());
         machine
@@ -149,6 +143,20 @@ impl World {
         cairn_cluster::key::object(&self.bucket, name).expect("the simulator's names are short")
     }
 
+    /// Every name in that bucket that was written or read, in order.
+    pub fn names(&self) -> Vec<String> {
+        self.names_in(&self.bucket)
+    }
+
+    /// The same for any bucket.
+    pub(super) fn names_in(&self, bucket: &Bucket) -> Vec<String> {
+        let keys = self.history.keys();
+        let keys =
+            keys.iter().filter_map(|key| Parsed::of(key)).filter(|it| it.bucket == bucket.id);
+        let objects = keys.filter(|key| key.kind == Kind::Object);
+        objects.map(|key| String::from_utf8_lossy(key.name).into()).collect()
+    }
+
     /// The partition of the object `name` in `map`.
     pub fn partition(&self, map: &Map, name: &str) -> PartitionId {
         cairn_cluster::key::partition(map, &self.store_key(name)).expect("partitions are placed")
@@ -189,6 +197,8 @@ impl World {
     /// Has node `through` carry out an operator's command. The error is the reason it gave.
     pub async fn operate(&self, through: NodeId, operation: Operation) -> Result<(), String> {
         tracing::info!("the operator asks n{} for {operation:?}", through.0);
+        let (at, out_of_reach) = (executor::now(), self.out_of_reach());
+        self.orders.borrow_mut().push(Order { at, operation: operation.clone(), out_of_reach });
         let machine = self.machine(through);
         let operate = machine.perform(|host| async move {
             host.operate(operation).await.map_err(|error| error.to_string())
@@ -200,18 +210,11 @@ impl World {
 
     /// Cuts a machine's power if it runs, and puts `image` on one of its drives. The default image is blank.
     pub fn roll_back(&self, node: NodeId, slot: usize, image: Image) {
-        let (machine, map) = (self.machine(node), self.map());
+        let machine = self.machine(node);
         if machine.life().is_some() {
             machine.crash(Crash::Power);
         }
-        let kept = Autopsy::of(image.clone(), self.layout.geometry).map(|it| it.opened.flush_count);
-        let disk = machine.disk_in(&map, slot);
-        let archived = disk.and_then(|disk| machine.archived_flush_count(disk.id));
-        tracing::info!(?kept, ?archived, "drive {slot} of n{} goes back", node.0);
-        self.allowances.note_harm(self, node, slot);
-        if let Some(kept) = kept {
-            self.allowances.note_roll_back(&machine, slot, disk.map(|disk| disk.id), kept);
-        }
+        tracing::info!("drive {slot} of n{} goes back", node.0);
         machine.drives()[slot].disk().roll_back(image);
     }
 

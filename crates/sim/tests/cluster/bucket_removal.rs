@@ -74,13 +74,13 @@ fn a_delete_does_not_revert_when_the_registry_is_rebuilt_without_its_buckets_rem
     holds(async |stage| {
         delete_without_c(&stage).await;
         sleep(ms(3000)).await;
-        stage.machines().iter().for_each(|it| it.slow_folder(Some(ms(60_000))));
+        stage.machines().iter().for_each(|it| it.folder().set_slowness(Some(ms(60_000))));
         begin_removal(&stage).await?;
         sleep(ms(30)).await;
         stage.machines().iter().for_each(|it| it.crash(Crash::Power));
         stage.registry.restore(State::default());
         for machine in stage.machines() {
-            machine.slow_folder(None);
+            machine.folder().set_slowness(None);
             machine.start();
         }
         sleep(ms(500)).await;

@@ -66,7 +66,6 @@ fn two_old_disks_do_not_sync_with_the_one_that_missed_the_write() {
         let rounds = stage.hold_rounds(C);
         stage.put_without(C).await?;
         stage.let_reports_pass().await;
-        stage.allowances.become_reckless();
         before_w.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
         drop(rounds);
         stage.probe().await;

@@ -62,7 +62,6 @@ async fn bring_back_two_old_disks(stage: &Stage, with_the_write: bool) -> Played
     let after = [A, B].map(|node| stage.snapshot(node));
     stage.put_without(C).await?;
     stage.let_reports_pass().await;
-    stage.allowances.become_reckless();
     let images = if with_the_write { after } else { before };
     [A, B].into_iter().zip(images).for_each(|(node, image)| stage.bring_back(node, image));
     Ok(())
@@ -127,8 +126,7 @@ fn an_error_that_strikes_all_three_disks_and_passes_loses_one_at_most() {
     holds(async |stage| {
         let disks = disk_ids(&stage);
         let drives = [A, B, C].map(|node| stage.machine(node).drives()[0].clone());
-        for (node, drive) in [A, B, C].into_iter().zip(&drives) {
-            stage.allowances.note_harm(&stage, node, 0);
+        for drive in &drives {
             drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
         }
         assert!(stage.put().await.is_err());

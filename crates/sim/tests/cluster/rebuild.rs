@@ -8,7 +8,7 @@ use cairn_disk::Faults;
 use cairn_map::{Disk, PartitionId};
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Timing, dice, trace};
-use cairn_sim::cluster::{Crash, Layout, Machine, World, ms, script, until, until_nothing};
+use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
 use cairn_sim::{Counters, Violation};
 use cairn_store::Geometry;
 use futures::future::{join, join_all};
@@ -99,7 +99,6 @@ async fn fill_and_fail(world: &Rc<World>) -> Result<(Disk, Vec<String>), Violati
     let disk = dice::pick(world.map().disks()).expect("there are disks").clone();
     let names = fill(world, &disk).await?;
     world.drive(&disk).disk().set_faults(Faults { failed: true, ..Faults::default() });
-    world.allowances.note_harm(world, disk.node, Machine::slot(&disk.path));
     Ok((disk, names))
 }
 

@@ -88,7 +88,6 @@ pub async fn rot_at_a(stage: &Stage) {
     let stat = stage.machine(A).perform(move |_| replica.store.stat(key)).await;
     let copy = stat.and_then(|stat| stat.ok()??.object).expect("the put reached A");
     assert_eq!(copy.size_bytes, 200);
-    stage.allowances.note_forgetful(A, 0);
     stage.machine(A).drives()[0].disk().flip_bit(copy.position + 100);
 }
 
@@ -187,7 +186,6 @@ fn a_disk_that_was_given_up_keeps_its_seat_while_it_may_have_the_last_good_copy(
 fn a_put_that_one_member_silently_loses_and_rots_at_the_other_is_not_taken_for_one_that_failed() {
     for third_is_behind in [true, false] {
         holds_uncached(async move |stage| {
-            stage.allowances.become_reckless();
             stage.let_reports_pass().await;
             let reports = stage.hold(B, [REGISTRY], "Report");
             let before = [B, C].map(|node| stage.snapshot(node));

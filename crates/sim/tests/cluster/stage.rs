@@ -60,9 +60,15 @@ pub fn expect_broken_promise(rule: Rule, summary: &Summary) {
 }
 
 pub fn breaks_a_promise(violation: &Violation) -> bool {
-    ["is not linearizable", "before two flushed it", "went back on", ", and lack"]
-        .iter()
-        .any(|it| violation.0.contains(it))
+    [
+        "is not linearizable",
+        "before two flushed it",
+        "went back on",
+        ", and lack",
+        "which the members lack",
+    ]
+    .iter()
+    .any(|it| violation.0.contains(it))
 }
 
 fn play(
@@ -187,7 +193,6 @@ impl Stage {
 
     /// Wipes two at once, which is more than is survived without limits.
     pub fn wipe_a_and_b(&self) {
-        self.allowances.become_reckless();
         self.wipe(A);
         self.wipe(B);
     }

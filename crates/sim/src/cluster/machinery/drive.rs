@@ -1,14 +1,18 @@
 //! A simulated disk that works by the simulator's clock, and outlives the processes that use it.
 
 use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_disk::{Command, Device, Hdd, Io, IoId, SimDisk, Sink, Usage, WritePolicy};
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use cairn_disk::{Command, Device, Faults, Hdd, Io, IoId, SimDisk, Sink, Usage, WritePolicy};
+use parking_lot::{Mutex, MutexGuard};
 
-use super::dice;
 use super::executor::{self, Process};
+use super::{Contents, dice};
+
+/// A larger drive is there to be timed, and has no past that a check could read.
+const LARGEST_CHECKED_BYTES: u64 = 64 << 20;
 
 /// How long a drive takes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,8 +29,17 @@ pub enum Timing {
 #[derive(Clone)]
 pub struct Drive(Arc<Mutex<State>>);
 
+impl PartialEq for Drive {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 struct State {
     disk: SimDisk,
+    /// Every state of the medium, in order, and the revision of the last.
+    past: (Vec<Arc<Contents>>, u64),
+    is_harmed: bool,
     timing: Timing,
     slowdown: u32,
     /// A flush that is submitted meanwhile does not complete until then.
@@ -34,6 +47,43 @@ struct State {
     /// Every store numbers its requests from the start, and a closed one may have some in flight.
     last_id: u64,
     usage: Usage,
+}
+
+impl State {
+    fn record(&mut self, by_fault: bool) {
+        let Self { disk, past: (past, revision), is_harmed, .. } = self;
+        let has_changed = std::mem::replace(revision, disk.revision()) != disk.revision();
+        if has_changed && disk.size_bytes() <= LARGEST_CHECKED_BYTES {
+            past.push(Contents::of(disk, by_fault).into());
+        }
+        // Failed writes and flushes say so, and undo nothing that was durable.
+        let Faults { read_error, read_flip, write_flip, misdirected_write, .. } = disk.faults();
+        let rots = read_error + read_flip + write_flip + misdirected_write > 0.0;
+        *is_harmed |= rots || (has_changed && by_fault);
+    }
+}
+
+/// A drive's disk, in the hands of a fault.
+struct Tampering<'a>(MutexGuard<'a, State>);
+
+impl Deref for Tampering<'_> {
+    type Target = SimDisk;
+
+    fn deref(&self) -> &SimDisk {
+        &self.0.disk
+    }
+}
+
+impl DerefMut for Tampering<'_> {
+    fn deref_mut(&mut self) -> &mut SimDisk {
+        &mut self.0.disk
+    }
+}
+
+impl Drop for Tampering<'_> {
+    fn drop(&mut self) {
+        self.0.record(true);
+    }
 }
 
 /// One process's way to a drive.
@@ -59,7 +109,17 @@ impl Drive {
         let disk = SimDisk::new(size_bytes, sector_bytes, dice::bits());
         let flushes_stuck_until = Duration::ZERO;
         let usage = Usage::default();
-        let state = State { disk, timing, slowdown: 1, flushes_stuck_until, last_id: 0, usage };
+        let past = (vec![Contents::of(&disk, false).into()], 0);
+        let state = State {
+            disk,
+            past,
+            is_harmed: false,
+            timing,
+            slowdown: 1,
+            flushes_stuck_until,
+            last_id: 0,
+            usage,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -75,8 +135,42 @@ impl Drive {
     }
 
     /// The disk itself, to do harm to.
-    pub fn disk(&self) -> MappedMutexGuard<'_, SimDisk> {
-        MutexGuard::map(self.0.lock(), |state| &mut state.disk)
+    pub fn disk(&self) -> impl DerefMut<Target = SimDisk> {
+        Tampering(self.0.lock())
+    }
+
+    /// Keeps, drops or tears each write that is not durable.
+    pub fn lose_power(&self) {
+        let mut state = self.0.lock();
+        state.disk.lose_power();
+        state.record(false);
+    }
+
+    /// What is durable on it now.
+    pub fn contents(&self) -> Arc<Contents> {
+        self.0.lock().past.0.last().expect("it began blank").clone()
+    }
+
+    /// All that has been, in order.
+    pub fn past(&self) -> Vec<Arc<Contents>> {
+        self.0.lock().past.0.clone()
+    }
+
+    /// The same, from what it held at one time to what it held at another.
+    pub fn between(&self, from: Duration, until: Duration) -> Vec<Arc<Contents>> {
+        let past = &self.0.lock().past.0;
+        let at = |time| past.partition_point(|it| it.since <= time).max(1) - 1;
+        past[at(from)..=at(until)].to_vec()
+    }
+
+    /// Whether it has ever rotted, lied, or been rolled back or wiped.
+    pub fn is_harmed(&self) -> bool {
+        self.0.lock().is_harmed
+    }
+
+    /// Whether every request to it fails.
+    pub fn has_failed(&self) -> bool {
+        self.0.lock().disk.faults().failed
     }
 
     /// Where its time has gone in the life of its last process, if it is timed as a hard disk.
@@ -105,7 +199,12 @@ impl Cable {
             executor::sleep(stuck_until.saturating_sub(executor::now())).await;
         }
         executor::sleep(price * slowdown).await;
-        let mut completion = self.drive.disk().complete(io.id);
+        let mut completion = {
+            let mut state = self.drive.0.lock();
+            let completion = state.disk.complete(io.id);
+            state.record(false);
+            completion
+        };
         completion.id = theirs;
         sink(completion);
     }

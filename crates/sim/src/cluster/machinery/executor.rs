@@ -131,6 +131,7 @@ impl Drop for Teardown {
         });
         drop(tasks);
         drop(EXECUTOR.take());
+        super::contents::end_run();
     }
 }
 
@@ -290,6 +291,11 @@ impl Process {
                 *life = Life::Paused { held: Vec::new() };
             }
         });
+    }
+
+    /// Whether its tasks are held.
+    pub fn is_paused(self) -> bool {
+        with(|executor| matches!(executor.processes[self.0].life, Life::Paused { .. }))
     }
 
     /// Undoes [`pause`](Self::pause).

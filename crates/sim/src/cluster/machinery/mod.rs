@@ -2,6 +2,8 @@
 //!
 //! Nothing here knows what Cairn promises, or decides when a fault strikes.
 
+mod autopsy;
+mod contents;
 pub mod dice;
 mod drive;
 pub mod executor;
@@ -10,7 +12,9 @@ mod registry;
 mod runtime;
 pub mod trace;
 
+pub use autopsy::Autopsy;
+pub use contents::Contents;
 pub use drive::{Drive, Timing};
 pub use network::{Hold, Message, Network, REGISTRY, Weather, address_of};
-pub use registry::{DELTA_BYTES, SimRegistry};
+pub use registry::{DELTA_BYTES, Revision, SimRegistry};
 pub use runtime::SimRuntime;

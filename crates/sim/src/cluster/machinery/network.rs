@@ -115,6 +115,12 @@ impl Network {
         *self.0.lock().cuts.get_mut(&(from, to)).expect("only a cut is mended") -= 1;
     }
 
+    /// Whether any way to or from `node` is cut.
+    pub fn is_cut_off(&self, node: NodeId) -> bool {
+        let cuts = &self.0.lock().cuts;
+        cuts.iter().any(|(&(from, to), &count)| count > 0 && (from == node || to == node))
+    }
+
     /// Holds back every request that `catches` picks.
     pub fn hold(&self, catches: impl Fn(&Message) -> bool + Send + 'static) -> Hold {
         let traps = &mut self.0.lock().traps;

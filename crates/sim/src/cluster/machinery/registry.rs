@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::Step;
+use cairn_cluster::{FlushCounts, NodeReport, Step};
 use cairn_map::registry::{
     Answer, Call, Entry, Error, Registry, Reply, Service, State, WATCH_PATIENCE,
 };
@@ -31,6 +31,17 @@ struct Shared {
     changed: Notify,
 }
 
+/// A map that was written.
+#[derive(Clone)]
+pub struct Revision {
+    /// When.
+    pub at: Duration,
+    /// The map.
+    pub map: Arc<Map>,
+    /// What led to it.
+    pub changes: Arc<[Change]>,
+}
+
 struct Contents {
     state: State,
     /// The last map that was written, even if the registry has since lost it.
@@ -40,29 +51,30 @@ struct Contents {
     /// Whether `latest` is not where its log ends.
     has_jumped: bool,
     has_forked: bool,
-    /// The maps written since [`SimRegistry::take_maps`] was last called.
-    unseen: Vec<(Arc<Map>, Vec<Change>)>,
+    revisions: Vec<Revision>,
     controller: Option<NodeId>,
     amnesia: bool,
-    restorations: u32,
+    /// When it was restored, each time.
+    restorations: Vec<Duration>,
 }
 
 impl Contents {
     fn record(&mut self, map: Map, changes: Vec<Change>) {
         let previous = std::mem::replace(&mut self.latest, Arc::new(map));
         self.forsaken.extend(std::mem::take(&mut self.has_jumped).then_some(previous));
-        self.unseen.push((self.latest.clone(), changes));
+        let (at, map) = (executor::now(), self.latest.clone());
+        self.revisions.push(Revision { at, map, changes: changes.into() });
     }
 }
 
 impl SimRegistry {
     /// One that holds no log yet. `first` is the map that is about to found it.
     pub fn new(network: Network, first: Map) -> Self {
-        let (state, unseen, controller, amnesia, forsaken, restorations) = Default::default();
+        let (state, revisions, controller, amnesia, forsaken, restorations) = Default::default();
         let contents = Contents {
             state,
             latest: first.into(),
-            unseen,
+            revisions,
             controller,
             amnesia,
             forsaken,
@@ -89,9 +101,27 @@ impl SimRegistry {
         [&contents.latest].into_iter().chain(&contents.forsaken).cloned().collect()
     }
 
-    /// Every map that was written since the last call, in order, with the changes that led to it.
-    pub fn take_maps(&self) -> Vec<(Arc<Map>, Vec<Change>)> {
-        std::mem::take(&mut self.0.contents.lock().unseen)
+    /// Every map that was written, of whatever history, in order.
+    pub fn revisions(&self) -> Vec<Revision> {
+        self.revisions_after(0)
+    }
+
+    /// The same, but for the first so many.
+    pub fn revisions_after(&self, skipped: usize) -> Vec<Revision> {
+        self.0.contents.lock().revisions[skipped..].to_vec()
+    }
+
+    /// The last map that had been written by `time`, and all since.
+    pub fn maps_since(&self, time: Duration) -> Vec<Arc<Map>> {
+        let revisions = &self.0.contents.lock().revisions;
+        let first = revisions.partition_point(|it| it.at <= time).max(1) - 1;
+        revisions[first..].iter().map(|it| it.map.clone()).collect()
+    }
+
+    /// Only the first of those.
+    pub fn map_at(&self, time: Duration) -> Arc<Map> {
+        let revisions = &self.0.contents.lock().revisions;
+        revisions[revisions.partition_point(|it| it.at <= time).max(1) - 1].map.clone()
     }
 
     /// Done when the map next changes.
@@ -115,8 +145,21 @@ impl SimRegistry {
     }
 
     /// How often it has been [restored](Self::restore).
-    pub fn restorations(&self) -> u32 {
-        self.0.contents.lock().restorations
+    pub fn restorations(&self) -> usize {
+        self.0.contents.lock().restorations.len()
+    }
+
+    /// Whether that happened between two times.
+    pub fn was_restored(&self, from: Duration, until: Duration) -> bool {
+        self.0.contents.lock().restorations.iter().any(|at| (from..=until).contains(at))
+    }
+
+    /// The flush counts that any node has left with it.
+    pub fn flush_counts(&self) -> FlushCounts {
+        let reports = self.0.contents.lock().state.reports(None);
+        let disks =
+            reports.iter().filter_map(|it| NodeReport::decode(&it.body)).flat_map(|it| it.disks);
+        disks.map(|it| (it.disk, it.flush_count)).collect()
     }
 
     /// All that it holds now.
@@ -129,7 +172,7 @@ impl SimRegistry {
         let mut contents = self.0.contents.lock();
         contents.has_jumped |= contents.state.head() != state.head();
         contents.amnesia |= contents.has_jumped;
-        contents.restorations += 1;
+        contents.restorations.push(executor::now());
         contents.state = state;
         self.0.changed.notify_waiters();
     }

@@ -1,38 +1,38 @@
-//! Invariant: a put is acknowledged only once two disks have flushed it (P1, P5).
+//! Invariant: a put, a delete or a part is acknowledged only once two drives have flushed it (P1, P5).
 
-use cairn_map::{Disk, NodeId};
-use cairn_store::Version;
+use cairn_store::{Key, Version};
+use futures::FutureExt;
 
-use super::Autopsy;
 use crate::cluster::World;
-use crate::cluster::machinery::{dice, executor, trace};
+use crate::cluster::machinery::{Drive, executor, trace};
 
-/// The share of acknowledgements that is checked. Each check recovers two or three stores.
-const SHARE: f64 = 0.05;
-
-/// Called at the very instant at which `version` of `name` is acknowledged `by` a node.
-pub fn check_acknowledgement(world: &World, by: NodeId, name: &str, version: Version) {
-    if !dice::chance(SHARE) {
-        return;
-    }
-    let map = world.map_for(by);
-    let partition = map.partition(world.partition(&map, name)).expect("it is placed");
+/// Called at the very instant at which `version` of `key` is acknowledged.
+pub fn check_acknowledgement(world: &World, key: &Key, version: Version) {
+    let map = world.map();
+    let seats = world.disks_for(&map, key);
+    let has_it = |drive: &Drive| drive.contents().autopsy().shows(key, version);
     // A coordinator may be paused between its quorum and its answer, for long enough that the
-    // members change, or that the key is deleted and its tombstone dropped.
-    if partition.seated_at.0 > version.epoch || partition.floor.0 > version.epoch {
-        return;
+    // members change, or lose the write, or that the key is deleted and its tombstone dropped.
+    let had_it =
+        |drive: &Drive| drive.past().iter().rev().any(|it| it.autopsy().shows(key, version));
+    let mut members = seats.iter().map(|&disk| world.drive(disk));
+    let mut drives = world.drives().map(|(_, drive)| drive);
+    if members.by_ref().filter(has_it).nth(1).is_some()
+        || drives.by_ref().filter(had_it).nth(1).is_some()
+    {
+        return trace::count("acknowledgements checked against the drives");
     }
-    let has_flushed = |disk: &&Disk| {
-        let stat = || {
-            let image = world.drive(disk).disk().snapshot();
-            Autopsy::of(image, world.layout.geometry)?.stat(world.store_key(name))
-        };
-        let undone = disk.is_lost() || world.allowances.is_harmed(world, disk);
-        undone || stat().is_some_and(|stat| stat.version >= version)
+
+    // Rot can hide from an autopsy what a drive did flush. Its running store is asked instead.
+    let denies_it = |drive: &Drive| {
+        let disk = seats.iter().find(|&&disk| world.drive(disk) == *drive);
+        let replica = disk.and_then(|&disk| world.replica(disk));
+        let stat = replica.and_then(|it| it.store.stat(key.clone()).now_or_never()?.ok());
+        stat.is_some_and(|stat| stat.is_none_or(|stat| stat.version < version))
     };
-    let seats = partition.seats.map(|seat| map.seated(seat));
-    if seats.into_iter().filter(has_flushed).nth(1).is_none() {
-        executor::fail(format!("{version:?} of {name} was acknowledged before two flushed it"));
+    let may_have_had_it = |drive: &Drive| had_it(drive) || (drive.is_harmed() && !denies_it(drive));
+    if world.drives().filter(|(_, drive)| may_have_had_it(drive)).count() < 2 {
+        executor::fail(format!("{version:?} of {key:?} was acknowledged before two flushed it"));
     }
-    trace::count("acknowledgements checked against the disks");
+    trace::count("acknowledgements that rot kept from being checked");
 }

@@ -1,36 +1,43 @@
-//! Invariant: what clients are told is linearizable (P2, P3).
+//! Invariant: what clients are told is linearizable (P2, P3), and a write that was answered with an
+//! error never takes effect over one that began later and was acknowledged.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cairn_bench::history::{self, Action, Operation, Outcome, ValueId};
-use cairn_cluster::key::{Kind, Parsed};
-use cairn_cluster::{ObjectInfo, UploadId};
+use cairn_cluster::ObjectInfo;
 use cairn_map::NodeId;
-use cairn_store::Version;
+use cairn_store::{Key, Version};
 
-use super::Allowances;
+use super::Excuse;
+use super::limits::{Limits, Write};
 use crate::Violation;
-use crate::cluster::Value;
-use crate::cluster::machinery::executor;
+use crate::cluster::machinery::{executor, trace};
+use crate::cluster::{Value, World, ms};
 
 /// Every write that was begun, and every read that was answered.
 #[derive(Default)]
 pub struct History {
-    /// The checker's number for each name.
-    keys: RefCell<BTreeMap<String, u64>>,
-    operations: RefCell<Vec<Operation>>,
-    newest_acknowledged: RefCell<BTreeMap<String, Version>>,
-    read_whole: RefCell<BTreeSet<ValueId>>,
-    created_uploads: RefCell<BTreeSet<UploadId>>,
-    /// The name and the start of each write of an upload record that is not acknowledged.
-    failed_creations: RefCell<BTreeSet<(String, u64)>>,
-    /// The start of each write of a part that is not acknowledged.
-    failed_parts: RefCell<BTreeMap<(UploadId, u16), u64>>,
+    keys: RefCell<BTreeMap<Key, Vec<Entry>>>,
+    newest_acknowledged: RefCell<BTreeMap<Key, Write>>,
     values: Cell<u64>,
     /// In microseconds, but never the same twice, as the checker takes equal times to overlap.
     last_time: Cell<u64>,
 }
+
+#[derive(Clone, Copy)]
+struct Entry {
+    operation: Operation,
+    /// The version that the answer named.
+    version: Option<Version>,
+    /// How many requests for this write are unanswered. A completion may be sent again.
+    unanswered: u32,
+}
+
+/// A write in the history that is waiting for its answer.
+#[must_use]
+pub struct Ticket(Key, usize);
 
 impl History {
     /// A time after all that is in the history, and before all that will be.
@@ -45,45 +52,63 @@ impl History {
         Value { id: ValueId(self.values.get()), size_bytes }
     }
 
-    /// How many names were written or read.
-    pub fn key_count(&self) -> usize {
-        self.keys.borrow().len()
-    }
-
-    /// Every name that was written or read, in order.
-    pub fn names(&self) -> Vec<String> {
+    /// Every key that was written or read, in order.
+    pub fn keys(&self) -> Vec<Key> {
         self.keys.borrow().keys().cloned().collect()
     }
 
-    /// Enters a put, or with `None` a delete. Its outcome is unknown until it is acknowledged.
-    pub fn begin_write(&self, node: NodeId, name: &str, value: Option<Value>) -> usize {
-        let action = match value {
-            Some(value) => Action::Put(value.id, Outcome::Unknown),
-            None => Action::Delete(Outcome::Unknown),
-        };
-        tracing::info!("begin {name}: {action:x?}");
-        self.enter(node, name, self.tick(), action)
+    /// What to add to the pause between two looks at all keys. Each of many changes seldom.
+    pub(super) fn time_to_look(&self) -> Duration {
+        ms(self.keys.borrow().len() as u64 / 16)
     }
 
-    /// The write that [`begin_write`](Self::begin_write) entered is acknowledged now.
-    pub fn acknowledge(&self, entry: usize) {
-        let operation = &mut self.operations.borrow_mut()[entry];
-        operation.end = self.tick();
-        if let Action::Put(_, outcome) | Action::Delete(outcome) = &mut operation.action {
-            *outcome = Outcome::Acknowledged;
-        }
-    }
-
-    /// A put of `name` was acknowledged with `version`.
-    pub fn note_version(&self, name: &str, version: Version) {
-        let mut newest = self.newest_acknowledged.borrow_mut();
-        let newest = newest.entry(name.into()).or_insert(version);
-        *newest = version.max(*newest);
-    }
-
-    /// For each name, the highest version of a put that was acknowledged.
-    pub fn newest_acknowledged(&self) -> BTreeMap<String, Version> {
+    /// For each key, the highest write that was acknowledged.
+    pub(super) fn newest_acknowledged(&self) -> BTreeMap<Key, Write> {
         self.newest_acknowledged.borrow().clone()
+    }
+
+    /// Enters a write of unknown outcome. However often a value is sent, it is one write.
+    pub fn begin_write(&self, node: NodeId, key: &Key, action: Action) -> Ticket {
+        tracing::info!("begin {key:?}: {action:x?}");
+        let is_same = |entry: &Entry| {
+            action.value_put().is_some() && entry.operation.action.value_put() == action.value_put()
+        };
+        let earlier = self.keys.borrow().get(key).and_then(|it| it.iter().rposition(is_same));
+        let at = earlier.unwrap_or_else(|| self.enter(node, key, self.tick(), action, None));
+        self.update(key, at, |entry| {
+            entry.unanswered += 1;
+            if earlier.is_none() {
+                entry.operation.action = action.with_outcome(Outcome::Refused);
+            }
+        });
+        Ticket(key.clone(), at)
+    }
+
+    /// A write is acknowledged now, with `version`.
+    pub fn acknowledge(&self, Ticket(key, at): Ticket, version: Version) {
+        let start = self.keys.borrow()[&key][at].operation.start;
+        let write = Write { version, began: Duration::from_micros(start) };
+        let mut newest = self.newest_acknowledged.borrow_mut();
+        let newest = newest.entry(key.clone()).or_insert(write);
+        *newest = std::cmp::max_by_key(*newest, write, |write| write.version);
+        self.answer(Ticket(key, at), Outcome::Acknowledged, Some(version));
+    }
+
+    /// A write is answered now with an error, which may mean that it had no effect.
+    pub fn fail(&self, ticket: Ticket, is_refused: bool) {
+        self.answer(ticket, if is_refused { Outcome::Refused } else { Outcome::Failed }, None);
+    }
+
+    fn answer(&self, Ticket(key, at): Ticket, outcome: Outcome, version: Option<Version>) {
+        let end = self.tick();
+        self.update(&key, at, |entry| {
+            entry.unanswered -= 1;
+            let action = entry.operation.action;
+            if action.outcome() != Some(Outcome::Acknowledged) && outcome != Outcome::Refused {
+                entry.operation.action = action.with_outcome(outcome);
+                (entry.operation.end, entry.version) = (end, version);
+            }
+        });
     }
 
     /// The start of a read, which is entered only if it is answered.
@@ -93,87 +118,136 @@ impl History {
     }
 
     /// Enters a read that has just found `info`.
-    pub fn read(&self, node: NodeId, name: &str, start: u64, info: Option<&ObjectInfo>) {
-        let value = info.map(Value::of);
-        let id = value.map(|value| value.id);
-        tracing::info!("read {name} = {id:x?} {:?}", info.map(|info| info.version));
-        if value.map(Value::etag) != info.map(|info| info.attributes.etag) {
-            executor::fail(format!("{name} was read as {info:?}, which nobody put"));
+    pub fn read(&self, node: NodeId, key: &Key, start: u64, info: Option<&ObjectInfo>) {
+        let (id, version) = (info.map(|info| Value::of(info).id), info.map(|info| info.version));
+        tracing::info!("read {key:?} = {id:x?} {version:?}");
+        if info.is_some_and(|info| Value::of(info).etag() != info.attributes.etag) {
+            executor::fail(format!("{key:?} was read as {info:?}, which nobody put"));
         }
-        self.enter(node, name, start, Action::Get(id));
+        self.enter(node, key, start, Action::Get(id), version);
+        trace::count("reads checked");
     }
 
-    /// When the put of `value` began, if it was never acknowledged and no get has returned all of it.
-    pub fn failed_unread_put(&self, value: ValueId) -> Option<u64> {
-        let failed = |it: &&Operation| it.action == Action::Put(value, Outcome::Unknown);
-        let start = self.operations.borrow().iter().find(failed).map(|it| it.start);
-        start.filter(|_| !self.read_whole.borrow().contains(&value))
-    }
-
-    /// Runs the write of an upload record of `name`.
-    pub async fn create_upload<E>(
+    fn enter(
         &self,
-        name: &str,
-        write: impl Future<Output = Result<UploadId, E>>,
-    ) -> Result<UploadId, E> {
-        let attempt = (name.to_owned(), self.tick());
-        self.failed_creations.borrow_mut().insert(attempt.clone());
-        let id = write.await?;
-        self.failed_creations.borrow_mut().remove(&attempt);
-        self.created_uploads.borrow_mut().insert(id);
-        Ok(id)
-    }
-
-    /// Runs the one write of a part.
-    pub async fn put_part<T, E>(
-        &self,
-        part: (UploadId, u16),
-        write: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        self.failed_parts.borrow_mut().insert(part, self.tick());
-        let written = write.await?;
-        self.failed_parts.borrow_mut().remove(&part);
-        Ok(written)
-    }
-
-    /// When the write of this upload record or part began, if it was never acknowledged. A client
-    /// is not told the id of a record that fails, so that is the first to fail under its name.
-    pub fn failed_upload_step(&self, entry: Parsed) -> Option<u64> {
-        let id = entry.upload()?;
-        match (entry.kind, entry.part_number()) {
-            (Kind::Part, Some(number)) => self.failed_parts.borrow().get(&(id, number)).copied(),
-            (Kind::Upload, _) if !self.created_uploads.borrow().contains(&id) => {
-                let failed = self.failed_creations.borrow();
-                failed.iter().find(|(name, _)| name.as_bytes() == entry.name).map(|it| it.1)
-            }
-            _ => None,
-        }
-    }
-
-    /// A get has returned every byte of `value`.
-    pub fn note_whole_read(&self, value: ValueId) {
-        self.read_whole.borrow_mut().insert(value);
-    }
-
-    fn enter(&self, node: NodeId, name: &str, start: u64, action: Action) -> usize {
+        node: NodeId,
+        key: &Key,
+        start: u64,
+        action: Action,
+        version: Option<Version>,
+    ) -> usize {
+        let operation = Operation { key: 0, node: node.0, start, end: self.tick(), action };
         let mut keys = self.keys.borrow_mut();
-        let fresh = keys.len() as u64;
-        let key = *keys.entry(name.into()).or_insert(fresh);
-        let mut operations = self.operations.borrow_mut();
-        operations.push(Operation { key, node: node.0, start, end: self.tick(), action });
-        operations.len() - 1
+        let entries = keys.entry(key.clone()).or_default();
+        entries.push(Entry { operation, version, unanswered: 0 });
+        entries.len() - 1
     }
 
-    /// Checks it against the reference model, less what `allowances` excuses.
-    pub fn check(&self, allowances: &Allowances) -> Result<(), Violation> {
-        let mut operations = self.operations.borrow().clone();
-        operations.sort_by_key(|operation| operation.key);
-        let by_key: BTreeMap<u64, &[Operation]> =
-            operations.chunk_by(|a, b| a.key == b.key).map(|run| (run[0].key, run)).collect();
-        for (name, key) in self.keys.borrow().iter() {
-            history::check(&allowances.binding(name, by_key[key]))
-                .map_err(|violation| Violation(format!("{name} is {violation}")))?;
+    fn update(&self, key: &Key, at: usize, update: impl FnOnce(&mut Entry)) {
+        update(&mut self.keys.borrow_mut().get_mut(key).expect("it was entered")[at]);
+    }
+
+    /// Checks it against the reference model. Only if that fails are the limits looked into.
+    pub fn check(&self, world: &World) -> Result<(), Violation> {
+        for (key, entries) in self.keys.borrow().iter() {
+            let operations: Vec<_> = entries.iter().map(Entry::as_it_stands).collect();
+            if history::check(&operations).is_err() {
+                check_within_limits(&Limits::of(world, key), entries)
+                    .map_err(|violation| Violation(format!("{key:?} is {violation}")))?;
+            }
         }
         Ok(())
     }
+}
+
+impl Entry {
+    fn as_it_stands(&self) -> Operation {
+        let action = self.operation.action;
+        match self.unanswered > 0 && action.outcome() != Some(Outcome::Acknowledged) {
+            true => Operation { action: action.with_outcome(Outcome::Unknown), ..self.operation },
+            false => self.operation,
+        }
+    }
+
+    /// The write that this answer acknowledged or showed.
+    fn write(&self, limits: &Limits, all: &[Entry]) -> Option<Write> {
+        let Operation { action, end, .. } = self.as_it_stands();
+        let highest = || limits.copies.highest_on_two(time(end));
+        let version = match action {
+            _ if self.version.is_some() => self.version,
+            // These answers name no version, so it is taken from the drives.
+            Action::Unmet(_) => highest(),
+            Action::Get(None) => {
+                let (highest, entries) = (highest(), limits.copies.entries(time(end)));
+                let tombstones = entries.filter(|it| it.object.is_none()).map(|it| it.version);
+                tombstones.filter(|&version| Some(version) <= highest).max()
+            }
+            _ => None,
+        }?;
+        let wrote_it = |it: &&Entry| match action {
+            Action::Get(Some(value)) => it.operation.action.value_put() == Some(value),
+            _ => it.operation == self.operation && action.outcome().is_some(),
+        };
+        let began = all.iter().find(wrote_it).map(|it| time(it.operation.start));
+        Some(Write { version, began: began.or_else(|| limits.copies.first_flush(version))? })
+    }
+}
+
+/// The end of the microsecond that the history calls `tick`.
+fn time(tick: u64) -> Duration {
+    Duration::from_nanos(tick * 1000 + 999)
+}
+
+/// An operation, and from when and why the write that it vouched for no longer binds.
+type Lapse = (Operation, Option<(u64, Excuse)>);
+
+/// Checks one key's history with each write left out from the moment at which a limit applied to it.
+fn check_within_limits(limits: &Limits, entries: &[Entry]) -> Result<(), history::Violation> {
+    let mut ends: Vec<_> = entries.iter().map(|entry| entry.operation.end).collect();
+    ends.sort_unstable();
+    let mut known = BTreeMap::new();
+    let mut lapse = |write: Write| {
+        *known.entry(write.version).or_insert_with(|| {
+            let mut ends = ends.iter().filter(|&&end| time(end) >= write.began);
+            ends.find_map(|&end| Some((end, limits.excuse(write, time(end))?)))
+        })
+    };
+    let lapses = entries.iter().map(|it| (it.as_it_stands(), it.write(limits, entries)));
+    let lapses: Vec<_> = lapses.map(|(it, write)| (it, write.and_then(&mut lapse))).collect();
+
+    let mut needed = Excuse::ALL.to_vec();
+    check_between_lapses(&lapses, &needed)?;
+    for excuse in Excuse::ALL.into_iter().rev() {
+        let others: Vec<_> = needed.iter().copied().filter(|&it| it != excuse).collect();
+        match check_between_lapses(&lapses, &others) {
+            Ok(()) => needed = others,
+            Err(_) => excuse.invoke(),
+        }
+    }
+    Ok(())
+}
+
+/// Checks the history as it stood just before each lapse, and at the end. So no answer is excused
+/// by what came after it.
+fn check_between_lapses(lapses: &[Lapse], excuses: &[Excuse]) -> Result<(), history::Violation> {
+    let lapsed_at = |lapse: &Lapse| lapse.1.filter(|it| excuses.contains(&it.1)).map(|it| it.0);
+    let mut moments: Vec<_> = lapses.iter().filter_map(lapsed_at).chain([u64::MAX]).collect();
+    moments.sort_unstable();
+    moments.dedup();
+    moments.into_iter().try_for_each(|now| {
+        let as_it_stood = |lapse @ &(operation, _): &Lapse| {
+            let Operation { start, end, action, .. } = operation;
+            let outcome = match lapsed_at(lapse) {
+                _ if start >= now => return None,
+                _ if end >= now => Outcome::Unknown,
+                Some(at) if at < now => Outcome::Failed,
+                _ => return Some(operation),
+            };
+            // A write then need not have happened, and a read says nothing.
+            action
+                .outcome()
+                .map(|_| Operation { action: action.with_outcome(outcome), ..operation })
+        };
+        history::check(&lapses.iter().filter_map(as_it_stood).collect::<Vec<_>>())
+    })
 }

@@ -4,53 +4,61 @@
 //! a breach only if two disks were lost just then, or a get met just those two. This does not wait
 //! for such luck.
 
-use std::rc::Rc;
-use std::time::Duration;
+use std::collections::BTreeSet;
 
+use cairn_cluster::key;
 use cairn_map::{DiskId, Map, Member, Members, REPLICAS};
 use cairn_store::{Key, Version};
 use futures::FutureExt;
 
+use super::limits::Limits;
 use crate::cluster::machinery::{executor, trace};
 use crate::cluster::{World, ms};
 
 /// Looks at each change to the map and several times a second, for the rest of the run. A mark that
 /// was cleared too soon is often made good within moments.
-pub async fn watch_marks(world: Rc<World>) {
+pub(super) async fn watch(world: &World) {
+    // The writes to which one of the limits applies.
+    let mut lapsed = BTreeSet::new();
     loop {
         executor::timeout(ms(50), world.registry.next_change()).await;
-        // The allowances must have seen the map first.
-        executor::sleep(Duration::from_nanos(1)).await;
-        check(&world);
+        // Between two histories it is vows that keep the promises, and not marks.
+        if !world.registry.has_amnesia() {
+            let map = world.map();
+            for (key, write) in world.history.newest_acknowledged() {
+                if !lapsed.contains(&write.version)
+                    && let Some(breach) = breach(world, &map, &key, write.version)
+                {
+                    match Limits::of(world, &key).excuse(write, executor::now()) {
+                        Some(_) => drop(lapsed.insert(write.version)),
+                        None => executor::fail(format!("{breach} {:?} of {key:?}", write.version)),
+                    }
+                }
+            }
+        }
+        executor::sleep(world.history.time_to_look() * 4).await;
     }
 }
 
-fn check(world: &World) {
-    // Between two histories it is vows that keep the promises, and not marks.
-    if world.registry.has_amnesia() {
-        return;
+fn breach(world: &World, map: &Map, key: &Key, version: Version) -> Option<String> {
+    let members = map.members(key::partition(map, key)?)?;
+    // A partition in doubt claims nothing about older writes, and a removed bucket has none.
+    if members.doubt.is_some_and(|it| version.epoch < it.0) {
+        return None;
     }
-    let map = world.map();
-    for (name, version) in world.history.newest_acknowledged() {
-        let key = world.store_key(&name);
-        let Some(members) = map.members(world.partition(&map, &name)) else { continue };
-        if world.allowances.is_void(&name) || members.doubt.is_some_and(|it| version.epoch < it.0) {
-            continue;
-        }
-        let disks = members.disks.iter().map(|member| member.disk);
-        let lacking: Vec<_> =
-            disks.filter(|&disk| lacks(world, &map, &members, disk, &key, version)).collect();
-        let unmarked = |member: &&Member| {
-            lacking.contains(&member.disk) && map.seated(member.disk).is_unmarked(members.partition)
-        };
-        if let Some(Member { disk, .. }) = members.disks[..REPLICAS].iter().find(unmarked) {
-            executor::fail(format!("{disk} has no mark, and lacks {version:?} of {name}"));
-        }
-        if members.is_quorum(|member| member.votes && lacking.contains(&member.disk)) {
-            executor::fail(format!("{lacking:?} make a quorum, and lack {version:?} of {name}"));
-        }
-        trace::count("marks checked");
+    map.bucket(key::Parsed::of(key)?.bucket)?;
+    trace::count("marks checked");
+    let disks = members.disks.iter().map(|member| member.disk);
+    let lacking: Vec<_> =
+        disks.filter(|&disk| lacks(world, map, &members, disk, key, version)).collect();
+    let unmarked = |member: &&Member| {
+        lacking.contains(&member.disk) && map.seated(member.disk).is_unmarked(members.partition)
+    };
+    if let Some(Member { disk, .. }) = members.disks[..REPLICAS].iter().find(unmarked) {
+        return Some(format!("{disk} has no mark, and lacks"));
     }
+    let is_quorum = members.is_quorum(|member| member.votes && lacking.contains(&member.disk));
+    is_quorum.then(|| format!("{lacking:?} make a quorum, and lack"))
 }
 
 /// Whether `disk` says at once that it has only something older.

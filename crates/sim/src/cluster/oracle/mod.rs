@@ -1,48 +1,81 @@
 //! What the cluster is held to. Each invariant has one checker, and a file of its own.
+//!
+//! The checks go by what is on the drives, and not by which faults were set off. Every wrong answer
+//! that is let pass goes through `limits.rs`, and every lasting error through `errors.rs`.
 
-mod allowances;
-mod autopsy;
+mod copies;
+mod errors;
 mod flushed;
 mod history;
+mod last_copy;
+mod limits;
 mod marks;
 mod versions;
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
-pub use allowances::Allowances;
-pub use autopsy::Autopsy;
+pub use errors::{is_beyond_repair, may_be_in_doubt};
 pub use flushed::check_acknowledgement;
 pub use history::History;
-pub use marks::watch_marks;
+pub use last_copy::check_destructions;
+pub use limits::Order;
 
 use super::World;
 use super::layout::ms;
-use super::machinery::executor;
+use super::machinery::{executor, trace};
 
-/// Looks at each map as it is made, and at the replicas a few times a second, for the whole run.
+/// Why a wrong answer, or an error after healing, is no violation. There are no other reasons.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Excuse {
+    /// Every drive that flushed the write has lost it, and no record of that is left.
+    LostWithoutRecord,
+    /// An operator gave up what was out of reach.
+    GivenUp,
+    /// Two nodes that flushed the write each came back without it, and with no record of that.
+    TurnedBack,
+    /// The key's newest version has no intact copy.
+    NoIntactCopy,
+    /// Two members lost their writes, and the third really was behind.
+    SurvivorBehind,
+}
+
+impl Excuse {
+    /// Every one.
+    pub const ALL: [Self; 5] = [
+        Self::LostWithoutRecord,
+        Self::GivenUp,
+        Self::TurnedBack,
+        Self::NoIntactCopy,
+        Self::SurvivorBehind,
+    ];
+
+    /// Counts the runs that would have failed without it.
+    pub fn counter(self) -> &'static str {
+        match self {
+            Self::LostWithoutRecord => "runs excused by limit 1: every copy was lost, unrecorded",
+            Self::GivenUp => "runs excused by limit 2: an operator gave up the last copies",
+            Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
+            Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
+            Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
+        }
+    }
+
+    /// Notes that this run needs it.
+    pub(super) fn invoke(self) {
+        tracing::info!("excused: {self:?}");
+        trace::add(self.counter(), u64::from(trace::counted(self.counter()) == 0));
+    }
+}
+
+/// Looks at each map as it is made, and at the replicas several times a second, for the whole run.
 pub async fn watch(world: Rc<World>) {
-    let versions = RefCell::new(versions::Versions::default());
-    let review = || {
-        let maps = world.registry.take_maps();
-        for (map, changes) in maps.iter().filter(|(map, _)| map.partition_count() > 0) {
-            world.allowances.review(&world, map, changes);
-            versions.borrow_mut().review(map);
-        }
-    };
-    let maps = async {
-        loop {
-            review();
-            world.registry.next_change().await;
-        }
-    };
+    Excuse::ALL.into_iter().for_each(|excuse| trace::add(excuse.counter(), 0));
+    let mut versions = versions::Versions::default();
     let replicas = async {
         loop {
-            // Many keys take long to look at, and each changes seldom.
-            executor::sleep(ms(150 + world.history.key_count() as u64 / 16)).await;
-            review();
-            versions.borrow_mut().check(&world);
+            executor::sleep(ms(150) + world.history.time_to_look()).await;
+            versions.check(&world);
         }
     };
-    futures::join!(maps, replicas);
+    futures::join!(replicas, marks::watch(&world));
 }

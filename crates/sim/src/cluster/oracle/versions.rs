@@ -1,7 +1,8 @@
 //! Invariant: the version that a replica has of an object never goes back (F3).
 //!
-//! That holds across crashes, rounds and rebuilds. An entry may vanish only as a tombstone below
-//! the floor, or because the disk has left the partition, and what comes after must still be newer.
+//! That holds across crashes, rounds and rebuilds, unless the drive itself has lost writes.
+//! An entry may vanish only as a tombstone below the floor, or because the disk has left the
+//! partition, and what comes after must still be newer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,11 @@ use crate::cluster::machinery::executor;
 
 /// The highest version that each disk has shown of each key.
 #[derive(Default)]
-pub(super) struct Versions(BTreeMap<DiskId, Marks>);
+pub(super) struct Versions {
+    disks: BTreeMap<DiskId, Marks>,
+    /// How many of the registry's maps it has seen.
+    reviewed: usize,
+}
 
 #[derive(Default)]
 struct Marks {
@@ -26,8 +31,8 @@ struct Marks {
 
 impl Versions {
     /// Must see every map, or it would miss a disk that leaves a partition and joins it again.
-    pub fn review(&mut self, map: &Map) {
-        for (&id, marks) in &mut self.0 {
+    fn review(&mut self, map: &Map) {
+        for (&id, marks) in &mut self.disks {
             let Some(disk) = map.disk(id).filter(|disk| !disk.leftover.is_empty()) else {
                 continue;
             };
@@ -39,9 +44,15 @@ impl Versions {
 
     /// Passes over keys whose answer is not ready at once: the next look will find them.
     pub fn check(&mut self, world: &World) {
+        for revision in world.registry.revisions_after(self.reviewed) {
+            self.review(&revision.map);
+            self.reviewed += 1;
+        }
         let (map, histories) = (world.map(), world.registry.histories());
-        for name in world.history.names() {
-            let key = world.store_key(&name);
+        for key in world.history.keys() {
+            if key::Parsed::of(&key).is_none_or(|it| map.bucket(it.bucket).is_none()) {
+                continue;
+            }
             let Some(partition) = key::partition(&map, &key).and_then(|id| map.partition(id))
             else {
                 continue;
@@ -53,10 +64,10 @@ impl Versions {
                 |disk: &&Disk| Arc::ptr_eq(&world.map_for(world.machine_of(disk).id), &map);
             for disk in partition.disks().map(|disk| map.seated(disk)).filter(in_history) {
                 let Some(replica) = world.replica(disk) else { continue };
-                let marks = self.0.entry(disk.id).or_default();
+                let marks = self.disks.entry(disk.id).or_default();
                 let reopened =
                     std::mem::replace(&mut marks.opened_at, disk.opened_at) != disk.opened_at;
-                if reopened && world.allowances.is_forgetful(world, disk) {
+                if reopened && world.drive(disk).is_harmed() {
                     marks.highest.clear();
                 }
                 let Some(Ok(stat)) = replica.store.stat(key.clone()).now_or_never() else {
@@ -65,9 +76,9 @@ impl Versions {
                 let (now, before) =
                     (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
                 let dropped = now.is_none() && before.is_some_and(|it| it.born < floor.0);
-                if now < before && !dropped && !disk.is_lost() && !world.allowances.is_void(&name) {
+                if now < before && !dropped && !disk.is_lost() {
                     executor::fail(format!(
-                        "{name} went back on {}, from {before:?} to {now:?}",
+                        "{key:?} went back on {}, from {before:?} to {now:?}",
                         disk.id
                     ));
                 }

@@ -62,20 +62,18 @@ impl Storm {
                 && !registry.has_amnesia()
                 && self.world.trouble().is_none()
         };
-        let reckless = self.world.allowances.is_reckless();
-        let casualty = self.casualty.get().filter(|casualty| !reckless && !recovered(casualty));
+        let casualty =
+            self.casualty.get().filter(|casualty| !self.is_reckless && !recovered(casualty));
         let victim = casualty.map_or(preferred, |it| self.victim_at(it.node, it.slot));
         let (node, slot) = (victim.machine.id, victim.slot);
         let faults = casualty.map_or(0, |casualty| casualty.faults) + 1;
         self.casualty.set(Some(Casualty { node, slot, faults }));
         tracing::info!("drive {slot} of n{} is doomed", node.0);
-        self.world.allowances.note_harm(&self.world, node, slot);
         victim
     }
 
     /// Waits until nothing that a fault set off can still be on its way to the map.
-    async fn spare(&self, victim: &Victim) {
-        self.world.allowances.note_harm(&self.world, victim.machine.id, victim.slot);
+    async fn spare(&self) {
         self.lull(ms(100)).await;
         let less = |it: Casualty| Casualty { faults: it.faults.saturating_sub(1), ..it };
         self.casualty.set(self.casualty.get().map(less));
@@ -121,12 +119,11 @@ impl Storm {
             Faults { failed: true, ..healthy },
         ]);
         self.suffer(&victim, faults).await;
-        self.spare(&victim).await;
+        self.spare().await;
     }
 
     pub(super) async fn rotting_disk(&self) {
         let victim = self.doom();
-        self.world.allowances.note_forgetful(victim.machine.id, victim.slot);
         let (rate, healthy) = (dice::one_of([0.01, 0.1]), Faults::default());
         let faults = match dice::within(0..8) {
             0 => Faults { read_error: rate, ..healthy },
@@ -148,7 +145,6 @@ impl Storm {
     /// Rot aimed at live objects, which take too small a share of a drive to be hit by chance.
     pub(super) async fn rotting_objects(&self) {
         let (victim, map) = (self.doom(), self.world.map());
-        self.world.allowances.note_forgetful(victim.machine.id, victim.slot);
         let disk = victim.machine.disk_in(&map, victim.slot);
         let Some(replica) = disk.and_then(|disk| self.world.replica(disk)) else { return };
         let page = victim.machine.perform(move |_| replica.store.scan(Key::new(), None, 64));
@@ -200,7 +196,7 @@ impl Storm {
         self.world.roll_back(victim.machine.id, victim.slot, image);
         self.endure().await;
         victim.machine.start();
-        self.spare(&victim).await;
+        self.spare().await;
     }
 
     /// An operator writes off a disk that may be in perfect health.
@@ -214,7 +210,7 @@ impl Storm {
         if self.world.operate(self.world.any_machine().id, declare).await.is_ok() {
             self.endure().await;
             victim.machine.offer_drives();
-            self.spare(&victim).await;
+            self.spare().await;
         }
     }
 }

@@ -28,7 +28,7 @@ impl Storm {
         let map = self.world.map();
         let empty = |&id: &DiskId| map.disk(id).is_some_and(|disk| disk.partitions.is_empty());
         // Forgetting a disk that still holds something would be to destroy it.
-        if disks.iter().all(empty) && self.world.allowances.is_reckless() {
+        if disks.iter().all(empty) && self.is_reckless {
             self.operate(Operation::ForgetDisks(disks)).await;
         } else if dice::chance(0.7) {
             self.operate(Operation::Undrain(disks)).await;

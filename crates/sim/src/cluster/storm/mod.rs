@@ -83,6 +83,8 @@ pub struct Storm {
     longest_fault: Duration,
     /// The weather between spells of worse.
     climate: Weather,
+    /// Whether a drive may be harmed before the cluster has recovered from the last.
+    is_reckless: bool,
     casualty: Cell<Option<disks::Casualty>>,
 }
 
@@ -96,9 +98,9 @@ impl Storm {
 
     /// Draws how far the faults may go, and the weather between them.
     fn gather(world: Rc<World>, duration: Duration) -> Self {
-        if dice::chance(0.3) {
+        let is_reckless = dice::chance(0.3);
+        if is_reckless {
             tracing::info!(path = "runs that harm several disks at once");
-            world.allowances.become_reckless();
         }
         let climate = Weather {
             loss_chance: dice::one_of([0.0, 0.0, 0.02, 0.15]),
@@ -108,7 +110,7 @@ impl Storm {
         };
         tracing::info!("{climate:?}");
         world.network.set_weather(climate);
-        Self { climate, ..Self::new(world, duration) }
+        Self { climate, is_reckless, ..Self::new(world, duration) }
     }
 
     /// Likewise, and for long enough that the map's history forks meanwhile.
@@ -141,6 +143,7 @@ impl Storm {
             ends_at: executor::now() + duration,
             longest_fault: dice::one_of([ms(1000), ms(4000), ms(8000)]),
             climate: world.layout.weather,
+            is_reckless: false,
             casualty: Cell::new(None),
             world,
         }

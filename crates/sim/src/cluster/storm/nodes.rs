@@ -56,9 +56,11 @@ impl Storm {
     /// Its copy of the map, its vow and its flush counts all lag.
     pub(super) async fn slow_folder(&self) {
         let machines = if dice::chance(0.3) { self.world.machines() } else { vec![self.target()] };
-        machines.iter().for_each(|it| it.slow_folder(Some(dice::one_of([ms(300), ms(8000)]))));
+        machines
+            .iter()
+            .for_each(|it| it.folder().set_slowness(Some(dice::one_of([ms(300), ms(8000)]))));
         self.endure().await;
-        machines.iter().for_each(|machine| machine.slow_folder(None));
+        machines.iter().for_each(|machine| machine.folder().set_slowness(None));
     }
 
     pub(super) async fn clock_jump(&self) {

@@ -1,20 +1,25 @@
 //! Reads a disk's durable bytes with a store of its own, so that a check need not believe a node.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use cairn_disk::{Device, Image, Io, Priority, SimDisk, Sink};
-use cairn_store::{Config, Geometry, Handle, Key, Opened, Span, Start, Stat};
+use cairn_disk::{Device, Io, Priority, SimDisk, Sink};
+use cairn_store::{Config, Handle, Key, OpenError, Opened, Span, Start, Stat, Version};
 use parking_lot::Mutex;
 
 /// What a disk would hold if the power failed now, and took every unflushed write with it.
 pub struct Autopsy {
     bench: Arc<Bench>,
-    store: Handle,
+    store: Option<Handle>,
     /// What recovery found.
-    pub opened: Opened,
+    pub opened: Result<Opened, OpenError>,
+    /// The index, as far as it can be listed.
+    pub entries: BTreeMap<Key, Stat>,
+    /// Whether that is all of it.
+    pub is_complete: bool,
 }
 
 /// A disk that takes no time, and works only when asked to.
@@ -50,24 +55,45 @@ impl Bench {
 }
 
 impl Autopsy {
-    /// `None` if `image` does not open.
-    pub fn of(image: Image, geometry: Geometry) -> Option<Self> {
-        let mut disk = SimDisk::new(geometry.disk_bytes, geometry.sector_bytes as usize, 0);
-        disk.roll_back(image);
+    /// Recovers `disk`, and lists its index.
+    pub(super) fn of(disk: SimDisk) -> Self {
         let bench = Arc::new(Bench { disk: disk.into(), sink: None.into() });
         let start = Handle::start(bench.clone(), Start::Existing, Config::default(), 0, drop);
-        let started = bench.finish(start).inspect_err(|_| drop(bench.sink.lock().take()));
-        started.ok().map(|(store, opened)| Self { bench, store, opened })
+        let started = bench.finish(start);
+        let store = started.as_ref().ok().map(|(store, _)| store.clone());
+        let (mut entries, mut next) = (BTreeMap::new(), Some(Key::new()));
+        while let Some((store, start)) = store.as_ref().zip(next.clone())
+            && let Ok(page) = bench.finish(store.scan(start, None, 1024))
+        {
+            entries.extend(page.entries);
+            next = page.next;
+        }
+        let opened = started.map(|(_, opened)| opened);
+        Self { bench, store, opened, entries, is_complete: next.is_none() }
     }
 
     /// What it has under `key`; nothing, if it cannot tell.
-    pub fn stat(&self, key: Key) -> Option<Stat> {
-        self.bench.finish(self.store.stat(key)).ok().flatten()
+    pub fn stat(&self, key: &Key) -> Option<Stat> {
+        match self.is_complete {
+            true => self.entries.get(key).copied(),
+            false => self.bench.finish(self.store.as_ref()?.stat(key.clone())).ok()?,
+        }
+    }
+
+    /// Whether its index has `version` of `key`, or a higher one.
+    pub fn shows(&self, key: &Key, version: Version) -> bool {
+        self.stat(key).is_some_and(|stat| stat.version >= version)
+    }
+
+    /// Whether it has that, and every byte of it can be read.
+    pub fn holds(&self, key: &Key, version: Version) -> bool {
+        let is_intact = |stat: Stat| stat.object.is_none() || self.read(key).is_some();
+        self.stat(key).is_some_and(|stat| stat.version >= version && is_intact(stat))
     }
 
     /// The metadata and the body under `key`, if there is an object and all of it can be read.
-    pub fn read(&self, key: Key) -> Option<(Bytes, Vec<u8>)> {
-        let reader = self.bench.finish(self.store.open(key)).ok()??;
+    pub fn read(&self, key: &Key) -> Option<(Bytes, Vec<u8>)> {
+        let reader = self.bench.finish(self.store.as_ref()?.open(key.clone())).ok()??;
         let size_bytes = reader.stat().object?.size_bytes;
         let mut body = Vec::new();
         loop {

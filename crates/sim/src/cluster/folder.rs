@@ -1,0 +1,141 @@
+//! A node's own folder, where it keeps its copy of the map, its vow and its flush counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cairn_cluster::{Archive, FlushCounts};
+use cairn_map::registry::{Position, Snapshot};
+use cairn_map::{DiskId, Landmark};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::layout::ms;
+use super::machinery::{dice, executor};
+
+/// A save takes time, and a crash meanwhile leaves the one before.
+#[derive(Default)]
+pub struct Folder(Mutex<State>);
+
+/// What is durable in a folder. The default is an empty one.
+#[derive(Debug, Clone, Default)]
+pub struct Files {
+    map: Option<Snapshot>,
+    vow: Option<Position>,
+    flush_counts: FlushCounts,
+}
+
+#[derive(Default)]
+struct State {
+    files: Files,
+    /// Lost with the power.
+    flush_notes: BTreeMap<DiskId, u64>,
+    longest_save: Option<Duration>,
+    is_failing: bool,
+    /// When each map was saved.
+    saves: Vec<(Duration, Landmark)>,
+    /// When its files were last replaced by others.
+    replaced_at: Vec<Duration>,
+}
+
+impl Folder {
+    /// A backup.
+    pub fn files(&self) -> Files {
+        self.0.lock().files.clone()
+    }
+
+    /// Puts a backup in place of what it has.
+    pub fn replace(&self, files: Files) {
+        let mut state = self.0.lock();
+        state.files = files;
+        state.flush_notes.clear();
+        state.replaced_at.push(executor::now());
+    }
+
+    /// Makes each save take up to `longest`, or the usual time.
+    pub fn set_slowness(&self, longest: Option<Duration>) {
+        self.0.lock().longest_save = longest;
+    }
+
+    /// Makes saves fail and notes get lost, as on a file system that is full or broken.
+    pub fn set_failing(&self, is_failing: bool) {
+        self.0.lock().is_failing = is_failing;
+    }
+
+    pub(super) fn lose_power(&self) {
+        self.0.lock().flush_notes.clear();
+    }
+
+    /// The map that it has.
+    pub fn map(&self) -> Option<Snapshot> {
+        self.0.lock().files.map.clone()
+    }
+
+    /// The last map that had been saved by `time`.
+    pub(super) fn landmark_at(&self, time: Duration) -> Landmark {
+        let saves = &self.0.lock().saves;
+        saves.iter().rfind(|(at, _)| *at <= time).map(|&(_, it)| it).unwrap_or_default()
+    }
+
+    /// Whether it was lost or rolled back between two times.
+    pub(super) fn was_replaced(&self, from: Duration, until: Duration) -> bool {
+        self.0.lock().replaced_at.iter().any(|at| (from..=until).contains(at))
+    }
+
+    /// Those that are saved, and those that are only noted.
+    pub(super) fn flush_counts(&self) -> FlushCounts {
+        let state = self.0.lock();
+        state.files.flush_counts.iter().copied().chain(state.flush_notes.clone()).collect()
+    }
+
+    fn write<'a>(
+        &'a self,
+        change: impl FnOnce(&mut State) + Send + 'a,
+    ) -> BoxFuture<'a, Result<(), String>> {
+        Box::pin(async {
+            let longest = self.0.lock().longest_save.unwrap_or(ms(20));
+            executor::sleep(dice::up_to(longest)).await;
+            let mut state = self.0.lock();
+            // A save may also fail at its last step, with the new file already in place.
+            if !state.is_failing || dice::chance(0.1) {
+                change(&mut state);
+            }
+            if state.is_failing { Err("no space left on device".into()) } else { Ok(()) }
+        })
+    }
+}
+
+impl Archive for Folder {
+    fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
+        Box::pin(async { self.map() })
+    }
+
+    fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
+        self.write(|state| {
+            state.saves.push((executor::now(), snapshot.position.into()));
+            state.files.map = Some(snapshot);
+        })
+    }
+
+    fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {
+        Box::pin(async { self.0.lock().files.vow })
+    }
+
+    fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>> {
+        self.write(move |state| state.files.vow = Some(vow))
+    }
+
+    fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
+        Box::pin(async { self.flush_counts() })
+    }
+
+    fn note_flush_count(&self, disk: DiskId, flush_count: u64) {
+        let mut state = self.0.lock();
+        if !state.is_failing {
+            state.flush_notes.insert(disk, flush_count);
+        }
+    }
+
+    fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
+        self.write(|state| state.files.flush_counts = counts)
+    }
+}

@@ -1,0 +1,69 @@
+//! What was durable on a drive from one moment to the next.
+//!
+//! A drive keeps all that it has ever held, which costs little, as each state shares most of its
+//! bytes with the one before. Reading one is dear, and is done only when a check asks.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cairn_disk::{Image, SimDisk};
+use parking_lot::Mutex;
+
+use super::{Autopsy, executor};
+
+/// How many autopsies are kept, in case they are wanted again.
+const KEPT_AUTOPSIES: usize = 1024;
+
+thread_local! {
+    static RECENT: RefCell<VecDeque<Arc<Autopsy>>> = RefCell::default();
+}
+
+/// One state of a drive's medium.
+pub struct Contents {
+    /// When it came about.
+    pub since: Duration,
+    /// Whether a fault brought it about, and not the drive's node.
+    pub by_fault: bool,
+    /// How many requests had gone wrong by then without saying so.
+    pub lies: u64,
+    disk: SimDisk,
+    autopsy: Mutex<Option<Weak<Autopsy>>>,
+}
+
+impl Contents {
+    pub(super) fn of(disk: &SimDisk, by_fault: bool) -> Self {
+        let lies = disk.counters().flips + disk.counters().misdirected_writes;
+        Self { since: executor::now(), by_fault, lies, disk: disk.durable(), autopsy: None.into() }
+    }
+
+    /// The bytes, to put back on a drive.
+    pub fn image(&self) -> Image {
+        self.disk.snapshot()
+    }
+
+    /// What a store makes of it.
+    pub fn autopsy(&self) -> Arc<Autopsy> {
+        let mut known = self.autopsy.lock();
+        known.as_ref().and_then(Weak::upgrade).unwrap_or_else(|| {
+            let autopsy = Arc::new(Autopsy::of(self.disk.clone()));
+            *known = Some(Arc::downgrade(&autopsy));
+            RECENT.with_borrow_mut(|recent| {
+                recent.push_front(autopsy.clone());
+                recent.truncate(KEPT_AUTOPSIES);
+            });
+            autopsy
+        })
+    }
+
+    /// Whether any check has looked at it.
+    pub fn was_examined(&self) -> bool {
+        self.autopsy.lock().is_some()
+    }
+}
+
+/// Lets go of a run's autopsies.
+pub(super) fn end_run() {
+    RECENT.take();
+}

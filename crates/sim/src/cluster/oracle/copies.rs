@@ -1,0 +1,103 @@
+//! What every drive has held of one key, from the start of the run. This is the ground truth.
+//!
+//! It takes an autopsy of each state of each drive, so it is gathered only once something looks
+//! wrong.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use cairn_map::DiskId;
+use cairn_store::{Key, Stat, Version};
+
+use crate::cluster::machinery::{Contents, Drive};
+use crate::cluster::{Machine, World};
+
+/// The past of one key on all drives.
+pub(super) struct Copies(pub Vec<Timeline>);
+
+/// The past of one key on one drive.
+pub(super) struct Timeline {
+    pub machine: Rc<Machine>,
+    pub drive: Drive,
+    /// In order. The first is the blank drive.
+    states: Vec<State>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct State {
+    pub since: Duration,
+    /// Which disk the drive was, and how often that had flushed, if it would have opened.
+    pub disk: Option<(DiskId, u64)>,
+    pub entry: Option<Stat>,
+    /// Whether every byte of the entry could be read.
+    is_intact: bool,
+    pub by_fault: bool,
+    pub lies: u64,
+}
+
+impl State {
+    fn of(world: &World, contents: &Contents, key: &Key) -> Self {
+        let (autopsy, &Contents { since, by_fault, lies, .. }) = (contents.autopsy(), contents);
+        let flush_count = autopsy.opened.as_ref().ok().map(|opened| opened.flush_count);
+        let (entry, is_intact) = (autopsy.stat(key), autopsy.holds(key, Version::default()));
+        let disk = world.disk_in(&autopsy).zip(flush_count);
+        Self { since, disk, entry, is_intact, by_fault, lies }
+    }
+
+    /// Whether its index has `version` or a higher one.
+    pub fn shows(&self, version: Version) -> bool {
+        self.entry.is_some_and(|entry| entry.version >= version)
+    }
+
+    /// Whether it has that intact.
+    pub fn holds(&self, version: Version) -> bool {
+        self.shows(version) && self.is_intact
+    }
+}
+
+impl Timeline {
+    /// Every state up to the one at `time`.
+    pub fn until(&self, time: Duration) -> &[State] {
+        &self.states[..self.states.partition_point(|state| state.since <= time).max(1)]
+    }
+
+    /// The state at `time`.
+    pub fn at(&self, time: Duration) -> State {
+        self.until(time)[self.until(time).len() - 1]
+    }
+
+    /// Whether it had flushed `version` or a higher one by `time`.
+    pub fn had_flushed(&self, version: Version, time: Duration) -> bool {
+        self.until(time).iter().any(|state| state.shows(version))
+    }
+}
+
+impl Copies {
+    pub fn of(world: &World, key: &Key) -> Self {
+        let timeline = |(machine, drive): (Rc<Machine>, Drive)| {
+            let states = drive.past().iter().map(|it| State::of(world, it, key)).collect();
+            Timeline { machine, drive, states }
+        };
+        Self(world.drives().map(timeline).collect())
+    }
+
+    /// Every entry that any drive had flushed by `time`, many times over.
+    pub fn entries(&self, time: Duration) -> impl Iterator<Item = Stat> {
+        self.0.iter().flat_map(move |it| it.until(time)).filter_map(|state| state.entry)
+    }
+
+    /// When the first drive had flushed `version` or a higher one.
+    pub fn first_flush(&self, version: Version) -> Option<Duration> {
+        let states = self.0.iter().flat_map(|timeline| &timeline.states);
+        states.filter(|state| state.shows(version)).map(|state| state.since).min()
+    }
+
+    /// The highest version that two drives had reached by `time`. No answer shows a higher one.
+    pub fn highest_on_two(&self, time: Duration) -> Option<Version> {
+        let highest =
+            |it: &Timeline| it.until(time).iter().filter_map(|it| Some(it.entry?.version)).max();
+        let mut highest: Vec<_> = self.0.iter().map(highest).collect();
+        highest.sort_unstable();
+        highest.into_iter().nth_back(1).flatten()
+    }
+}

@@ -1,0 +1,78 @@
+//! The only two reasons for which a key may still give errors once the faults have been lifted.
+//!
+//! The simulated operator gives up an object, or accepts a survivor, only for these. Any other
+//! error stays, and the run fails as stuck.
+
+use cairn_cluster::Operation;
+use cairn_map::{Disk, Map, Partition, PartitionId};
+use cairn_store::Key;
+
+use super::Excuse;
+use super::copies::{Copies, Timeline};
+use crate::cluster::World;
+use crate::cluster::machinery::{Drive, executor};
+
+/// Whether the newest version that a member has of `key` is intact on no drive within reach.
+///
+/// A write that failed on its way to a second drive must not cost the value before it, so there
+/// that is not enough: the other members must have been in no state to say that they never had it.
+pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
+    let (map, now) = (world.map(), executor::now());
+    let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
+    let Some(newest) = world.disks_for(&map, key).into_iter().filter_map(version).max() else {
+        return false;
+    };
+    let holds = |drive: &Drive| drive.contents().autopsy().holds(key, newest);
+    if world.drives().any(|(machine, drive)| !machine.is_dead() && holds(&drive)) {
+        return false;
+    }
+
+    // When each drive took it. A mere note that its bytes are lost does not count.
+    let arrival = |timeline: &Timeline| {
+        let first = timeline.until(now).iter().find(|state| state.shows(newest))?;
+        first.entry.is_some_and(|entry| !entry.is_damaged()).then_some(first.since)
+    };
+    let arrivals: Vec<_> = Copies::of(world, key).0.iter().filter_map(arrival).collect();
+    let has_no_witness = |map: &Map| {
+        let Some(partition) = cairn_cluster::key::partition(map, key) else { return false };
+        let is_marked = |disk: &&&Disk| disk.is_gone() || !disk.is_unmarked(partition);
+        world.disks_for(map, key).iter().filter(is_marked).count() > 1
+    };
+    let is_excused = match arrivals[..] {
+        [only] => world.registry.maps_since(only).iter().any(|map| has_no_witness(map)),
+        _ => true,
+    };
+    is_excused.then(|| Excuse::NoIntactCopy.invoke()).is_some()
+}
+
+/// Whether, since `partition` was last sound, two of its members had truly lost their writes, and
+/// the third had too or was on record as behind. A crash or a timeout is neither.
+pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
+    let is_declared = |disk: &Disk| {
+        let names_it =
+            |it: &Operation| matches!(it, Operation::DeclareLost(all) if all.contains(&disk.id));
+        world.orders().iter().any(|order| names_it(&order.operation))
+    };
+    let has_lost_writes =
+        |disk: &Disk| disk.is_lost() && (world.drive(disk).is_harmed() || is_declared(disk));
+    let revisions = world.registry.revisions();
+    let maps = revisions.iter().rev().map(|revision| &*revision.map);
+    let states = maps.filter_map(|map| {
+        // A split gives each half the past of the whole.
+        let id = PartitionId(partition.0.checked_rem(map.partition_count())?);
+        Some((map, id, map.partition(id)?))
+    });
+    let is_sound = |(map, id, it): &(&Map, PartitionId, Partition)| {
+        let is_well = |disk: &Disk| !disk.is_lost() && disk.is_unmarked(*id);
+        it.doubt.is_none() && it.seats.iter().all(|&seat| is_well(map.seated(seat)))
+    };
+    // A restored registry may have had a sound history of its own meanwhile.
+    let is_conclusive = |state: &_| is_sound(state) && !world.registry.has_forked();
+    let is_excused = states.take_while(|state| !is_conclusive(state)).any(|(map, id, it)| {
+        let seats = it.seats.iter().map(|&seat| map.seated(seat)).zip(it.newcomers);
+        let mut survivors = seats.filter(|&(disk, is_new)| !is_new && !has_lost_writes(disk));
+        let survivor = survivors.next();
+        survivors.next().is_none() && survivor.is_none_or(|(disk, _)| disk.behind.contains(id))
+    });
+    is_excused.then(|| Excuse::SurvivorBehind.invoke()).is_some()
+}

@@ -1,0 +1,156 @@
+//! Invariant: no node formats a drive, or forgets an entry, that the key's members may lack.
+//!
+//! Nobody tells this check when that happens. It compares the states that each drive went through,
+//! and finds the very flush with which an entry disappeared.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_cluster::key::{Kind, Parsed};
+use cairn_map::{DiskId, Map};
+use cairn_store::{Key, OpenError, Stat};
+
+use super::copies::Copies;
+use crate::Violation;
+use crate::cluster::machinery::{Autopsy, Contents, trace};
+use crate::cluster::{Machine, World};
+
+/// A drive with a long past is first compared at about so many points.
+const MOST_WAYPOINTS: usize = 128;
+
+/// An entry that a node removed from one of its drives.
+struct Destruction<'a> {
+    world: &'a World,
+    machine: &'a Machine,
+    disk: DiskId,
+    at: Duration,
+    key: &'a Key,
+    entry: Stat,
+}
+
+/// Checks all that has been destroyed since the run began.
+pub fn check_destructions(world: &World) -> Result<(), Violation> {
+    let pasts: Vec<_> = world.drives().map(|(machine, drive)| (machine, drive.past())).collect();
+    let all = pasts.iter().flat_map(|(_, past)| past);
+    let faults: Vec<_> = all.filter(|it| it.by_fault).map(|it| it.since).collect();
+    let waypoints: Vec<_> = pasts.iter().map(|(_, past)| waypoints(past, &faults)).collect();
+    for ((machine, past), waypoints) in pasts.iter().zip(waypoints) {
+        for pair in waypoints.windows(2) {
+            search(world, machine, &past[pair[0]..=pair[1]])?;
+        }
+    }
+    Ok(())
+}
+
+/// The states that have every entry which can matter: those in which a write was seen when it was
+/// acknowledged, and those from when a fault struck any drive and may have made a copy the last.
+fn waypoints(past: &[Arc<Contents>], faults: &[Duration]) -> Vec<usize> {
+    let examined: Vec<_> = (0..past.len()).filter(|&at| past[at].was_examined()).collect();
+    let stride = examined.len() / MOST_WAYPOINTS + 1;
+    let at_faults =
+        faults.iter().map(|&time| past.partition_point(|it| it.since <= time).max(1) - 1);
+    let around_own = (1..past.len()).filter(|&at| past[at].by_fault).flat_map(|at| [at - 1, at]);
+    let mut waypoints: Vec<_> = examined.into_iter().step_by(stride).collect();
+    waypoints.extend(at_faults.chain(around_own).chain([past.len() - 1]));
+    waypoints.sort_unstable();
+    waypoints.dedup();
+    waypoints
+}
+
+/// Halves `states` for as long as something is missing from the last that the first had.
+fn search(world: &World, machine: &Machine, states: &[Arc<Contents>]) -> Result<(), Violation> {
+    let (last, middle) = (&states[states.len() - 1], states.len() / 2);
+    let (before, after) = (states[0].autopsy(), last.autopsy());
+    let is_missing =
+        |(key, entry): &(&Key, &Stat)| is_clients(key) && !after.shows(key, entry.version);
+    let mut missing = before.entries.iter().filter(is_missing).peekable();
+    if states.len() > 2 && missing.peek().is_some() {
+        search(world, machine, &states[..=middle])?;
+        return search(world, machine, &states[middle..]);
+    }
+    let Some(disk) = world.disk_in(&before) else { return Ok(()) };
+    if last.by_fault || !is_deliberate(&before, &after) {
+        return Ok(());
+    }
+    for (key, &entry) in missing.filter(|(key, entry)| before.holds(key, entry.version)) {
+        trace::count("destroyed entries checked");
+        let at = last.since;
+        if !(Destruction { world, machine, disk, at, key, entry }).is_harmless() {
+            return Err(Violation(format!(
+                "at {at:.6?}: {disk} destroyed {entry:?} of {key:?}, which the members lack"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn is_clients(key: &Key) -> bool {
+    let kinds = [Kind::Object, Kind::Upload, Kind::Part, Kind::Tags];
+    Parsed::of(key).is_some_and(|parsed| kinds.contains(&parsed.kind))
+}
+
+/// Whether a write of the node's formatted the drive or forgot entries. One that the drive
+/// misdirected may instead have cut the log short, or wrecked the index.
+fn is_deliberate(before: &Autopsy, after: &Autopsy) -> bool {
+    match (&before.opened, &after.opened) {
+        (Ok(was), Ok(is)) if was.label == is.label => {
+            after.is_complete && is.flush_count > was.flush_count
+        }
+        (_, opened) => matches!(opened, Ok(_) | Err(OpenError::Blank)),
+    }
+}
+
+impl Destruction<'_> {
+    fn is_harmless(&self) -> bool {
+        let maps = self.world.maps_followed_by(self.machine, self.at);
+        let Some((_, map)) = maps.last() else { return false };
+        let is_removed = |key: Parsed| map.removed_buckets().contains(&key.bucket);
+        Parsed::of(self.key).is_some_and(is_removed)
+            || match self.entry.object {
+                Some(_) => self.was_handed_over(&maps) || self.was_deleted(),
+                None => !self.uncovers_a_value(map) || self.was_handed_over(&maps),
+            }
+    }
+
+    /// Whether a member had it intact at some time since this disk ceased to be one. It cannot
+    /// know of a fault that struck the member after that.
+    fn was_handed_over(&self, maps: &[(Duration, Arc<Map>)]) -> bool {
+        let mut until = self.at;
+        for (since, map) in maps.iter().rev() {
+            let members = self.world.members_for(map, self.key);
+            let is_member = members.iter().any(|member| member.id == self.disk);
+            let since = if is_member { until } else { *since };
+            for member in members.into_iter().filter(|member| member.id != self.disk) {
+                let states = self.world.drive(member).between(since, until);
+                let holds = |it: &Arc<Contents>| it.autopsy().holds(self.key, self.entry.version);
+                if states.iter().rev().any(holds) {
+                    return true;
+                }
+            }
+            if is_member {
+                break;
+            }
+            until = since;
+        }
+        false
+    }
+
+    /// Whether a later tombstone had replaced it on two drives. They may have dropped that since.
+    fn was_deleted(&self) -> bool {
+        let copies = Copies::of(self.world, self.key);
+        let highest = copies.highest_on_two(self.at);
+        let deletes = |it: Stat| self.entry.version < it.version && Some(it.version) <= highest;
+        copies.entries(self.at).any(|it| it.object.is_none() && deletes(it))
+    }
+
+    /// Whether a member that never had this tombstone still has the value that it deleted.
+    fn uncovers_a_value(&self, map: &Map) -> bool {
+        self.world.members_for(map, self.key).into_iter().any(|member| {
+            let past = self.world.drive(member).between(Duration::ZERO, self.at);
+            let mut autopsies = past.iter().rev().map(|it| it.autopsy()).peekable();
+            let now = autopsies.peek().and_then(|it| it.stat(self.key));
+            now.is_some_and(|it| it.object.is_some())
+                && !autopsies.any(|it| it.shows(self.key, self.entry.version))
+        })
+    }
+}

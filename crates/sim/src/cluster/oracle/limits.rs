@@ -1,0 +1,158 @@
+//! The three limits of the promises: the only ways in which a wrong answer is let pass.
+//!
+//! Once a write has been acknowledged or read, Cairn must never answer as if it had not happened.
+//! [`Limits::excuse`] says whether that promise has lapsed for one write at one moment, going by
+//! what the drives held then. A read that asks for "possibly stale" is not in the history at all.
+
+use std::time::Duration;
+
+use cairn_cluster::Operation;
+use cairn_map::Change;
+use cairn_store::{Key, Version};
+
+use super::Excuse;
+use super::copies::{Copies, State, Timeline};
+use crate::cluster::machinery::Drive;
+use crate::cluster::{Machine, World};
+
+/// A command of an operator's.
+pub struct Order {
+    /// When it was given.
+    pub at: Duration,
+    /// What it was.
+    pub operation: Operation,
+    /// The drives that some node could not have read just then.
+    pub out_of_reach: Vec<Drive>,
+}
+
+/// Judges the writes of one key.
+pub(super) struct Limits<'a> {
+    world: &'a World,
+    key: &'a Key,
+    pub copies: Copies,
+}
+
+/// A write, and a time before which no drive had it.
+#[derive(Clone, Copy)]
+pub(super) struct Write {
+    pub version: Version,
+    pub began: Duration,
+}
+
+impl<'a> Limits<'a> {
+    pub fn of(world: &'a World, key: &'a Key) -> Self {
+        Self { world, key, copies: Copies::of(world, key) }
+    }
+
+    /// Why an answer at `now` may be as if `write` had not happened, if it may.
+    pub fn excuse(&self, write: Write, now: Duration) -> Option<Excuse> {
+        let holders: Vec<_> = self.holders(write, now).collect();
+        let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now)).count();
+        let is_unrecorded = silent > 0 || self.records_are_lost(write, now);
+        if is_unrecorded && holders.is_empty() {
+            Some(Excuse::LostWithoutRecord)
+        } else if (is_unrecorded && holders.iter().all(|holder| self.is_given_up(holder, now)))
+            || self.survivor_was_accepted(write, now)
+        {
+            Some(Excuse::GivenUp)
+        } else {
+            // To the cluster that is no different from a power cut before the write.
+            (silent > 1).then_some(Excuse::TurnedBack)
+        }
+    }
+
+    /// The drives that had the write intact at `time`.
+    fn holders(&self, write: Write, time: Duration) -> impl Iterator<Item = &Timeline> {
+        let holds = move |it: &&Timeline| {
+            it.at(time).holds(write.version) || self.knows_it_as_absence(it, write, time)
+        };
+        self.copies.0.iter().filter(holds)
+    }
+
+    /// A member that has dropped a tombstone in the usual way still knows that the key is deleted.
+    fn knows_it_as_absence(&self, timeline: &Timeline, write: Write, time: Duration) -> bool {
+        let states = timeline.until(time);
+        let Some(last) = states.iter().rposition(|state| state.entry.is_some()) else {
+            return false;
+        };
+        let (tombstone, since) = (states[last], &states[last + 1..]);
+        let is_unharmed_member = |state: &State| {
+            let is_member = |(disk, _)| self.world.was_member(disk, self.key, state.since);
+            !state.by_fault && state.disk >= tombstone.disk && state.disk.is_some_and(is_member)
+        };
+        tombstone.entry.is_some_and(|it| it.object.is_none() && it.version >= write.version)
+            && tombstone.disk.is_some_and(|(disk, _)| self.world.was_member(disk, self.key, time))
+            && !since.is_empty()
+            && since.iter().all(is_unharmed_member)
+    }
+
+    /// Whether a drive flushed the write, lost it to a fault, and came up with nothing to show for
+    /// that: no damaged entry, and no higher flush count in its node's folder or in the registry.
+    fn lost_silently(&self, timeline: &Timeline, write: Write, now: Duration) -> bool {
+        let states = timeline.until(now);
+        let before = timeline.at(write.began);
+        // A drive that lied about writing it has lost it from the start.
+        let flushed = (states.iter().rfind(|state| state.shows(write.version)))
+            .or_else(|| states.iter().find(|state| state.lies > before.lies));
+        let Some(flushed) = flushed.filter(|_| timeline.drive.is_harmed()) else { return false };
+        let mut starts = timeline.machine.starts();
+        starts.retain(|it| it.at >= flushed.since && it.at <= now);
+        starts.retain(|it| !timeline.at(it.at).shows(write.version));
+        let Some((disk, kept)) = starts.first().and_then(|it| timeline.at(it.at).disk) else {
+            return false;
+        };
+        // If the count has not fallen, the drive's own node forgot the write.
+        let has_fallen = flushed.disk.is_some_and(|(it, count)| it == disk && count > kept);
+        let is_known = |counts: &[_]| counts.iter().any(|&(it, count)| it == disk && count > kept);
+        (has_fallen || !flushed.shows(write.version))
+            && starts.iter().any(|start| {
+                let registry_is_lost = self.world.registry.was_restored(start.at, now);
+                !is_known(&start.in_folder) && (registry_is_lost || !is_known(&start.in_registry))
+            })
+    }
+
+    /// Whether the registry has gone back, and so has every node that flushed the write. Only
+    /// those need have known that the third member was behind.
+    fn records_are_lost(&self, write: Write, now: Duration) -> bool {
+        let mut flushers = self.copies.0.iter().filter(|it| it.had_flushed(write.version, now));
+        let is_lost = |it: &Timeline| {
+            it.machine.folder().was_replaced(write.began, now) || self.is_given_up(it, now)
+        };
+        self.world.registry.was_restored(write.began, now) && flushers.all(is_lost)
+    }
+
+    /// Whether an operator has said that a drive is gone for good, while it was out of reach.
+    fn is_given_up(&self, timeline: &Timeline, now: Duration) -> bool {
+        let names_it = |order: &Order| match &order.operation {
+            Operation::DeclareLost(disks) => timeline
+                .until(order.at)
+                .iter()
+                .any(|it| it.disk.is_some_and(|it| disks.contains(&it.0))),
+            Operation::RebuildRegistry { without } => {
+                without.contains(&Machine::name(timeline.machine.id))
+            }
+            _ => false,
+        };
+        let orders = self.world.orders();
+        let mut orders = orders.iter().filter(|order| order.at <= now);
+        orders.any(|order| order.out_of_reach.contains(&timeline.drive) && names_it(order))
+    }
+
+    /// Whether an operator accepted the key's partition when no drive within reach had the write.
+    fn survivor_was_accepted(&self, write: Write, now: Duration) -> bool {
+        let orders = self.world.orders();
+        let revisions = self.world.registry.revisions();
+        revisions.iter().filter(|it| write.began < it.at && it.at <= now).any(|revision| {
+            let partition = cairn_cluster::key::partition(&revision.map, self.key);
+            let accepts = |partition| Change::AcceptSurvivor { partition };
+            let asks_for_it = |it: &&Order| matches!(it.operation, Operation::AcceptSurvivors);
+            let order = orders.iter().filter(asks_for_it).rfind(|it| it.at <= revision.at);
+            partition.is_some_and(|it| revision.changes.contains(&accepts(it)))
+                && self.copies.0.iter().any(|it| it.had_flushed(write.version, revision.at))
+                && order.is_some_and(|order| {
+                    let mut holders = self.holders(write, revision.at);
+                    holders.all(|holder| order.out_of_reach.contains(&holder.drive))
+                })
+        })
+    }
+}

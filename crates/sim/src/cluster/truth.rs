@@ -1,0 +1,74 @@
+//! What the simulator knows and no node can: which drive is which disk, and who sat where when.
+
+use std::cell::Ref;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cairn_cluster::{key, read_label};
+use cairn_map::{Disk, DiskId, Map, REPLICAS};
+use cairn_store::Key;
+
+use super::machinery::{Autopsy, Drive};
+use super::oracle::Order;
+use super::{Machine, World};
+
+impl World {
+    /// Every drive, with its machine.
+    pub(super) fn drives(&self) -> impl Iterator<Item = (Rc<Machine>, Drive)> + use<> {
+        let of = |it: Rc<Machine>| it.drives().into_iter().map(move |drive| (it.clone(), drive));
+        self.machines().into_iter().flat_map(of)
+    }
+
+    /// The disk that a drive's label names.
+    pub(super) fn disk_in(&self, autopsy: &Autopsy) -> Option<DiskId> {
+        read_label(autopsy.opened.as_ref().ok()?.label, self.map().cluster())
+    }
+
+    /// The disks that `map` has in the seats of `key`, and then one that is joining them.
+    pub(super) fn disks_for<'a>(&self, map: &'a Map, key: &Key) -> Vec<&'a Disk> {
+        let partition = key::partition(map, key).and_then(|id| map.partition(id));
+        partition.iter().flat_map(|it| it.disks()).map(|disk| map.seated(disk)).collect()
+    }
+
+    /// Those in its seats that are not lost.
+    pub(super) fn members_for<'a>(&self, map: &'a Map, key: &Key) -> Vec<&'a Disk> {
+        self.disks_for(map, key).into_iter().take(REPLICAS).filter(|it| !it.is_lost()).collect()
+    }
+
+    /// Whether `disk` was one of them at `time`.
+    pub(super) fn was_member(&self, disk: DiskId, key: &Key, time: Duration) -> bool {
+        let map = self.registry.map_at(time);
+        self.members_for(&map, key).iter().any(|member| member.id == disk)
+    }
+
+    /// Each map up to `time`, and when it was made, of the history that `machine` was in then.
+    pub(super) fn maps_followed_by(
+        &self,
+        machine: &Machine,
+        time: Duration,
+    ) -> Vec<(Duration, Arc<Map>)> {
+        let revisions = self.registry.revisions();
+        let made = revisions.iter().filter(|it| it.at <= time);
+        let saved = machine.folder().landmark_at(time);
+        let Some(head) = made.clone().rfind(|it| it.map.has_passed(saved)) else { return vec![] };
+        let led_to_it = made.filter(|it| head.map.has_passed(it.map.landmark(it.map.epoch())));
+        led_to_it.map(|it| (it.at, it.map.clone())).collect()
+    }
+
+    /// Every command that an operator has given.
+    pub(super) fn orders(&self) -> Ref<'_, Vec<Order>> {
+        self.orders.borrow()
+    }
+
+    /// The drives that have failed, or whose nodes are down, paused or cut off from another.
+    pub(super) fn out_of_reach(&self) -> Vec<Drive> {
+        let is_away = |machine: &Machine| {
+            machine.host().is_none()
+                || machine.life().is_some_and(|life| life.process.is_paused())
+                || self.network.is_cut_off(machine.id)
+        };
+        let away = self.drives().filter(|(it, drive)| is_away(it) || drive.has_failed());
+        away.map(|(_, drive)| drive).collect()
+    }
+}
