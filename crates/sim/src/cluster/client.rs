@@ -1,5 +1,9 @@
 //! A client's requests. Each is entered in the history, and each byte that comes back is checked.
 
+mod buckets;
+mod tags;
+
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +45,11 @@ impl Client {
     /// The same, for another bucket than the usual one.
     pub fn in_bucket(self, bucket: Arc<Bucket>) -> Self {
         Self { bucket, ..self }
+    }
+
+    /// The same, but through another node.
+    pub fn through(self, node: NodeId) -> Self {
+        Self { node, ..self }
     }
 
     fn key(&self, name: &str) -> Key {
@@ -87,14 +96,14 @@ impl Client {
         let create = self.ask(async move |client, node| {
             let value = client.world.history.new_value(size_bytes);
             let id = node.create_upload(&client.bucket, &name, value.metadata()).await?;
-            Ok(Upload { name, id, value, parts: Vec::new(), sent_bytes: 0 })
+            Ok(Upload { name, id, value, parts: Vec::new(), sent_bytes: 0, ending: Rc::default() })
         });
         create.await
     }
 
     /// Uploads the next `size_bytes` of the value as a part.
     pub async fn put_part(&self, upload: &mut Upload, size_bytes: u64) -> Result<(), Error> {
-        let Upload { name, id, value, parts, sent_bytes } = upload.clone();
+        let Upload { name, id, value, parts, sent_bytes, .. } = upload.clone();
         let number = parts.len() as u16 + 1;
         let put = self.ask(async move |client, node| {
             let put = node.put_part(&client.bucket, &name, id, number, size_bytes).await?;
@@ -112,20 +121,28 @@ impl Client {
 
     /// Completes an upload of which every byte has been sent.
     pub async fn complete(&self, upload: Upload) -> Result<Value, Error> {
-        let Upload { name, id, value, parts, .. } = upload;
+        let Upload { name, id, value, parts, ending, .. } = upload;
         let complete = self.ask(async move |client, node| {
             let (bucket, etag) = (&client.bucket, value.etag());
             let commit =
                 node.complete_upload(bucket, &name, id, &parts, etag, |_| value.metadata());
             client.write(&name, value, commit).await
         });
-        complete.await.inspect(|_| trace::count("acknowledged multipart uploads"))
+        let value = complete.await?;
+        Ending::Completed.note(&ending);
+        trace::count("acknowledged multipart uploads");
+        Ok(value)
     }
 
     /// Aborts an upload.
     pub fn abort(&self, upload: &Upload) -> impl Future<Output = Result<(), Error>> + use<> {
-        let Upload { name, id, .. } = upload.clone();
-        self.ask(async move |client, node| node.abort_upload(&client.bucket, &name, id).await)
+        let Upload { name, id, ending, .. } = upload.clone();
+        self.ask(async move |client, node| {
+            node.abort_upload(&client.bucket, &name, id).await?;
+            Ending::Aborted.note(&ending);
+            trace::count("acknowledged aborts");
+            Ok(())
+        })
     }
 
     async fn write(
@@ -272,6 +289,23 @@ pub struct Upload {
     value: Value,
     parts: Vec<(u16, [u8; 16])>,
     sent_bytes: u64,
+    /// Shared by its clones.
+    ending: Rc<OnceCell<Ending>>,
+}
+
+/// What a client has been told became of an upload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Completed,
+    Aborted,
+}
+
+impl Ending {
+    fn note(self, earlier: &OnceCell<Self>) {
+        if *earlier.get_or_init(|| self) != self {
+            executor::fail("an upload was both completed and aborted".into());
+        }
+    }
 }
 
 /// Whether `error` says that a write had no effect.

@@ -9,6 +9,7 @@ use cairn_map::Disk;
 use cairn_store::Key;
 use futures::{StreamExt, TryStreamExt};
 
+use super::machinery::REGISTRY;
 use super::machinery::executor::{self, Scheduling};
 use super::world::{until, until_nothing};
 use super::{Client, Value, World, operator, oracle};
@@ -36,11 +37,22 @@ impl World {
         self.machines().iter().for_each(|machine| machine.start());
         executor::spawn(operator::attend(self.clone()));
         self.heal().await?;
+        self.note_removed_buckets();
         self.read_everything().await?;
         self.demand_three_good_copies().await?;
         self.expire_uploads();
         self.delete_everything().await?;
         until_nothing(async || self.leak().await).await
+    }
+
+    /// Only an empty bucket may be removed, so that counts as a get that found nothing.
+    fn note_removed_buckets(&self) {
+        let map = self.map();
+        let is_removed =
+            |key: &&Key| Parsed::of(key).is_some_and(|it| map.bucket(it.bucket).is_none());
+        for key in self.history.keys().iter().filter(is_removed) {
+            self.history.read(REGISTRY, key, self.history.begin_read("a removed bucket"), None);
+        }
     }
 
     fn expire_uploads(&self) {
@@ -68,11 +80,31 @@ impl World {
         self.insist_for_each_object(async |client, key, name| {
             let error = client.get(name).await.err()?;
             if error == Error::Damaged && oracle::is_beyond_repair(self, key) {
+                if let Some(obstacle) = self.lacks_the_value_before(&client, key, name).await {
+                    return Some(obstacle);
+                }
                 self.give_up(key).await;
             }
             Some(format!("{name} cannot be read: {error}"))
         })
         .await
+    }
+
+    /// One drive can spoil only a put that failed, and that must not cost the last acknowledged
+    /// value: a client that takes "possibly stale" must still get it, or a later one.
+    async fn lacks_the_value_before(
+        &self,
+        client: &Client,
+        key: &Key,
+        name: &str,
+    ) -> Option<String> {
+        if self.drives().filter(|(it, drive)| it.is_dead() || drive.is_harmed()).count() > 1 {
+            return None;
+        }
+        match client.get_salvaged(name).await {
+            Ok(value) if self.history.may_be_current(key, value) => None,
+            other => Some(format!("all that is left of {name} is {other:?}")),
+        }
     }
 
     /// A client of any node for the bucket of `key`, unless that was removed, and the key's name.

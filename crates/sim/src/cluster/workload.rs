@@ -20,6 +20,10 @@ enum Request {
     Get,
     RangedGet,
     List,
+    SetTags,
+    GetTags,
+    /// Anything that can be done in a bucket that is removed whenever it is found empty.
+    InPassingBucket,
 }
 
 /// What a run's clients do.
@@ -40,6 +44,7 @@ pub struct Workload {
 impl Workload {
     /// Every kind of request, in proportions that are left to the dice.
     pub fn draw() -> Self {
+        let tags = dice::one_of([0, 0, 0, 2]);
         let weights = [
             (Request::Put, dice::one_of([1, 3, 6])),
             (Request::Multipart, dice::one_of([0, 0, 1])),
@@ -47,6 +52,9 @@ impl Workload {
             (Request::Get, dice::one_of([2, 6, 12])),
             (Request::RangedGet, dice::one_of([0, 2])),
             (Request::List, dice::one_of([0, 0, 1])),
+            (Request::SetTags, tags),
+            (Request::GetTags, tags),
+            (Request::InPassingBucket, dice::one_of([0, 0, 0, 0, 6])),
         ];
         Self {
             clients: dice::within(1..=5),
@@ -78,7 +86,8 @@ impl Workload {
                     client = client.hanging_up_after(dice::up_to(ms(100)));
                 }
                 // Its node may be paused for long, and the others should not go idle for that.
-                executor::timeout(dice::one_of([ms(100), ms(1000)]), self.request(&client)).await;
+                executor::timeout(dice::one_of([ms(100), ms(1000)]), self.request(world, &client))
+                    .await;
                 executor::sleep(dice::up_to(self.think_time)).await;
             }
         };
@@ -87,15 +96,18 @@ impl Workload {
         while futures::StreamExt::next(&mut clients).await.is_some() {}
     }
 
-    async fn request(&self, client: &Client) -> Result<(), Error> {
+    async fn request(&self, world: &World, client: &Client) -> Result<(), Error> {
         let name = Self::name(dice::within(0..self.keys));
         match self.mix[dice::within(0..self.mix.len())] {
             Request::Put => client.put(&name, size_up_to(self.longest_windows)).await.map(drop),
-            Request::Multipart => upload_in_parts(client, &name).await,
+            Request::Multipart => upload_in_parts(world, client, &name).await,
             Request::Delete => client.delete(&name).await,
             Request::Get => client.get(&name).await.map(drop),
             Request::RangedGet => client.get_range(&name, any_range()).await.map(drop),
             Request::List => client.list(self.any_query()).await.map(drop),
+            Request::SetTags => client.set_tags(&name).await,
+            Request::GetTags => client.get_tags(&name).await,
+            Request::InPassingBucket => in_passing_bucket(client).await,
         }
     }
 
@@ -112,16 +124,47 @@ impl Workload {
     }
 }
 
-async fn upload_in_parts(client: &Client, name: &str) -> Result<(), Error> {
+async fn upload_in_parts(world: &World, client: &Client, name: &str) -> Result<(), Error> {
     let part_sizes: Vec<u64> = (0..dice::within(1..=3)).map(|_| any_size().max(1)).collect();
     let mut upload = client.create_upload(name, part_sizes.iter().sum()).await?;
+    // A client that retries may have two requests on their way, through different nodes.
+    let other = client.clone().through(world.any_machine().id);
     for size_bytes in part_sizes {
+        if dice::chance(0.2) {
+            let (other, mut upload) = (other.clone(), upload.clone());
+            send_later(world, async move { _ = other.put_part(&mut upload, size_bytes).await });
+        }
         client.put_part(&mut upload, size_bytes).await?;
     }
-    if dice::chance(0.2) {
-        drop(client.abort(&upload));
+    if dice::chance(0.3) {
+        let (other, upload) = (other.clone(), upload.clone());
+        send_later(world, async move { _ = other.complete(upload).await });
+    }
+    if dice::chance(0.3) {
+        let upload = upload.clone();
+        send_later(world, async move { _ = other.abort(&upload).await });
     }
     client.complete(upload).await.map(drop)
+}
+
+/// The finale waits for it as for any request.
+fn send_later(world: &World, request: impl Future<Output = ()> + 'static) {
+    let in_flight = world.requests.clone();
+    executor::spawn(async move {
+        executor::sleep(dice::up_to(ms(1000))).await;
+        request.await;
+        drop(in_flight);
+    });
+}
+
+async fn in_passing_bucket(client: &Client) -> Result<(), Error> {
+    let client = client.clone().in_bucket(client.find_or_create_bucket("passing").await?);
+    match dice::within(0..4) {
+        0 => client.put("key", any_size()).await.map(drop),
+        1 => client.get("key").await.map(drop),
+        2 => client.delete("key").await,
+        _ => client.remove_bucket().await,
+    }
 }
 
 fn any_size() -> u64 {

@@ -1,10 +1,12 @@
 //! A whole simulated cluster, and all that the simulator knows about it.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Operation, Replica};
 use cairn_disk::Image;
@@ -15,7 +17,7 @@ use cairn_store::Key;
 use super::layout::ms;
 use super::machinery::{Drive, Network, REGISTRY, SimRegistry, address_of, dice, executor};
 use super::oracle::{self, History, Order};
-use super::{Crash, Layout, Machine};
+use super::{Crash, Layout, Machine, Value};
 use crate::Violation;
 
 const BUCKET: &str = "photos";
@@ -36,6 +38,8 @@ pub struct World {
     /// What clients asked and were told.
     pub history: History,
     pub(super) orders: RefCell<Vec<Order>>,
+    /// All tags that were set, each with the value that it has been read with.
+    pub(super) tags: RefCell<BTreeMap<Bytes, Option<Value>>>,
     machines: RefCell<Vec<Rc<Machine>>>,
     pub(super) founding: Call,
     /// Each request in flight holds a clone.
@@ -56,7 +60,7 @@ impl World {
         let founding = Call::Found { replacing: None, snapshot };
         registry.execute(founding.clone()).expect("it is empty");
 
-        let (history, orders, machines, requests) = Default::default();
+        let (history, orders, tags, machines, requests) = Default::default();
         let world = Rc::new(Self {
             layout,
             network,
@@ -64,6 +68,7 @@ impl World {
             bucket,
             history,
             orders,
+            tags,
             machines,
             requests,
             founding,

@@ -147,6 +147,21 @@ impl History {
         update(&mut self.keys.borrow_mut().get_mut(key).expect("it was entered")[at]);
     }
 
+    /// Whether a write that left `value` under `key` can have been the last to be acknowledged, or
+    /// have followed that.
+    pub fn may_be_current(&self, key: &Key, value: Option<Value>) -> bool {
+        let keys = self.keys.borrow();
+        let writes =
+            keys[key].iter().map(Entry::as_it_stands).filter(|it| it.action.outcome().is_some());
+        let is_acknowledged = |it: &Operation| it.action.outcome() == Some(Outcome::Acknowledged);
+        let Some(last_start) = writes.clone().filter(is_acknowledged).map(|it| it.start).max()
+        else {
+            return true;
+        };
+        let mut leaving_it = writes.filter(|it| it.action.value_put() == value.map(|it| it.id));
+        leaving_it.any(|it| it.end > last_start || it.action.outcome() == Some(Outcome::Unknown))
+    }
+
     /// Checks it against the reference model. Only if that fails are the limits looked into.
     pub fn check(&self, world: &World) -> Result<(), Violation> {
         for (key, entries) in self.keys.borrow().iter() {

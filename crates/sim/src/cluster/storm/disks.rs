@@ -3,14 +3,16 @@
 //! Those that harm a drive's contents strike one drive only, until the cluster is whole again. That
 //! is what three replicas are promised to survive with no operator. A reckless run does not wait.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use cairn_cluster::{Operation, Replica};
 use cairn_disk::{Faults, Image};
-use cairn_map::NodeId;
+use cairn_map::{NodeId, REPLICAS};
 use cairn_store::Key;
 use futures::FutureExt;
+use futures::future::join_all;
 
 use super::Storm;
 use crate::cluster::layout::{WINDOW_BYTES, ms};
@@ -27,10 +29,10 @@ pub(super) struct Casualty {
 }
 
 /// A drive, and where it is.
-struct Victim {
-    machine: Rc<Machine>,
+pub(super) struct Victim {
+    pub machine: Rc<Machine>,
     slot: usize,
-    drive: Drive,
+    pub drive: Drive,
 }
 
 impl Storm {
@@ -45,8 +47,21 @@ impl Storm {
     }
 
     /// A drive whose contents may be harmed, until it is [spared](Self::spare).
-    fn doom(&self) -> Victim {
+    pub(super) fn doom(&self) -> Victim {
         self.doom_preferably(self.any_victim())
+    }
+
+    /// So many members of one partition, where that is allowed.
+    pub(super) fn doom_members(&self, count: usize) -> Vec<Victim> {
+        let map = self.world.map();
+        let Some((_, mut partition)) = dice::pick(map.partitions()) else { return Vec::new() };
+        partition.seats.rotate_left(dice::within(0..REPLICAS));
+        let doom = |&seat| {
+            let disk = map.seated(seat);
+            let (node, slot) = (self.world.machine_of(disk).id, Machine::slot(&disk.path));
+            self.doom_preferably(self.victim_at(node, slot))
+        };
+        partition.seats[..count].iter().map(doom).collect()
     }
 
     fn doom_preferably(&self, preferred: Victim) -> Victim {
@@ -73,7 +88,7 @@ impl Storm {
     }
 
     /// Waits until nothing that a fault set off can still be on its way to the map.
-    async fn spare(&self) {
+    pub(super) async fn spare(&self) {
         self.lull(ms(100)).await;
         let less = |it: Casualty| Casualty { faults: it.faults.saturating_sub(1), ..it };
         self.casualty.set(self.casualty.get().map(less));
@@ -111,15 +126,15 @@ impl Storm {
     }
 
     pub(super) async fn failing_disk(&self) {
-        let victim = self.doom();
-        let (rate, healthy) = (dice::one_of([0.05, 1.0]), Faults::default());
-        let faults = dice::one_of([
-            Faults { write_error: rate, ..healthy },
-            Faults { flush_error: rate, ..healthy },
-            Faults { failed: true, ..healthy },
-        ]);
-        self.suffer(&victim, faults).await;
+        self.suffer(&self.doom().drive, any_failure()).await;
         self.spare().await;
+    }
+
+    /// Many at once, for a cause that they share and that passes. Nothing durable is harmed.
+    pub(super) async fn failing_disks(&self) {
+        let (faults, share) = (any_failure(), dice::one_of([0.5, 1.0]));
+        let struck: Vec<_> = self.world.drives().filter(|_| dice::chance(share)).collect();
+        join_all(struck.iter().map(|(_, drive)| self.suffer(drive, faults))).await;
     }
 
     pub(super) async fn rotting_disk(&self) {
@@ -139,7 +154,7 @@ impl Storm {
                 return;
             }
         };
-        self.suffer(&victim, faults).await;
+        self.suffer(&victim.drive, faults).await;
     }
 
     /// Rot aimed at live objects, which take too small a share of a drive to be hit by chance.
@@ -156,11 +171,11 @@ impl Storm {
         }
     }
 
-    async fn suffer(&self, victim: &Victim, faults: Faults) {
+    async fn suffer(&self, drive: &Drive, faults: Faults) {
         tracing::info!("{faults:?}");
-        victim.drive.disk().set_faults(faults);
+        drive.disk().set_faults(faults);
         self.endure().await;
-        victim.drive.disk().set_faults(Faults::default());
+        drive.disk().set_faults(Faults::default());
     }
 
     pub(super) async fn blank_disk(&self) {
@@ -169,16 +184,30 @@ impl Storm {
 
     /// Two disks of one partition at the same instant, where that is allowed.
     pub(super) async fn double_loss(&self) {
-        let map = self.world.map();
-        let Some((_, partition)) = dice::pick(map.partitions()) else { return };
-        let survivor = dice::one_of(partition.seats);
-        let doomed = partition.seats.into_iter().filter(|&seat| seat != survivor).map(|seat| {
-            let disk = map.seated(seat);
-            let (node, slot) = (self.world.machine_of(disk).id, Machine::slot(&disk.path));
-            let victim = self.doom_preferably(self.victim_at(node, slot));
-            self.swap_contents(victim, Image::default())
-        });
-        futures::future::join_all(doomed).await;
+        let wipe = |victim| self.swap_contents(victim, Image::default());
+        join_all(self.doom_members(2).into_iter().map(wipe)).await;
+    }
+
+    /// A bit flips in the last write before a crash, where it looks like a torn one.
+    pub(super) async fn rotten_last_commit(&self) {
+        let strike = async |victim: Victim| {
+            victim.machine.crash(dice::one_of([Crash::Process, Crash::Power]));
+            if let [.., before, last] = &victim.drive.past()[..] {
+                let (before, last) = (before.image(), last.image());
+                let differs = |it: &Range<u64>| {
+                    let len = (it.end - it.start) as usize;
+                    before.read(it.start, len) != last.read(it.start, len)
+                };
+                if let Some(write) = dice::pick(last.written().filter(differs)) {
+                    // Most of a small write is padding.
+                    let end = write.end.min(write.start + 128);
+                    victim.drive.disk().flip_bit(dice::within(write.start..end));
+                }
+            }
+            self.endure().await;
+            victim.machine.start();
+        };
+        join_all(self.doom_members(dice::within(1..=2)).into_iter().map(strike)).await;
     }
 
     pub(super) async fn old_disk(&self) {
@@ -188,7 +217,7 @@ impl Storm {
         self.swap_contents(victim, image).await;
     }
 
-    async fn swap_contents(&self, victim: Victim, image: Image) {
+    pub(super) async fn swap_contents(&self, victim: Victim, image: Image) {
         if dice::chance(0.3) {
             victim.machine.stop().await;
         }
@@ -196,6 +225,10 @@ impl Storm {
         self.world.roll_back(victim.machine.id, victim.slot, image);
         self.endure().await;
         victim.machine.start();
+        if !self.world.layout.formats_unasked && dice::chance(0.5) {
+            self.endure().await;
+            victim.machine.offer_drives();
+        }
         self.spare().await;
     }
 
@@ -213,4 +246,14 @@ impl Storm {
             self.spare().await;
         }
     }
+}
+
+/// Writes or flushes that fail and say so.
+fn any_failure() -> Faults {
+    let (rate, healthy) = (dice::one_of([0.05, 1.0]), Faults::default());
+    dice::one_of([
+        Faults { write_error: rate, ..healthy },
+        Faults { flush_error: rate, ..healthy },
+        Faults { failed: true, ..healthy },
+    ])
 }

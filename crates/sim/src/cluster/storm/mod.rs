@@ -3,13 +3,14 @@
 //! Each run allows only some kinds, and has a pace of its own. With every kind always on, the
 //! cluster would be too broken to get into the states where the subtle bugs are.
 
+mod backups;
 mod disks;
 mod membership;
 mod nodes;
 mod swarm;
 mod wires;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -68,6 +69,16 @@ const WIDER_FAULTS: &[Fault] = faults![
     drain: 3,
     giving_up: 1,
     partition_split: 1,
+    failing_disks: 1,
+    rotten_last_commit: 2,
+    ancient_disk: 2,
+    disk_swapped_in_use: 1,
+    old_disks: 2,
+    old_machines: 2,
+    lost_folder: 1,
+    old_folder: 1,
+    failing_folders: 1,
+    death: 1,
 ];
 
 /// Those that only a swarm draws.
@@ -86,6 +97,7 @@ pub struct Storm {
     /// Whether a drive may be harmed before the cluster has recovered from the last.
     is_reckless: bool,
     casualty: Cell<Option<disks::Casualty>>,
+    backups: RefCell<Vec<backups::Backup>>,
 }
 
 impl Storm {
@@ -145,6 +157,7 @@ impl Storm {
             climate: world.layout.weather,
             is_reckless: false,
             casualty: Cell::new(None),
+            backups: RefCell::default(),
             world,
         }
     }
@@ -176,6 +189,7 @@ impl Storm {
     fn strike(self: &Rc<Self>, &(name, _, fault): &Fault) -> impl Future + use<> {
         tracing::info!("{name}");
         trace::count(name);
+        self.back_up();
         Process::SIMULATOR.perform(fault(self.clone()))
     }
 

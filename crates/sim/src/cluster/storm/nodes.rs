@@ -7,7 +7,7 @@ use futures::future::join_all;
 use super::Storm;
 use crate::cluster::layout::ms;
 use crate::cluster::machinery::{address_of, dice};
-use crate::cluster::{Crash, Machine};
+use crate::cluster::{Crash, Machine, operator};
 
 impl Storm {
     pub(super) async fn crash(&self) {
@@ -55,12 +55,37 @@ impl Storm {
 
     /// Its copy of the map, its vow and its flush counts all lag.
     pub(super) async fn slow_folder(&self) {
-        let machines = if dice::chance(0.3) { self.world.machines() } else { vec![self.target()] };
+        let machines = self.one_or_all();
         machines
             .iter()
             .for_each(|it| it.folder().set_slowness(Some(dice::one_of([ms(300), ms(8000)]))));
         self.endure().await;
         machines.iter().for_each(|machine| machine.folder().set_slowness(None));
+    }
+
+    /// Their file systems are full or broken.
+    pub(super) async fn failing_folders(&self) {
+        let machines = self.one_or_all();
+        machines.iter().for_each(|machine| machine.folder().set_failing(true));
+        self.endure().await;
+        machines.iter().for_each(|machine| machine.folder().set_failing(false));
+    }
+
+    fn one_or_all(&self) -> Vec<Rc<Machine>> {
+        if dice::chance(0.3) { self.world.machines() } else { vec![self.target()] }
+    }
+
+    /// It never returns. An operator says so now, or once the storm is over.
+    pub(super) async fn death(&self) {
+        let machines = self.world.machines();
+        let living = machines.iter().filter(|it| !it.is_dead() && it.has_joined()).count();
+        if living > 2 {
+            self.doom().machine.die();
+            self.endure().await;
+            if dice::chance(0.5) {
+                operator::write_off_the_dead(&self.world).await;
+            }
+        }
     }
 
     pub(super) async fn clock_jump(&self) {

@@ -1,0 +1,106 @@
+//! Drives and folders that go back in time, as from a backup or a snapshot.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use cairn_disk::Image;
+use futures::future::join_all;
+
+use super::Storm;
+use crate::cluster::machinery::{Drive, dice, executor};
+use crate::cluster::{Crash, Files, Machine};
+
+/// Every node's folder at one moment. The drives remember their own past.
+#[derive(Clone)]
+pub(super) struct Backup {
+    at: Duration,
+    folders: Vec<Files>,
+}
+
+/// What was durable on `drive` at `time`.
+fn image_at(drive: &Drive, time: Duration) -> Image {
+    drive.between(time, time)[0].image()
+}
+
+/// Mostly a moment ago, so that only a flush or two are lost; otherwise any time since the start.
+fn any_earlier_time() -> Duration {
+    let now = executor::now();
+    if dice::chance(0.5) { now - dice::up_to(now) } else { dice::within(Duration::ZERO..=now) }
+}
+
+impl Storm {
+    pub(super) fn back_up(&self) {
+        let folders = self.world.machines().iter().map(|it| it.folder().files()).collect();
+        self.backups.borrow_mut().push(Backup { at: executor::now(), folders });
+    }
+
+    async fn any_backup(&self) -> Backup {
+        self.endure().await;
+        dice::pick(self.backups.borrow().iter()).expect("each fault begins with one").clone()
+    }
+
+    /// It may go back past floors, moves and splits, and to when it was another disk.
+    pub(super) async fn ancient_disk(&self) {
+        let victim = self.doom();
+        let image = image_at(&victim.drive, any_earlier_time());
+        self.swap_contents(victim, image).await;
+    }
+
+    /// The same, but its node runs on and is not told.
+    pub(super) async fn disk_swapped_in_use(&self) {
+        let victim = self.doom();
+        let image = image_at(&victim.drive, any_earlier_time());
+        victim.drive.disk().swap_medium(image);
+    }
+
+    /// Two or three disks of one partition, where that is allowed.
+    pub(super) async fn old_disks(&self) {
+        let (time, is_shared) = (any_earlier_time(), dice::chance(0.5));
+        let swap = self.doom_members(dice::within(2..=3)).into_iter().map(|victim| {
+            let image = image_at(&victim.drive, if is_shared { time } else { any_earlier_time() });
+            self.swap_contents(victim, image)
+        });
+        join_all(swap).await;
+    }
+
+    pub(super) async fn lost_folder(&self) {
+        let machine = self.doom().machine;
+        // With no copy of the map left anywhere, a lost registry could not be rebuilt.
+        if self.world.machines().iter().all(|machine| machine.has_joined()) {
+            self.restore(&machine, Files::default(), None).await;
+        }
+        self.spare().await;
+    }
+
+    pub(super) async fn old_folder(&self) {
+        let (backup, machine) = (self.any_backup().await, self.doom().machine);
+        if let Some(files) = backup.folders.get(machine.id.0 as usize - 1) {
+            self.restore(&machine, files.clone(), None).await;
+        }
+        self.spare().await;
+    }
+
+    /// Its folder and all its drives; where that is allowed, those of several nodes.
+    pub(super) async fn old_machines(&self) {
+        let (backup, first) = (self.any_backup().await, self.doom().machine.id);
+        let share = if self.is_reckless { dice::one_of([0.0, 0.5, 1.0]) } else { 0.0 };
+        let machines = self.world.machines();
+        let struck = machines.iter().zip(backup.folders);
+        let struck = struck.filter(|(machine, _)| machine.id == first || dice::chance(share));
+        join_all(struck.map(|(machine, files)| self.restore(machine, files, Some(backup.at))))
+            .await;
+        self.spare().await;
+    }
+
+    async fn restore(&self, machine: &Rc<Machine>, files: Files, drives_to: Option<Duration>) {
+        machine.crash(Crash::Power);
+        machine.folder().replace(files);
+        for (slot, drive) in machine.drives().iter().enumerate() {
+            if let Some(time) = drives_to {
+                self.world.roll_back(machine.id, slot, image_at(drive, time));
+            }
+        }
+        self.endure().await;
+        machine.start();
+    }
+}
