@@ -82,16 +82,10 @@ pub(super) async fn write_off_the_dead(world: &World) {
 /// Only where there is cause for the doubt. First the cluster gets a last chance to answer wrongly
 /// where it should refuse.
 async fn accept_survivors(world: &Rc<World>) {
-    let map = world.map();
-    let is_stuck =
-        |&id: &_| map.awaits_reseating(id) && map.partition(id).is_some_and(|it| !it.promoted);
-    let stuck = map.partitions().map(|(id, _)| id).filter(is_stuck);
-    let doubted: Vec<_> = map.doubted().chain(stuck).collect();
-    if doubted.is_empty() || !doubted.iter().all(|&id| oracle::may_be_in_doubt(world, id)) {
-        return;
+    for partition in world.map().doubted().filter(|&id| oracle::may_be_in_doubt(world, id)) {
+        let hasty = || world.client(world.any_machine().id).hanging_up_after(ms(500));
+        join_all(world.names().iter().map(|name| hasty().get(name))).await;
+        tracing::info!(path = "an operator had to accept survivors");
+        world.operate(world.any_machine().id, Operation::AcceptSurvivor(partition)).await.ok();
     }
-    let hasty = || world.client(world.any_machine().id).hanging_up_after(ms(500));
-    join_all(world.names().iter().map(|name| hasty().get(name))).await;
-    tracing::info!(path = "an operator had to accept survivors");
-    world.operate(world.any_machine().id, Operation::AcceptSurvivors).await.ok();
 }

@@ -53,8 +53,10 @@ pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
             |it: &Operation| matches!(it, Operation::DeclareLost(all) if all.contains(&disk.id));
         world.orders().iter().any(|order| names_it(&order.operation))
     };
-    let has_lost_writes =
-        |disk: &Disk| disk.is_lost() && (world.drive(disk).is_harmed() || is_declared(disk));
+    let has_lost_writes = |disk: &Disk, id| match disk.is_lost() {
+        true => world.drive(disk).is_harmed() || is_declared(disk),
+        false => world.drive(disk).is_harmed() && disk.rolled_back.contains(id),
+    };
     let revisions = world.registry.revisions();
     let maps = revisions.iter().rev().map(|revision| &*revision.map);
     let states = maps.filter_map(|map| {
@@ -70,7 +72,7 @@ pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
     let is_conclusive = |state: &_| is_sound(state) && !world.registry.has_forked();
     let is_excused = states.take_while(|state| !is_conclusive(state)).any(|(map, id, it)| {
         let seats = it.seats.iter().map(|&seat| map.seated(seat)).zip(it.newcomers);
-        let mut survivors = seats.filter(|&(disk, is_new)| !is_new && !has_lost_writes(disk));
+        let mut survivors = seats.filter(|&(disk, is_new)| !is_new && !has_lost_writes(disk, id));
         let survivor = survivors.next();
         survivors.next().is_none() && survivor.is_none_or(|(disk, _)| disk.behind.contains(id))
     });

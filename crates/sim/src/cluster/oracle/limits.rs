@@ -145,7 +145,10 @@ impl<'a> Limits<'a> {
         revisions.iter().filter(|it| write.began < it.at && it.at <= now).any(|revision| {
             let partition = cairn_cluster::key::partition(&revision.map, self.key);
             let accepts = |partition| Change::AcceptSurvivor { partition };
-            let asks_for_it = |it: &&Order| matches!(it.operation, Operation::AcceptSurvivors);
+            let asks_for_it = |it: &&Order| match it.operation {
+                Operation::AcceptSurvivor(id) => Some(id) == partition,
+                ref other => *other == Operation::AcceptSurvivors,
+            };
             let order = orders.iter().filter(asks_for_it).rfind(|it| it.at <= revision.at);
             partition.is_some_and(|it| revision.changes.contains(&accepts(it)))
                 && self.copies.0.iter().any(|it| it.had_flushed(write.version, revision.at))
