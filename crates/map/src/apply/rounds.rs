@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Applied, require};
-use crate::{DiskId, Epoch, Grade, Map, PartitionId, Refusal, Synced};
+use crate::{Disk, DiskId, Epoch, Grade, Map, PartitionId, Presence, Refusal, Synced};
 
 /// A disk that is behind in more partitions than this is having an outage, and is recorded as behind
 /// in all of them. Otherwise the first write to each would have to wait for a record of its own.
@@ -17,12 +17,17 @@ impl Map {
         require(!on_record, Refusal::AlreadySo)?;
         // Where it alone can tell what was written, a record would cast doubt on every key. No
         // write is worth that.
-        let may_lag = |&it: &PartitionId| disk.behind.contains(it) || !self.stands_alone(it, id);
-        require(may_lag(&partition), Refusal::Overtaken)?;
-        let behind = match disk.behind.len() < FEW_PARTITIONS {
-            true => disk.behind.iter().chain([partition]).collect(),
-            false => disk.partitions.iter().filter(may_lag).collect(),
+        let is_new = !disk.behind.contains(partition);
+        require(!(is_new && self.stands_alone(partition, id)), Refusal::Overtaken)?;
+        // A record that no write needs is still a risk where the peers are not both well.
+        let is_well = |it, peer: &Disk| peer.presence == Presence::Up && peer.is_unmarked(it);
+        let can_spare_it = |&it: &PartitionId| {
+            let mut peers = self.placed(it).seats.into_iter().filter(|&seat| seat != id);
+            peers.all(|peer| is_well(it, self.seated(peer)))
         };
+        let is_outage = disk.behind.len() >= FEW_PARTITIONS;
+        let others = disk.partitions.iter().filter(|it| is_outage && can_spare_it(it));
+        let behind = disk.behind.iter().chain([partition]).chain(others).collect();
         let now = self.epoch;
         let disk = self.disk_mut(id);
         disk.behind = behind;
