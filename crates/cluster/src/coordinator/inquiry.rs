@@ -120,11 +120,12 @@ impl<'a> Inquiry<'a> {
         loop {
             if let Some(holding) = self.advance() {
                 self.calls.succeeded();
+                // Before the wait, in which the bytes of a newer version may take their place.
+                let opened =
+                    self.opened.take_if(|(stat, ..)| Some(stat.version) == version(&holding));
                 if let Some(stat) = holding.filter(|stat| self.needs_every_seat(stat)) {
                     self.await_the_rest(stat).await?;
                 }
-                let opened =
-                    self.opened.take_if(|(stat, ..)| Some(stat.version) == version(&holding));
                 let source = opened.map(|(_, seat, contents)| (seat, contents));
                 return Ok(Finding { route: self.calls.route.clone(), holding, source });
             }
