@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cairn_cluster::{Operation, OperationError};
+use cairn_cluster::{DiskState, Operation, OperationError};
 use cairn_disk::Image;
 use futures::future::join_all;
 
@@ -19,7 +19,9 @@ pub(super) async fn attend(world: Rc<World>) {
     for _ in world.machines().iter().filter(|machine| machine.is_dead()) {
         world.add_machine(world.layout.drives).start();
     }
+    let mut crowded_since = None;
     loop {
+        add_machine_if_crowded(&world, &mut crowded_since);
         for machine in world.machines() {
             machine.offer_drives();
             if executor::now() > hopeless_at {
@@ -69,13 +71,36 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
     }
 }
 
-/// Declares the disks lost whose nodes will never return.
-pub(super) async fn write_off_the_dead(world: &World) {
+/// A lost disk is not reused until it has handed over its keys, which may need disks elsewhere.
+fn add_machine_if_crowded(world: &World, since: &mut Option<Duration>) {
+    let is_kept = |machine: &Rc<Machine>| {
+        let disks = machine.host().map(|host| host.disks()).unwrap_or_default();
+        disks.iter().any(|(_, state)| matches!(state, DiskState::Kept(_)))
+    };
     let map = world.map();
-    let dead = map.disks().filter(|disk| !disk.is_lost() && world.machine_of(disk).is_dead());
-    let disks: Vec<_> = dead.map(|disk| disk.id).collect();
-    if !disks.is_empty() {
-        world.operate(world.any_machine().id, Operation::DeclareLost(disks)).await.ok();
+    let lacks_seats = map.partitions().any(|(id, _)| map.losses(id) > 1);
+    if !lacks_seats || !world.machines().iter().any(is_kept) {
+        *since = None;
+    } else if since.take_if(|since| executor::now() > *since + HOPE).is_some() {
+        tracing::info!(path = "an operator had to add a machine");
+        world.add_machine(1).start();
+    } else {
+        since.get_or_insert(executor::now());
+    }
+}
+
+/// Declares the disks lost whose nodes will never return, and forgets such a node once it has none.
+pub(super) async fn write_off_the_dead(world: &World) {
+    for machine in world.machines().iter().filter(|machine| machine.is_dead()) {
+        let map = world.map();
+        let Some(node) = machine.id_in(&map) else { continue };
+        let disks: Vec<_> = map.disks_of(node).filter(|it| !it.is_lost()).map(|it| it.id).collect();
+        let operation = match map.disks_of(node).next() {
+            None => Operation::ForgetNode(node),
+            Some(_) if disks.is_empty() => continue,
+            Some(_) => Operation::DeclareLost(disks),
+        };
+        world.operate(world.any_machine().id, operation).await.ok();
     }
 }
 

@@ -103,10 +103,9 @@ impl World {
 
     /// The machine that has `disk`, which is of some history of the map.
     pub fn machine_of(&self, disk: &Disk) -> Rc<Machine> {
-        let has_it = |map: &&Arc<Map>| map.disk(disk.id).is_some_and(|it| it.node == disk.node);
-        let histories = self.registry.histories();
-        let map = histories.iter().find(has_it).unwrap_or(&histories[0]);
-        self.machine(address_of(map, disk.node).expect("no node is forgotten"))
+        let has_it = |map: &Map| map.disk(disk.id).is_some_and(|it| it.node == disk.node);
+        let map = self.registry.last_map_where(has_it).expect("the disk is from some map");
+        self.machine(address_of(&map, disk.node).expect("a disk's node is in the map"))
     }
 
     /// Any machine, running or not.

@@ -124,6 +124,12 @@ impl SimRegistry {
         revisions[revisions.partition_point(|it| it.at <= time).max(1) - 1].map.clone()
     }
 
+    /// The last map, of whatever history, that is `wanted`.
+    pub fn last_map_where(&self, wanted: impl Fn(&Map) -> bool) -> Option<Arc<Map>> {
+        let revisions = &self.0.contents.lock().revisions;
+        revisions.iter().map(|it| &it.map).rfind(|map| wanted(map)).cloned()
+    }
+
     /// Done when the map next changes.
     pub async fn next_change(&self) {
         self.0.changed.notified().await;

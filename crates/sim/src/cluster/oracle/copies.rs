@@ -3,6 +3,7 @@
 //! It takes an autopsy of each state of each drive, so it is gathered only once something looks
 //! wrong.
 
+use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -72,11 +73,27 @@ impl Timeline {
     }
 }
 
+/// Each change, for the trace.
+impl fmt::Display for Timeline {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a drive of n{}:", self.machine.id.0)?;
+        let gist =
+            |it: &State| (it.disk.map(|it| it.0), it.entry.map(|it| it.version), it.is_intact);
+        for state in self.states.chunk_by(|a, b| gist(a) == gist(b)).map(|run| run[0]) {
+            let cause = if state.by_fault { ", by a fault" } else { "" };
+            write!(f, "\n    from {:.6?}{cause}: {:?}", state.since, gist(&state))?;
+        }
+        Ok(())
+    }
+}
+
 impl Copies {
     pub fn of(world: &World, key: &Key) -> Self {
         let timeline = |(machine, drive): (Rc<Machine>, Drive)| {
             let states = drive.past().iter().map(|it| State::of(world, it, key)).collect();
-            Timeline { machine, drive, states }
+            let timeline = Timeline { machine, drive, states };
+            tracing::info!("{key:?} on {timeline}");
+            timeline
         };
         Self(world.drives().map(timeline).collect())
     }

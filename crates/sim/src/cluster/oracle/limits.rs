@@ -128,6 +128,7 @@ impl<'a> Limits<'a> {
                 .until(order.at)
                 .iter()
                 .any(|it| it.disk.is_some_and(|it| disks.contains(&it.0))),
+            Operation::ForgetNode(_) => timeline.machine.is_dead(),
             Operation::RebuildRegistry { without } => {
                 without.contains(&Machine::name(timeline.machine.id))
             }
