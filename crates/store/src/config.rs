@@ -213,8 +213,6 @@ pub struct Config {
     pub window_bytes: u64,
     /// How many index entries background work visits before it lets others in.
     pub slice_entries: usize,
-    /// A hard disk counts as short of room unless it could take this much without reclaiming.
-    pub burst_bytes: u64,
     /// How reclamation chooses.
     pub policy: Policy,
     /// Commits as a store without chained batches must: chunks, flush, the record of them, flush,
@@ -234,8 +232,6 @@ impl Default for Config {
             batch_bytes: 2 * MIB,
             window_bytes: 16 << 20,
             slice_entries: 1024,
-            // What a minute or so of a peak writes.
-            burst_bytes: 1 << 30,
             policy: Policy::default(),
             barriers: false,
             omit: None,

@@ -37,6 +37,5 @@ pub use config::{Config, Geometry, Policy, Start};
 pub use edge::Edge;
 pub use handle::{Handle, Reader, Upload};
 pub use pending::Pending;
-pub use scale_model::ScaleModel;
 pub use scheduler::IoStats;
 pub use stats::{Fill, Stats};

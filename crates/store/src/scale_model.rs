@@ -1,38 +1,26 @@
-//! A small disk that reclaims as a 16 TB one does, for benchmarks.
+//! A disk of 16 GiB that reclaims as one of 16 TB does, for benchmarks.
 //!
 //! Left to itself a small disk misleads in both directions. Its extents are small, so that many die
 //! whole and little is moved. But reserves of a fixed size, which are nothing on 16 TB, take much of
 //! its spare room, and it always counts as short of room.
+//!
+//! So the model has the extents of 16 TB, and gets extra ones for its reserves. With this number of
+//! them, the free room that reclamation aims for also lies well above the thresholds for a shortage,
+//! as it does on 16 TB. The index is still a small one, so surveys and merges are far shorter.
 
-use crate::{Config, Geometry};
+use crate::Geometry;
 
-const MODELLED_BYTES: u64 = 16_000_000_000_000;
+/// What it keeps free (16) or has open (3), less the 2.3% that 16 TB would keep free too.
+const EXTRA_EXTENTS: u64 = 16;
 
-/// What a disk of any size keeps free or has open: the low-water mark, the log, the survivors and
-/// the index. A scale model gets these on top of its size.
-const FIXED_EXTENTS: u64 = 12;
+impl Geometry {
+    /// The size against which the fill of [`Self::scale_model`] is to be measured.
+    pub const SCALE_MODEL_BYTES: u64 = 16 << 30;
 
-/// A stand-in for a 16 TB disk, with its extent size, and the same shares kept in reserve.
-///
-/// Its index is still that of a small disk, so surveys and merges are far shorter.
-#[derive(Debug, Clone, Copy)]
-pub struct ScaleModel {
-    /// The size against which its fill is to be measured.
-    pub nominal_bytes: u64,
-}
-
-impl ScaleModel {
-    /// How to format it. The device must be somewhat larger than the nominal size.
-    pub fn geometry(self) -> Geometry {
-        let modelled = Geometry::new(MODELLED_BYTES, None);
-        let disk_bytes = self.nominal_bytes + FIXED_EXTENTS * u64::from(modelled.extent_bytes);
-        Geometry { disk_bytes, ..modelled }
-    }
-
-    /// How to open it.
-    pub fn config(self) -> Config {
-        let usual = Config::default();
-        let scale = self.nominal_bytes as f64 / MODELLED_BYTES as f64;
-        Config { burst_bytes: (usual.burst_bytes as f64 * scale) as u64, ..usual }
+    /// A stand-in for a 16 TB disk: its size of extent, and the same share left for garbage.
+    pub fn scale_model() -> Self {
+        let modelled = Self::new(16_000_000_000_000, None);
+        let disk_bytes = Self::SCALE_MODEL_BYTES + EXTRA_EXTENTS * u64::from(modelled.extent_bytes);
+        Self { disk_bytes, ..modelled }
     }
 }

@@ -67,7 +67,6 @@ pub struct Storage {
     pub transfer_memory: Option<ByteSize>,
     pub file_size: Option<ByteSize>,
     pub extent_size: Option<ByteSize>,
-    pub burst_size: Option<ByteSize>,
     pub format_unasked: bool,
     pub interface: Interface,
     pub profile: Profile,
@@ -225,7 +224,6 @@ impl Storage {
         let index_cache_bytes = system::memory_bytes() / INDEX_MEMORY_SHARE / disks as u64;
         let mut config = cairn_store::Config { index_cache_bytes, ..Default::default() };
         set(&mut config.index_cache_bytes, self.index_cache_size.map(|size| size.0));
-        set(&mut config.burst_bytes, self.burst_size.map(|size| size.0));
         config
     }
 

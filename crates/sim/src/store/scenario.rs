@@ -204,7 +204,7 @@ fn config() -> impl Strategy<Value = Config> {
             slice_entries: slice,
             policy,
             barriers,
-            ..Config::default()
+            omit: None,
         },
     )
 }

@@ -57,7 +57,7 @@ fn measure(
 ) -> Result<String> {
     let disk = subject.disk(profile);
     disk.block_on(async {
-        let store = subject.format(&disk, Config { policy, ..subject.config() }).await?;
+        let store = subject.format(&disk, Config { policy, ..Config::default() }).await?;
         let mut population =
             Population::fill(&store, subject.bytes(LIVE_PERCENT), sizes, skew).await?;
         population.turn_over(&store, AGEING_TURNOVERS).await?;

@@ -27,7 +27,7 @@ pub fn run(subject: Subject) -> Result<()> {
     println!("Chained commits against barriers: hdd profile, 10% full, 4 to 32 KiB");
     for barriers in [false, true] {
         println!("  {}", if barriers { "barriers" } else { "chained" });
-        commits(subject, Config { barriers, ..subject.config() })?;
+        commits(subject, Config { barriers, ..Config::default() })?;
     }
     println!("Reclamation policies: hdd profile, aged at 85% live, 20 to 40 KiB");
     compare_policies(|policy, skew| reclamation(subject, policy, skew))
@@ -56,7 +56,7 @@ fn commits(subject: Subject, config: Config) -> Result<()> {
 fn reclamation(subject: Subject, policy: Policy, skew: Skew) -> Result<String> {
     let disk = subject.disk(subject.hard_disk());
     disk.block_on(async {
-        let store = subject.format(&disk, Config { policy, ..subject.config() }).await?;
+        let store = subject.format(&disk, Config { policy, ..Config::default() }).await?;
         let mut population =
             Population::fill(&store, subject.bytes(LIVE_PERCENT), OBJECT_BYTES, skew).await?;
         population.turn_over(&store, AGEING_TURNOVERS).await?;

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use cairn_disk::Profile;
-use cairn_store::{Config, Geometry, Handle, ScaleModel};
+use cairn_store::{Config, Geometry, Handle};
 
 use crate::simulated::SimulatedDisk;
 use crate::workload::{GIB, format_as};
 
 /// Its extents have 4 MiB, of which a hundredth is 41 KiB.
 const SMALL_BYTES: u64 = 4 * GIB;
-const MODEL: ScaleModel = ScaleModel { nominal_bytes: 16 * GIB };
 
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Subject {
@@ -26,15 +25,11 @@ pub struct Subject {
 impl Subject {
     /// So many `percent` of the disk.
     pub fn bytes(self, percent: u64) -> u64 {
-        percent * if self.like_16tb { MODEL.nominal_bytes } else { SMALL_BYTES } / 100
+        percent * if self.like_16tb { Geometry::SCALE_MODEL_BYTES } else { SMALL_BYTES } / 100
     }
 
     pub fn hard_disk(self) -> Profile {
         if self.write_through { Profile::HddWriteThrough } else { Profile::Hdd }
-    }
-
-    pub fn config(self) -> Config {
-        if self.like_16tb { MODEL.config() } else { Config::default() }
     }
 
     pub fn disk(self, profile: Profile) -> Arc<SimulatedDisk> {
@@ -46,6 +41,6 @@ impl Subject {
     }
 
     fn geometry(self) -> Geometry {
-        if self.like_16tb { MODEL.geometry() } else { Geometry::new(SMALL_BYTES, None) }
+        if self.like_16tb { Geometry::scale_model() } else { Geometry::new(SMALL_BYTES, None) }
     }
 }

@@ -8,6 +8,8 @@ use std::time::Duration;
 use super::Store;
 use super::space::Need;
 
+/// What a minute or so of a peak writes.
+const BURST_BYTES: u64 = 1 << 30;
 /// On a large disk this share of the spare room lasts for hours. More would cost: what is free is
 /// not spread over the extents as garbage, so each victim has more to move.
 const RESERVE_SHARE: u32 = 8;
@@ -46,7 +48,6 @@ impl Store {
     }
 
     fn room_for_a_burst(&self) -> u32 {
-        let extents = self.config.burst_bytes / u64::from(self.medium.geometry.extent_bytes);
-        self.low_water().saturating_add(extents as u32)
+        self.low_water() + (BURST_BYTES / u64::from(self.medium.geometry.extent_bytes)) as u32
     }
 }

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cairn_store::{Geometry, ScaleModel};
+use cairn_store::Geometry;
 
 use super::Verdict;
 use super::hard_disks::{self, MEAN_OBJECT_BYTES, PEAK, sum};
@@ -36,8 +36,8 @@ pub struct Setting {
     /// The disks are kept in `--aged-dir`.
     #[arg(long, default_value_t = 4)]
     disk_gib: u64,
-    /// Give them the extents and reserves of 16 TB disks. Each is then 1.5 GiB larger.
-    #[arg(long)]
+    /// Use scale models of 16 TB disks, which take 18 GiB each.
+    #[arg(long, conflicts_with = "disk_gib")]
     like_16tb: bool,
     /// First replace objects for this long, with no timing.
     #[arg(long, default_value_t = 30)]
@@ -105,17 +105,22 @@ impl Setting {
         self.nodes * self.disks
     }
 
-    fn scale_model(&self) -> Option<ScaleModel> {
-        self.like_16tb.then_some(ScaleModel { nominal_bytes: self.disk_gib << 30 })
+    /// The size against which a disk's fill is measured.
+    fn disk_bytes(&self) -> u64 {
+        if self.like_16tb { Geometry::SCALE_MODEL_BYTES } else { self.disk_gib << 30 }
     }
 
     fn geometry(&self) -> Geometry {
-        self.scale_model().map_or(Geometry::new(self.disk_gib << 30, None), ScaleModel::geometry)
+        if self.like_16tb {
+            Geometry::scale_model()
+        } else {
+            Geometry::new(self.disk_bytes(), None)
+        }
     }
 
     /// So many `percent` of all the disks together.
     fn bytes(&self, percent: u8) -> f64 {
-        (self.all_disks() as u64 * (self.disk_gib << 30)) as f64 * f64::from(percent) / 100.0
+        (self.all_disks() as u64 * self.disk_bytes()) as f64 * f64::from(percent) / 100.0
     }
 
     /// How many times the room that is not live has been written over, once clients have put `mb`.
@@ -130,9 +135,8 @@ impl Setting {
         let mut options = format!(
             "--nodes {nodes} --disks {disks} --disk-size {disk_bytes} --cache-size {cache_bytes}"
         );
-        if let Some(burst_bytes) = self.scale_model().map(|model| model.config().burst_bytes) {
-            options +=
-                &format!(" --extent-size {extent_bytes} --set storage.burst_size={burst_bytes}B");
+        if self.like_16tb {
+            options += &format!(" --extent-size {extent_bytes}");
         }
         // One pass follows another, as on a disk that is too large to finish one in a week.
         options + if self.no_scrub { "" } else { " --set cluster.scrub_every=1s" }

@@ -21,8 +21,10 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::report::Latencies;
 
-const FILL_ATTEMPTS: u32 = 8;
+const FILL_ATTEMPTS: u32 = 100;
 const MOST_CLIENTS: usize = 2000;
+/// Sizes are drawn afresh while fewer than this are spare.
+const SPARE_SIZES: usize = 256;
 const MIB: u64 = 1 << 20;
 const METADATA: Bytes = Bytes::from_static(b"content-type: application/octet-stream");
 static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
@@ -34,6 +36,11 @@ pub struct Load {
     doors: u32,
     /// The live keys, by popularity.
     ranks: RefCell<Vec<u64>>,
+    /// Their sizes.
+    sizes: RefCell<Vec<u64>>,
+    /// The sizes of objects that are gone. New objects take theirs from here, so that the disks
+    /// stay as full as they were: with fresh draws, small disks wander by several percent.
+    spare_sizes: RefCell<Vec<u64>>,
     /// Keys that have lost their rank, and are yet to be deleted.
     displaced: RefCell<VecDeque<u64>>,
     serial: Cell<u64>,
@@ -54,11 +61,13 @@ pub fn first_sizes(workload: &Workload, bytes: Option<u64>, random: &mut Random)
 
 impl Load {
     pub fn new(world: Rc<World>, workload: &Workload, doors: u32) -> Self {
-        let (ranks, displaced, serial, latencies) = Default::default();
-        Self { world, sampler: workload.sampler(), doors, ranks, displaced, serial, latencies }
+        let (ranks, sizes, spare_sizes, displaced, serial, latencies) = Default::default();
+        let sampler = workload.sampler();
+        Self { world, sampler, doors, ranks, sizes, spare_sizes, displaced, serial, latencies }
     }
 
     pub async fn fill(&self, sizes: Vec<u64>) {
+        self.sizes.replace(sizes.clone());
         self.ranks.replace(sizes.iter().map(|_| self.next_serial()).collect());
         let put = |(key, size_bytes)| self.put_patiently(key, size_bytes);
         let mut objects: Vec<_> = (0..).zip(sizes).collect();
@@ -99,15 +108,21 @@ impl Load {
         self.take_latencies();
     }
 
+    /// Replaces so many `objects`, as fast as the disks allow.
     pub async fn age(&self, objects: u64, random: &mut Random) {
         let replace = |_| {
-            let mut random = Random::from_rng(random);
+            let (key, size_bytes) = (self.next_serial(), self.next_size(random));
+            let rank = self.sampler.displaced_rank(random);
             async move {
-                self.displace(&mut random).await;
+                self.put_patiently(key, size_bytes).await;
+                self.take_rank(rank, key, size_bytes);
                 self.delete_displaced().await;
             }
         };
         futures::stream::iter(0..objects).for_each_concurrent(self.clients(), replace).await;
+        while !self.displaced.borrow().is_empty() {
+            self.delete_displaced().await;
+        }
         self.take_latencies();
     }
 
@@ -121,9 +136,7 @@ impl Load {
             executor::spawn(async move {
                 match load.sampler.choice(&mut random) {
                     Choice::Get { rank } => load.get(rank).await,
-                    Choice::Overwrite { rank } => {
-                        load.put(load.key_at(rank), load.sampler.size_bytes(&mut random)).await;
-                    }
+                    Choice::Overwrite { rank } => load.overwrite(rank, &mut random).await,
                     Choice::Turnover if load.displaced.borrow().is_empty() => {
                         load.displace(&mut random).await
                     }
@@ -150,13 +163,41 @@ impl Load {
         self.ranks.borrow()[rank]
     }
 
-    async fn displace(&self, random: &mut Random) {
-        let key = self.next_serial();
-        if self.put(key, self.sampler.size_bytes(random)).await {
-            let mut ranks = self.ranks.borrow_mut();
-            let rank = self.sampler.displaced_rank(random);
-            self.displaced.borrow_mut().push_back(std::mem::replace(&mut ranks[rank], key));
+    fn next_size(&self, random: &mut Random) -> u64 {
+        let mut spare = self.spare_sizes.borrow_mut();
+        match spare.len() {
+            ..SPARE_SIZES => self.sampler.size_bytes(random),
+            len => spare.swap_remove(random.random_range(0..len)),
         }
+    }
+
+    async fn overwrite(&self, rank: usize, random: &mut Random) {
+        let (key, size_bytes) = (self.key_at(rank), self.next_size(random));
+        if self.put(key, size_bytes).await && self.key_at(rank) == key {
+            self.resize(rank, size_bytes);
+        } else {
+            self.spare_sizes.borrow_mut().push(size_bytes);
+        }
+    }
+
+    async fn displace(&self, random: &mut Random) {
+        let (key, size_bytes) = (self.next_serial(), self.next_size(random));
+        if self.put(key, size_bytes).await {
+            self.take_rank(self.sampler.displaced_rank(random), key, size_bytes);
+        } else {
+            self.spare_sizes.borrow_mut().push(size_bytes);
+        }
+    }
+
+    fn take_rank(&self, rank: usize, key: u64, size_bytes: u64) {
+        let displaced = std::mem::replace(&mut self.ranks.borrow_mut()[rank], key);
+        self.displaced.borrow_mut().push_back(displaced);
+        self.resize(rank, size_bytes);
+    }
+
+    fn resize(&self, rank: usize, size_bytes: u64) {
+        let freed = std::mem::replace(&mut self.sizes.borrow_mut()[rank], size_bytes);
+        self.spare_sizes.borrow_mut().push(freed);
     }
 
     async fn delete_displaced(&self) {

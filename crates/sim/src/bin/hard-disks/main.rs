@@ -17,7 +17,7 @@ use cairn_map::{DiskId, NodeId};
 use cairn_sim::cluster::machinery::{Timing, executor};
 use cairn_sim::cluster::{Crash, Layout, Machine, NEVER, World};
 use cairn_sim::{Run, Violation};
-use cairn_store::{Geometry, ScaleModel};
+use cairn_store::Geometry;
 use clap::Parser;
 use futures::future::join;
 use rand::SeedableRng;
@@ -43,8 +43,8 @@ struct Args {
     disks: usize,
     #[arg(long, default_value_t = 4)]
     disk_gib: u64,
-    /// Give the disks the extents and reserves of 16 TB ones. Use 16 GiB or more
-    #[arg(long)]
+    /// Use scale models of 16 TB disks, which have 16 GiB
+    #[arg(long, conflicts_with = "disk_gib")]
     like_16tb: bool,
     /// Another size of extent than the disks would get
     #[arg(long)]
@@ -103,7 +103,7 @@ struct Args {
 impl Args {
     /// The size against which a disk's fill is measured.
     fn disk_bytes(&self) -> u64 {
-        self.disk_gib << 30
+        if self.like_16tb { Geometry::SCALE_MODEL_BYTES } else { self.disk_gib << 30 }
     }
 
     /// What the disks could hold, each object counted once.
@@ -233,16 +233,14 @@ async fn time_the_rebuild(world: Rc<World>, lost: Vec<DiskId>) {
 
 fn layout(args: &Args, live_bytes: u64) -> Layout {
     let cache_bytes = live_bytes as f64 * args.cache_percent / 100.0 / f64::from(args.nodes);
-    let model = ScaleModel { nominal_bytes: args.disk_bytes() };
-    let (mut geometry, store) = match args.like_16tb {
-        true => (model.geometry(), model.config()),
-        false => (Geometry::new(args.disk_bytes(), None), cairn_store::Config::default()),
+    let mut geometry = match args.like_16tb {
+        true => Geometry::scale_model(),
+        false => Geometry::new(args.disk_bytes(), None),
     };
     geometry.extent_bytes = args.extent_mib.map_or(geometry.extent_bytes, |mib| mib << 20);
     let mut layout = Layout {
         drives: args.disks,
         geometry,
-        store,
         timing: if args.write_cache == "on" { Timing::Hdd } else { Timing::HddWriteThrough },
         config: Config { cache_bytes: cache_bytes as u64, ..Config::default() },
         upkeep: Upkeep {
