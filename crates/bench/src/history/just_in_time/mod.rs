@@ -2,9 +2,9 @@
 //!
 //! A failed condition does not say which value it met, so the zones of Gibbons and Korach do not
 //! apply, and Porcupine tries every subset of the clients that lost one race. This is a
-//! just-in-time search (Lowe, "Testing for linearizability", 2017): it sweeps the history once, and
-//! keeps every [`State`] that a legal order can have reached. It is exact, and the tests hold it
-//! against Porcupine. It is quick because it leaves out orders that can do no more than another.
+//! just-in-time search (Lowe, "Testing for linearizability", 2017): it goes through the [`State`]s
+//! that a legal order can reach. It is exact, and the tests hold it against Porcupine. It is quick
+//! because it leaves out orders that can do no more than another.
 
 mod state;
 #[cfg(test)]
@@ -14,7 +14,7 @@ mod timeline;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Operation, Outcome, Violation};
+use super::{Operation, Outcome, ValueId, Violation};
 use state::State;
 use timeline::Timeline;
 
@@ -35,33 +35,67 @@ struct Search {
     states: usize,
 }
 
+/// The states that have opened the same entries.
+#[derive(Default)]
+struct Layer {
+    /// A state comes before those that it covers, and before its successors.
+    waiting: BTreeSet<(Reverse<usize>, State)>,
+    /// The optional writes of those that were expanded, by all else about them.
+    expanded: BTreeMap<Likeness, Vec<BTreeSet<usize>>>,
+}
+
+/// A state's value, its most urgent entry, and its required ones.
+type Likeness = (Option<ValueId>, Option<usize>, BTreeSet<usize>);
+
+impl Layer {
+    /// The next state that none before it covers, by being the same with more optional writes.
+    fn pop(&mut self, timeline: &Timeline) -> Option<State> {
+        loop {
+            let (_, state) = self.waiting.pop_first()?;
+            // It must be as far on in time too, or the state that passes over an optional write
+            // would be covered by its own parent.
+            let likeness = (state.value, state.most_urgent(timeline), state.required.clone());
+            let alike = self.expanded.entry(likeness).or_default();
+            if !alike.iter().any(|optional| optional.is_superset(&state.optional)) {
+                alike.push(state.optional.clone());
+                return Some(state);
+            }
+        }
+    }
+}
+
 fn search(timeline: &Timeline) -> Search {
-    // Every move goes forward in this order, and a state comes before those that it covers.
-    let ranked = |state: State| (state.opened, Reverse(state.open_count()), state);
+    let mut layers = BTreeMap::<usize, Layer>::new();
+    let mut unfinished = BTreeSet::new();
     let mut furthest = State::first(timeline);
-    let mut frontier = BTreeSet::from([ranked(furthest.clone())]);
-    let mut expanded = BTreeMap::<_, Vec<State>>::new();
+    let mut successors = vec![furthest.clone()];
     let mut states = 0;
-    while let Some((.., state)) = frontier.pop_first() {
+    loop {
+        for state in successors.drain(..) {
+            unfinished.insert(state.opened);
+            let waiting = &mut layers.entry(state.opened).or_default().waiting;
+            waiting.insert((Reverse(state.open_count()), state));
+        }
+        // Going depth first soon finds an order, if there is one. Going breadth first is the
+        // quicker way to show that there is none. So the two take turns.
+        let next = if states % 2 == 0 { unfinished.last() } else { unfinished.first() };
+        let Some(&opened) = next else { return Search { dead_end: Some(furthest), states } };
+        let Some(state) = layers.get_mut(&opened).and_then(|layer| layer.pop(timeline)) else {
+            if unfinished.first() == Some(&opened) {
+                layers = layers.split_off(&(opened + 1));
+            }
+            unfinished.remove(&opened);
+            continue;
+        };
         if state.is_complete() {
             return Search { dead_end: None, states };
         }
-        if state.opened > furthest.opened {
-            expanded.clear();
-        }
-        // A state with more optional writes covers this one. It must be as far on in time, or
-        // the state that passes over an optional write would be covered by its own parent.
-        let likeness = (state.value, state.most_urgent(timeline), state.required.clone());
-        let alike = expanded.entry(likeness).or_default();
-        if alike.iter().any(|other| other.optional.is_superset(&state.optional)) {
-            continue;
-        }
-        frontier.extend(state.successors(timeline).into_iter().map(ranked));
-        alike.push(state.clone());
+        successors = state.successors(timeline);
         states += 1;
-        furthest = state;
+        if state.opened >= furthest.opened {
+            furthest = state;
+        }
     }
-    Search { dead_end: Some(furthest), states }
 }
 
 /// What was left to do at the dead end, with what bears on the values in question.

@@ -192,10 +192,24 @@ proptest! {
 fn sixteen_clients_on_one_key_cost_few_states_whatever_the_verdict() {
     let operations = 3000;
     let mut history = Clients { operations, overlap: 16, trouble: 0.05, staleness: 0.0 }.history(1);
-    for is_legal in [true, false] {
+    for (is_legal, states_each) in [(true, 4), (false, 50)] {
         let search = search(&Timeline::new(&history));
         assert_eq!(search.dead_end.is_none(), is_legal);
-        assert!(search.states < 40 * operations as usize, "{} states", search.states);
+        assert!(search.states < states_each * operations as usize, "{} states", search.states);
         history.push(at(3 * operations, 3 * operations, got(u64::MAX)));
     }
+}
+
+#[test]
+fn a_hundred_overlapping_writes_are_put_in_order_in_few_states() {
+    let history =
+        Clients { operations: 1000, overlap: 100, trouble: 0.1, staleness: 0.0 }.history(1);
+    let is_plain = |operation: &Operation| operation.action.condition().is_none();
+    let plain = history.into_iter().map(|operation| match operation.action {
+        PutIf(_, value, outcome) => Operation { action: Put(value, outcome), ..operation },
+        DeleteIf(_, outcome) => Operation { action: Delete(outcome), ..operation },
+        _ => operation,
+    });
+    let search = search(&Timeline::new(&plain.filter(is_plain).collect::<Vec<_>>()));
+    assert!(search.dead_end.is_none() && search.states < 4000, "{} states", search.states);
 }
