@@ -56,6 +56,17 @@ def one_is_paused(rig):
 
 
 @episode
+def one_has_a_wrong_clock(rig):
+    """By ten minutes, which signatures still allow."""
+    [node] = some(rig, 1)
+    for clocks in ({node: rig.random.choice([-600, 600])}, {}):
+        rig.kill(node, cleanly=True)
+        rig.clock_ahead_s = clocks
+        rig.start(node)
+        linger(rig)
+
+
+@episode
 def all_stutter(rig):
     for _ in range(25):
         who = rig.random.choice([*rig.nodes, REGISTRY])

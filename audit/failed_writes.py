@@ -1,6 +1,7 @@
-"""Scenarios in which a put fails after reaching one disk, and the key is then written again."""
+"""Scenarios in which a write fails after reaching one disk, and the key is then written again."""
 
 import itertools
+import threading
 import time
 
 import load
@@ -74,3 +75,66 @@ def puts_fail_on_full_disks_and_are_deleted(rig, client, _seconds):
         rig.operate("scrub")
         time.sleep(20)
     conclude(rig, client)
+
+
+def any_write(client, node, key, seen, with_tags):
+    """`seen` is the ETag that the key is believed to have."""
+    writes = [
+        lambda: client.put(node, key, 5000),
+        lambda: client.delete(node, key),
+        lambda: client.upload(key, 5000, lambda: node),
+        lambda: client.put(node, key, 5000, condition=("is", seen)),
+        lambda: client.delete(node, key, ("is", seen) if seen else ("is-not", None)),
+        lambda: client.upload(key, 5000, lambda: node, condition=("is", seen)),
+    ]
+    return client.random.choice(writes + [lambda: client.set_tags(node, key)] * 3 * with_tags)()
+
+
+def cut_writes_short(rig, client, away_s, with_tags=False):
+    """A is cut off in the middle of writes of every kind. Each key then gets one more, of any kind, through the others."""
+
+    def until_one_fails(c, key):
+        seen = None
+        while not cut.is_set():
+            entry = any_write(c, A, key, seen, with_tags)
+            if entry and entry["outcome"] == "acknowledged" and entry["op"] != "set-tags":
+                seen = entry.get("etag")
+
+    def write_again(c, key):
+        any_write(c, B, key, c.get(C, key).get("etag"), with_tags)
+
+    def finish_what_is_pending(c, key):
+        c.put(c.random.choice(rig.nodes), key, 5000, condition=("is", "0" * 32))
+        c.get_tags(A, key)
+
+    for round_ in range(4):
+        keys, cut = witnesses(f"cut-short-{round_}", 96), threading.Event()
+        threading.Timer(1, lambda: (rig.cut([A], rig.others(A)), cut.set())).start()
+        in_parallel(rig, until_one_fails, keys, width=len(keys))
+        time.sleep(rig.random.choice(away_s))
+        in_parallel(rig, write_again, keys)
+        time.sleep(rig.random.choice(away_s))
+        rig.heal()
+        rig.wait_whole()
+        for away in (B, C):
+            rig.cut([away], rig.others(away))
+            in_parallel(rig, finish_what_is_pending, keys, width=32)
+            read_all(rig, keys, [A])
+        rig.heal()
+        rig.wait_whole()
+    conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600, production=True)
+def writes_of_every_kind_are_cut_short(rig, client, _seconds):
+    cut_writes_short(rig, client, away_s=[0])
+
+
+@scenario(rebuild_after_s=600, production=True)
+def writes_are_cut_short_and_tags_are_set(rig, client, _seconds):
+    cut_writes_short(rig, client, away_s=[0], with_tags=True)
+
+
+@scenario(nodes=4, production=True)
+def writes_are_cut_short_while_partitions_move_and_tombstones_go(rig, client, _seconds):
+    cut_writes_short(rig, client, away_s=[0, 12])

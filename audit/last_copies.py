@@ -215,3 +215,36 @@ def disasters_strike_in_the_middle_of_moves(rig, client, seconds):
         for node in blank:
             rig.wait_for("a blank disk is formatted", lambda: rig.operate("replace", rig.name(node), str(rig.disks(node)[0]), "--yes"))
         rig.wait_whole()
+
+
+def declare_the_holders_lost(rig, client, hastily):
+    """The operator is wrong: A and B, which alone have the objects, come back intact."""
+    rig.kill(C, cleanly=True)
+    put_all(rig, A, EARLY, size=2000)
+    rig.kill(A, B)
+    rig.start(C)
+    for node in (A, B):
+        rig.wait_for("a node is declared lost", lambda: rig.operate("declare-lost", rig.name(node), "--yes"))
+    rig.start(A, B)
+    rig.wait_for("the lost nodes answer", lambda: all(node["answers"] for node in rig.status(C)["nodes"]))
+    hastily()
+    leave_it_alone(rig, client, EARLY)
+    accept_the_loss(rig)
+    expect_found(rig, EARLY, "what lost disks within reach hold is there once the survivors are accepted")
+
+
+@scenario(nodes=6, rebuild_after_s=15, production=True)
+def disks_that_were_declared_lost_return(rig, client, _seconds):
+    declare_the_holders_lost(rig, client, lambda: None)
+
+
+@scenario(nodes=6, rebuild_after_s=15, production=True)
+def an_operator_tries_to_format_the_last_copies(rig, client, _seconds):
+    """The command may be refused, or wait until the objects are elsewhere."""
+
+    def replace():
+        for node in (A, B) * 3:
+            rig.operate("replace", rig.name(node), str(rig.disks(node)[0]), "--yes")
+            time.sleep(1)
+
+    declare_the_holders_lost(rig, client, replace)

@@ -8,14 +8,9 @@ from client import BUCKET
 from history import body
 from rig import REGISTRY
 from scenarios import (
-    A, B, C, conclude, first_writes, in_parallel, later_writes, make_grouped_bucket, put_all, read_all, scenario,
+    A, B, C, conclude, first_writes, keys_on, later_writes, make_grouped_bucket, put_all, read_all, scenario,
     witnesses, written_keys,
 )  # fmt: skip
-
-
-def keys_on(rig, nodes, candidates):
-    """Those whose three disks are on these nodes."""
-    return [key for key, (_, members) in zip(candidates, in_parallel(rig, lambda _, key: rig.locate(key), candidates)) if members == set(nodes)]
 
 
 def lose_power_and_two_disks(rig):
@@ -69,7 +64,7 @@ def a_survivor_is_behind_in_two_partitions(rig, client, _seconds):
     read_all(rig, [second, *others], rig.nodes)
 
 
-def flip_a_bit_in_the_last_commit(rig, client, victims):
+def flip_a_bit_in_the_last_commit(rig, client, victims, also_killed=()):
     """First in a body and then in a key's name. The kill follows once the flush has been reported."""
     last_keys = keys_on(rig, (A, B, C), witnesses("last", 150))
     first_writes(rig)
@@ -80,11 +75,11 @@ def flip_a_bit_in_the_last_commit(rig, client, victims):
         rig.wait_whole()
         put = rig.wait_for("a put is acknowledged", lambda: (put := client.put(C, key, 5000))["outcome"] == "acknowledged" and put)
         time.sleep(2)
-        rig.kill(*victims)
+        rig.kill(*victims, *also_killed)
         for node in victims:
             aim = key.split("/", 1)[1].encode() if in_name else bytes(body(put["offset"] + 1000, 12))
             rig.expect("S", rig.rot(node, [aim]), "the rot finds its aim")
-        rig.start(*victims)
+        rig.start(*rig.down)
         conclude(rig, client)
         time.sleep(rig.rebuild_after_s)
         rig.expect("R1", rig.disk_ids(C) == ids, "a disk with one flipped bit stays in service, and is not erased")
@@ -98,6 +93,11 @@ def a_bit_flips_in_the_last_commit_of_one_disk(rig, client, _seconds):
 @scenario(nodes=5, production=True, short=True)
 def a_bit_flips_in_the_last_commit_of_two_disks(rig, client, _seconds):
     flip_a_bit_in_the_last_commit(rig, client, [A, B])
+
+
+@scenario(production=True)
+def all_lose_power_and_a_bit_flips_in_the_last_commit_of_two_disks(rig, client, _seconds):
+    flip_a_bit_in_the_last_commit(rig, client, [A, B], also_killed=[C])
 
 
 def outlast_the_rebuild_timeout(rig, client, afflicted):

@@ -101,6 +101,12 @@ KEPT, REPLACED, DELETED, ADDED = map(witnesses, ["kept", "replaced", "deleted", 
 WITNESSES = KEPT + REPLACED + DELETED + ADDED
 
 
+def keys_on(rig, nodes, candidates):
+    """Those whose three disks are on these nodes."""
+    places = in_parallel(rig, lambda _, key: rig.locate(key), candidates)
+    return [key for key, (_, members) in zip(candidates, places) if members == set(nodes)]
+
+
 def put_all(rig, node, keys, size=20_000):
     in_parallel(rig, lambda client, key: insist(rig, lambda: client.put(node, key, size)), keys)
 
