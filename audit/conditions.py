@@ -4,6 +4,7 @@ import time
 
 import history
 import load
+from client import Client
 from episodes import EPISODES
 from history import now
 from scenarios import A, B, C, conclude, in_parallel, insist, scenario, witnesses
@@ -49,10 +50,20 @@ def copies_onto_themselves_race_puts_and_deletes(rig, client, _seconds):
     with load.running(rig, (load.hot,)):
         for key in witnesses("copied", 120):
             insist(rig, lambda: client.put(A, key, rig.random.choice([5000, 5000, 3 << 20])))
-            race(rig, key, type(client).copy_onto_itself, overwrite_or_delete)
+            race(rig, key, Client.copy_onto_itself, overwrite_or_delete)
             client.get(B, key)
             client.delete(C, key)
     conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600, production=True)
+def copies_onto_themselves_race_tags(rig, client, _seconds):
+    """A copy keeps the tags, so in either order the new ones stay."""
+    for key in witnesses("copied", 120):
+        insist(rig, lambda: client.put(A, key, rig.random.choice([5000, 3 << 20]), tagged=True))
+        race(rig, key, Client.copy_onto_itself, Client.set_tags)
+        client.get_tags(B, key)
+        client.delete(C, key)
 
 
 @scenario(rebuild_after_s=600, production=True)

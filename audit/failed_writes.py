@@ -1,11 +1,11 @@
 """Scenarios in which a write fails after reaching one disk, and the key is then written again."""
 
 import itertools
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import load
-from client import BUCKET
+from client import BUCKET, Client
 from history import now
 from scenarios import A, B, C, conclude, cut_the_power, delete_all, in_parallel, put_all, read_all, scenario, witnesses
 
@@ -77,42 +77,64 @@ def puts_fail_on_full_disks_and_are_deleted(rig, client, _seconds):
     conclude(rig, client)
 
 
-def any_write(client, node, key, seen, with_tags):
-    """`seen` is the ETag that the key is believed to have."""
+def any_write(client, node, key, with_tags):
+    """Gets one ready, so that calling the result sends a single request."""
+    seen = client.get(node, key).get("etag")
+    # A copy gives an object of parts a new ETag, which the judge could not follow. So no key gets both.
+    copied = key[-1] in "012"
+    upload = not copied and client.send_parts(key, 5000, lambda: node)
     writes = [
         lambda: client.put(node, key, 5000),
         lambda: client.delete(node, key),
-        lambda: client.upload(key, 5000, lambda: node),
         lambda: client.put(node, key, 5000, condition=("is", seen)),
         lambda: client.delete(node, key, ("is", seen) if seen else ("is-not", None)),
-        lambda: client.upload(key, 5000, lambda: node, condition=("is", seen)),
+        *[lambda: client.copy_onto_itself(node, key)] * 2 * copied,
+        *[lambda: client.complete(node, upload), lambda: client.complete(node, upload, ("is", seen))] * bool(upload),
+        *[lambda: client.set_tags(node, key)] * 5 * with_tags,
     ]
-    return client.random.choice(writes + [lambda: client.set_tags(node, key)] * 3 * with_tags)()
+    return client.random.choice(writes), upload
+
+
+def fail_after_round_trips(rig, count, writes):
+    """A and the others take turns to run, so all the writes go in step. After `count` answers, A is no longer heard."""
+    others = rig.others(A)
+    rig.pause(*others)
+    with ThreadPoolExecutor(len(writes)) as threads:
+        for write in writes:
+            threads.submit(write)
+        for answers in range(1, count + 1):
+            time.sleep(0.15)
+            rig.pause(A)
+            rig.resume(*others)
+            time.sleep(0.1)
+            rig.pause(*others)
+            if answers == count:
+                rig.cut([A], others)
+            rig.resume(A)
+        rig.resume(*others)
 
 
 def cut_writes_short(rig, client, away_s, with_tags=False):
-    """A is cut off in the middle of writes of every kind. Each key then gets one more, of any kind, through the others."""
-
-    def until_one_fails(c, key):
-        seen = None
-        while not cut.is_set():
-            entry = any_write(c, A, key, seen, with_tags)
-            if entry and entry["outcome"] == "acknowledged" and entry["op"] != "set-tags":
-                seen = entry.get("etag")
+    """Writes of every kind fail at each of their steps. Each key then gets one more, of any kind, through the others."""
 
     def write_again(c, key):
-        any_write(c, B, key, c.get(C, key).get("etag"), with_tags)
+        if uploads[key] and c.random.random() < 0.3:
+            c.abort(B, key, uploads[key].id)
+        else:
+            any_write(c, B, key, with_tags)[0]()
 
     def finish_what_is_pending(c, key):
-        c.put(c.random.choice(rig.nodes), key, 5000, condition=("is", "0" * 32))
+        c.put(c.random.choice(rig.others(away)), key, 5000, condition=("is", "0" * 32))
         c.get_tags(A, key)
 
-    for round_ in range(4):
-        keys, cut = witnesses(f"cut-short-{round_}", 96), threading.Event()
-        threading.Timer(1, lambda: (rig.cut([A], rig.others(A)), cut.set())).start()
-        in_parallel(rig, until_one_fails, keys, width=len(keys))
+    for round_trips in range(1, 9):
+        keys = witnesses(f"cut-short-{round_trips}", 64)
+        put_all(rig, A, keys[:48], size=5000)
+        ready = [any_write(Client(rig.cluster, rig.recorder, rig.random.random()), A, key, with_tags) for key in keys]
+        uploads = {key: upload for key, (_, upload) in zip(keys, ready)}
+        fail_after_round_trips(rig, round_trips, [write for write, _ in ready])
         time.sleep(rig.random.choice(away_s))
-        in_parallel(rig, write_again, keys)
+        in_parallel(rig, write_again, keys, width=32)
         time.sleep(rig.random.choice(away_s))
         rig.heal()
         rig.wait_whole()
@@ -137,4 +159,4 @@ def writes_are_cut_short_and_tags_are_set(rig, client, _seconds):
 
 @scenario(nodes=4, production=True)
 def writes_are_cut_short_while_partitions_move_and_tombstones_go(rig, client, _seconds):
-    cut_writes_short(rig, client, away_s=[0, 12])
+    cut_writes_short(rig, client, away_s=[0, 0, 12])
