@@ -214,7 +214,8 @@ pub enum Error {
     /// Both copies of the index block for this key are lost, so it may have any version or none.
     #[error("part of the disk's index is unreadable; rebuild the disk from its peers")]
     Unknown,
-    /// A write or a flush failed. Writes that were in flight may or may not have happened.
+    /// A write or a flush failed, or reads did all over the disk. Writes that were in flight may or
+    /// may not have happened.
     #[error("the disk has failed ({0}); replace it")]
     Failed(IoError),
     /// The store was closed, or the upload or reader was.

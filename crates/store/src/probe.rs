@@ -1,5 +1,6 @@
 //! Reading a disk before there is a store to do it: one read at a time, and patiently.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,14 +14,19 @@ use crate::OpenError;
 pub const ATTEMPTS: u8 = 3;
 
 /// With more than this many unreadable sectors, the fault is the disk's and not the sectors'.
-const MOST_BAD_SECTORS: u32 = 64;
+const MOST_BAD_SECTORS: usize = 64;
+
+/// A disk that has not given the same bytes [`ATTEMPTS`] times running by now is not believed.
+const MOST_READINGS: u8 = 32;
 
 pub struct Probe<'a> {
     device: &'a dyn Device,
     sink: Sink,
     completions: mpsc::UnboundedReceiver<Completion>,
     next_io: u64,
-    bad_sectors: u32,
+    bad_sectors: BTreeSet<u64>,
+    /// Where the last read that succeeded began.
+    readable: u64,
 }
 
 impl<'a> Probe<'a> {
@@ -28,7 +34,7 @@ impl<'a> Probe<'a> {
         let (sender, completions) = mpsc::unbounded();
         // Nobody listens if the opening was given up.
         let sink = Arc::new(move |completion| drop(sender.unbounded_send(completion)));
-        Self { device, sink, completions, next_io: 0, bad_sectors: 0 }
+        Self { device, sink, completions, next_io: 0, bad_sectors: BTreeSet::new(), readable: 0 }
     }
 
     pub fn device_bytes(&self) -> u64 {
@@ -46,7 +52,10 @@ impl<'a> Probe<'a> {
             activity: Activity::Index,
         };
         self.device.submit(io, &self.sink);
-        self.completions.next().await.expect("the sink lives as long as the probe").result
+        let completion = self.completions.next().await;
+        let bytes = completion.expect("the sink lives as long as the probe").result?;
+        self.readable = offset;
+        Ok(bytes)
     }
 
     /// Appends `len` bytes to `into`, with zeros for the sectors that cannot be read.
@@ -66,15 +75,39 @@ impl<'a> Probe<'a> {
                     to_do.extend([(offset + half as u64, len - half, 1), (offset, half, 1)]);
                 }
                 Err(_) if attempt < ATTEMPTS => to_do.push((offset, len, attempt + 1)),
-                Err(error) if self.bad_sectors == MOST_BAD_SECTORS => {
+                Err(error) if self.bad_sectors.len() == MOST_BAD_SECTORS => {
                     return Err(OpenError::Io(error));
                 }
                 Err(_) => {
-                    self.bad_sectors += 1;
+                    // A sector is bad only if others can be read meanwhile.
+                    self.read(self.readable, sector_bytes).await.map_err(OpenError::Io)?;
+                    self.bad_sectors.insert(offset);
                     into.resize(into.len() + len, 0);
                 }
             }
         }
         Ok(())
+    }
+
+    /// The same, but it reads until the disk keeps giving the same answer. That is the only way
+    /// to tell bytes that were never written rightly from ones that were not read rightly.
+    pub async fn read_steadily_into(
+        &mut self,
+        into: &mut Vec<u8>,
+        offset: u64,
+        len: usize,
+        sector_bytes: usize,
+    ) -> Result<(), OpenError> {
+        let (mut last, mut times) = (Vec::new(), 0);
+        for _ in 0..MOST_READINGS {
+            let mut bytes = Vec::new();
+            self.read_into(&mut bytes, offset, len, sector_bytes).await?;
+            (times, last) = (if bytes == last { times + 1 } else { 1 }, bytes);
+            if times == ATTEMPTS {
+                into.append(&mut last);
+                return Ok(());
+            }
+        }
+        Err(OpenError::Io(IoError(format!("the bytes at {offset} differ each time they are read"))))
     }
 }

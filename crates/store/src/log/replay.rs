@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::batch::{FRAME_BYTES, Frame, Position, Section};
 use crate::extent::{ExtentId, Place};
-use crate::probe::{ATTEMPTS, Probe};
+use crate::probe::Probe;
 use crate::{Geometry, OpenError};
 
 /// The search for later frames gives up after this many of the largest batches without one.
@@ -84,6 +84,15 @@ pub async fn replay(
     Ok(Replayed { batches, filled: path[..step].to_vec(), end })
 }
 
+/// How to read what is not in the window.
+#[derive(Clone, Copy)]
+enum Reading {
+    /// Once, and with what follows.
+    Ahead,
+    /// Only what is asked for, until it is certain.
+    Steadily,
+}
+
 /// What has been read ahead.
 struct Window {
     start: Place,
@@ -114,8 +123,12 @@ impl Search<'_, '_> {
                 place = Place::start_of(extent);
             }
             // Where a batch is to be expected, one bad read is not enough to say there is none.
-            let attempts = if gap_bytes == 0 || place.offset == 0 { ATTEMPTS } else { 1 };
-            let batch = self.read_batch(step, place, attempts).await?;
+            let mut batch = self.parse_batch(step, place, Reading::Ahead).await?;
+            if (gap_bytes == 0 || place.offset == 0) && !batch.as_ref().is_some_and(Found::is_whole)
+            {
+                self.window.bytes.clear();
+                batch = self.parse_batch(step, place, Reading::Steadily).await?;
+            }
             // Frames from this extent's previous turn in the log have lower numbers.
             match batch.filter(|batch| batch.frame.sequence >= least_sequence) {
                 Some(batch) => {
@@ -143,38 +156,20 @@ impl Search<'_, '_> {
         Ok(())
     }
 
-    /// The batch at `place`, read again for as long as it is not whole.
-    async fn read_batch(
-        &mut self,
-        step: usize,
-        place: Place,
-        attempts: u8,
-    ) -> Result<Option<Found>, OpenError> {
-        let mut found = self.parse_batch(step, place, true).await?;
-        for _ in 1..attempts {
-            if found.as_ref().is_some_and(Found::is_whole) {
-                break;
-            }
-            self.window.bytes.clear();
-            found = self.parse_batch(step, place, false).await?.or(found);
-        }
-        Ok(found)
-    }
-
     async fn parse_batch(
         &mut self,
         step: usize,
         place: Place,
-        read_ahead: bool,
+        reading: Reading,
     ) -> Result<Option<Found>, OpenError> {
         let (geometry, salt) = (self.geometry, self.start.salt);
-        let sector = self.fetch(place, geometry.sector_bytes, read_ahead).await?;
+        let sector = self.fetch(place, geometry.sector_bytes, reading).await?;
         let Some((frame, checksum)) = Frame::decode(sector, salt, place) else { return Ok(None) };
         if frame.batch_bytes() > u64::from(geometry.extent_bytes - place.offset) {
             return Ok(None);
         }
         let padded_bytes = geometry.round_up(frame.batch_bytes() as u32);
-        let mut rest = &self.fetch(place, padded_bytes, read_ahead).await?[FRAME_BYTES as usize..];
+        let mut rest = &self.fetch(place, padded_bytes, reading).await?[FRAME_BYTES as usize..];
         let [chunks, echo, records] = frame.sections.map(|section| {
             let contents;
             (contents, rest) = rest.split_at(section.bytes as usize);
@@ -190,7 +185,7 @@ impl Search<'_, '_> {
         &mut self,
         place: Place,
         len: u32,
-        read_ahead: bool,
+        reading: Reading,
     ) -> Result<&[u8], OpenError> {
         let Window { start, bytes } = &mut self.window;
         if start.extent != place.extent || place.offset > start.offset + bytes.len() as u32 {
@@ -201,14 +196,19 @@ impl Search<'_, '_> {
         if place.offset + len > end.offset {
             bytes.drain(..(place.offset - start.offset) as usize);
             *start = place;
-            let ahead = if read_ahead {
-                self.geometry.round_up(2 * self.geometry.batch_bytes())
-            } else {
-                0
+            let ahead = match reading {
+                Reading::Ahead => self.geometry.round_up(2 * self.geometry.batch_bytes()),
+                Reading::Steadily => 0,
             };
             let until = (place.offset + len + ahead).min(self.geometry.extent_bytes);
             let (offset, len) = (self.geometry.device_offset(end), (until - end.offset) as usize);
-            self.probe.read_into(bytes, offset, len, self.geometry.sector_bytes as usize).await?;
+            let (probe, sector_bytes) = (&mut self.probe, self.geometry.sector_bytes as usize);
+            match reading {
+                Reading::Ahead => probe.read_into(bytes, offset, len, sector_bytes).await?,
+                Reading::Steadily => {
+                    probe.read_steadily_into(bytes, offset, len, sector_bytes).await?
+                }
+            }
         }
         Ok(&bytes[(place.offset - start.offset) as usize..][..len as usize])
     }

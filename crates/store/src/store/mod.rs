@@ -29,7 +29,7 @@ mod write;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cairn_disk::{Activity, Completion, Io, Priority};
+use cairn_disk::{Activity, Completion, Io, IoError, Priority};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -97,7 +97,7 @@ enum Phase {
     Closing,
     /// Part of the index is lost. It can no longer tell what is live, so it only reads.
     Crippled,
-    /// A write or a flush has failed. Nothing more is done, or concluded from what is not.
+    /// The disk has failed. Nothing more is done, or concluded from what is not.
     Failed,
 }
 
@@ -288,12 +288,14 @@ impl Store {
                     Reading::IndexScrub => self.handle_index_scrub(sectors),
                 }
             }
-            Notice::Failed(error) => {
-                self.phase = Phase::Failed;
-                self.outputs.push_back(Output::Event(Event::Failed(Error::Failed(error.clone()))));
-                self.outputs.push_back(Output::Stopped(Error::Failed(error)));
-            }
+            Notice::Failed(error) => self.fail(error),
         }
+    }
+
+    fn fail(&mut self, error: IoError) {
+        self.phase = Phase::Failed;
+        self.outputs.push_back(Output::Event(Event::Failed(Error::Failed(error.clone()))));
+        self.outputs.push_back(Output::Stopped(Error::Failed(error)));
     }
 
     fn load_leaves(&mut self, load: Load, loader: Loader) {

@@ -1,10 +1,15 @@
 //! Reading the live chunks of surveyed extents in disk order, and verifying them. Reclamation and
 //! scrub both do this, and differ in what they do next.
+//!
+//! A chunk that cannot be read is moved as zeros, and its extent reset. So after each failed read
+//! comes a *control read* elsewhere. If those fail too, the fault is not the chunk's, and the store
+//! stops rather than destroy everything that it sweeps.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
-use cairn_disk::Priority;
+use cairn_disk::{IoError, Priority};
 
 use super::survey::Survey;
 use super::walks::Job;
@@ -13,6 +18,7 @@ use crate::chunk::{Chunk, Sectors};
 use crate::entry::Entry;
 use crate::extent::{ExtentId, Place, Role};
 use crate::probe::ATTEMPTS;
+use crate::scheduler::Dependency;
 use crate::{Edge, Geometry};
 
 /// A survey takes on no more extents once it expects this many entries, as they stay in memory.
@@ -43,6 +49,14 @@ impl Swept {
     }
 }
 
+/// What a sweep is reading.
+enum InFlight {
+    /// These chunks of the stretch.
+    Chunks(Range<usize>),
+    /// The start of this one of the log's extents. Any would do, but no one sector can be relied on.
+    Control(usize),
+}
+
 #[derive(Default)]
 pub struct Sweeper {
     pub survey: Option<Survey>,
@@ -54,7 +68,7 @@ pub struct Sweeper {
     pub at: Option<Place>,
     /// The chunks of the current stretch. They are for the taking when no read is in flight.
     pub stretch: Vec<Swept>,
-    reading: Option<std::ops::Range<usize>>,
+    reading: Option<InFlight>,
 }
 
 impl Sweeper {
@@ -187,9 +201,16 @@ impl Store {
     pub(super) fn handle_sweep_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {
         let geometry = self.medium.geometry;
         let sweeper = self.sweeper(purpose);
-        let Some(read) = sweeper.reading.take() else { return };
-        if let Some(sectors) = &sectors {
-            sweeper.stretch[read].iter_mut().for_each(|swept| swept.take_from(sectors, &geometry));
+        match (sweeper.reading.take(), &sectors) {
+            (None, _) => return,
+            (Some(InFlight::Chunks(read)), Some(sectors)) => {
+                sweeper.stretch[read]
+                    .iter_mut()
+                    .for_each(|swept| swept.take_from(sectors, &geometry));
+            }
+            (Some(InFlight::Chunks(_)), None) => return self.read_control(purpose, 0),
+            (Some(InFlight::Control(nth)), None) => return self.read_control(purpose, nth + 1),
+            (Some(InFlight::Control(_)), Some(_)) => {}
         }
         // A fault that passes must not cost a chunk, and one bad sector must not cost its neighbours.
         let doubtful =
@@ -201,23 +222,41 @@ impl Store {
         }
     }
 
-    fn read_stretch(&mut self, purpose: Purpose, which: std::ops::Range<usize>) {
+    fn read_control(&mut self, purpose: Purpose, nth: usize) {
+        let Some(start) = self.log.extents().get(nth).copied().map(Place::start_of) else {
+            return self.fail(IoError("reads fail all over the disk".into()));
+        };
+        self.sweeper(purpose).reading = Some(InFlight::Control(nth));
+        let priority = self.sweep_priority(purpose);
+        self.medium.read(
+            (start, start.plus(1)),
+            priority,
+            Dependency::NONE,
+            Reading::Sweep(purpose),
+        );
+    }
+
+    fn read_stretch(&mut self, purpose: Purpose, which: Range<usize>) {
         let geometry = self.medium.geometry;
         let sweeper = self.sweeper(purpose);
         let chunks = sweeper.stretch[which.clone()].iter().map(|swept| swept.chunk);
         let start = sweeper.stretch[which.start].chunk.place;
         let end = chunks.map(|chunk| chunk.end(&geometry)).max().unwrap_or(start);
-        sweeper.reading = Some(which);
+        sweeper.reading = Some(InFlight::Chunks(which));
 
         // Chunks that are still in the log may be on their way to the disk.
         let extent = &self.medium.extents[start.extent];
         let after =
             if extent.role == Role::Log { self.log.dependency() } else { extent.replayed_until };
         let after = self.medium.scheduler.edge(Edge::BatchBeforeSweep, after);
-        let priority = match purpose {
+        let priority = self.sweep_priority(purpose);
+        self.medium.read((start, end), priority, after, Reading::Sweep(purpose));
+    }
+
+    fn sweep_priority(&self, purpose: Purpose) -> Priority {
+        match purpose {
             Purpose::Reclaim => self.housekeeping_priority(),
             Purpose::Scrub => Priority::Background,
-        };
-        self.medium.read((start, end), priority, after, Reading::Sweep(purpose));
+        }
     }
 }
