@@ -21,4 +21,4 @@ pub use hdd::{DiskTime, Hdd, Usage, Work, WritePolicy};
 pub use image::Image;
 pub use io::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
 pub use real::{Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open};
-pub use sim::{Counters, SimDisk};
+pub use sim::{Counters, Harm, SimDisk};

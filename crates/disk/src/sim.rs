@@ -1,6 +1,7 @@
 //! A disk in memory that does nothing until it is told to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -33,6 +34,7 @@ pub struct SimDisk {
     in_flight: IndexMap<IoId, InFlight, FxBuildHasher>,
     by_age: BTreeMap<u64, IoId>,
     counters: Counters,
+    harm: Vec<Harm>,
 }
 
 #[derive(Debug, Clone)]
@@ -40,6 +42,15 @@ struct InFlight {
     io: Io,
     serial: u64,
     submitted_at: Mark,
+}
+
+/// Bytes that a fault made wrong or unreadable. Only a test can know this.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Harm {
+    /// Which bytes.
+    pub span: Range<u64>,
+    /// They stay so until they are written again. Otherwise it befell only one read.
+    pub lasting: bool,
 }
 
 /// What a simulated disk has done and suffered.
@@ -73,6 +84,7 @@ impl SimDisk {
             in_flight: IndexMap::default(),
             by_age: BTreeMap::new(),
             counters: Counters::default(),
+            harm: Vec::new(),
         }
     }
 
@@ -84,6 +96,11 @@ impl SimDisk {
     /// What has happened so far.
     pub fn counters(&self) -> Counters {
         self.counters
+    }
+
+    /// What the last request to complete has spoilt unannounced, or could not read rightly.
+    pub fn last_harm(&self) -> &[Harm] {
+        &self.harm
     }
 
     /// Starts a new random sequence, so that clones can meet different fates.
@@ -136,6 +153,7 @@ impl SimDisk {
         self.by_age.remove(&request.serial);
         let command = request.io.command;
         let fault = self.faults.draw(&mut self.rng, &command, self.size_bytes, self.sector_bytes);
+        self.harm = self.harm_of(&command, fault);
         let mut result = Ok(Bytes::new());
         match command {
             Command::Read { offset, len } => result = self.read(offset, len, fault),
@@ -205,6 +223,25 @@ impl SimDisk {
         self.cache = WriteCache::default();
         self.unreadable_sectors.clear();
         self.medium = image;
+    }
+
+    fn harm_of(&self, command: &Command, fault: Option<Fault>) -> Vec<Harm> {
+        let Some(span) = command.span() else { return Vec::new() };
+        let (start, len) = (span.start, span.end - span.start);
+        let lasting = matches!(command, Command::Write { .. });
+        let at = |start: u64, len: u64, lasting| Harm { span: start..start + len, lasting };
+        let mut harm = match fault {
+            Some(Fault::Flip(bit)) => vec![at(start + bit as u64 / 8, 1, lasting)],
+            Some(Fault::Misdirected(to)) => vec![at(start, len, true), at(to, len, true)],
+            Some(Fault::Refused) if !lasting => vec![at(start, len, false)],
+            _ => Vec::new(),
+        };
+        if !lasting {
+            let sector_bytes = self.sector_bytes as u64;
+            let unreadable = self.unreadable_sectors.range(self.sectors(start, len as usize));
+            harm.extend(unreadable.map(|sector| at(sector * sector_bytes, sector_bytes, true)));
+        }
+        harm
     }
 
     fn read(&mut self, offset: u64, len: usize, fault: Option<Fault>) -> Result<Bytes, IoError> {
@@ -288,7 +325,7 @@ impl SimDisk {
         parts.map(|(offset, data)| CachedWrite { offset, data })
     }
 
-    fn sectors(&self, offset: u64, len: usize) -> std::ops::Range<u64> {
+    fn sectors(&self, offset: u64, len: usize) -> Range<u64> {
         let first = offset / self.sector_bytes as u64;
         first..first + (len / self.sector_bytes) as u64
     }

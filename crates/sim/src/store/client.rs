@@ -13,8 +13,9 @@ use cairn_store::{
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 
-use super::Pace;
 use super::oracle::{self, Object, Oracle, Written};
+use super::room::Claim;
+use super::{Allowance, Hazard, Pace};
 use crate::Violation;
 
 pub type Checked = Result<(), Violation>;
@@ -22,9 +23,12 @@ pub type Checked = Result<(), Violation>;
 /// Ends a request on an error, which the disk's faults must excuse.
 macro_rules! or_excuse {
     ($client:expr, $result:expr) => {
+        or_excuse!($client, None, $result)
+    };
+    ($client:expr, $key:expr, $result:expr) => {
         match $result {
             Ok(value) => value,
-            Err(error) => return $client.excuse(&error),
+            Err(error) => return $client.excuse($key, &error),
         }
     };
 }
@@ -44,12 +48,13 @@ impl Client {
     pub async fn write(self, key: Key, write: Written) -> Checked {
         let answer = match &write.value {
             Value::Object(object) => {
+                object.cut_into(&object.body);
                 let body = object.body.iter().cloned().flat_map(Block::split).collect();
                 self.store.put(oracle::header(&key, write.version, object), body)
             }
             _ => self.store.delete(key.clone(), oracle::version(write.version)),
         };
-        self.check_write(&key, &write, answer).await
+        self.check_write((&key, &write), self.claim(&key, &write), &[], answer).await
     }
 
     pub async fn stream(
@@ -64,6 +69,8 @@ impl Client {
             .iter()
             .flat_map(|part| part.chunks(piece_bytes as usize).map(|piece| part.slice_ref(piece)));
         let pieces: Vec<_> = pieces.collect();
+        object.cut_into(&pieces);
+        let claim = self.claim(&key, &write);
         let sent = async {
             let mut upload = self.store.upload(object.size_bytes() + u64::from(cut)).await?;
             for (nth, piece) in pieces.iter().enumerate() {
@@ -75,7 +82,9 @@ impl Client {
             Ok(upload)
         };
         let upload = match sent.await {
-            Err(Error::Full | Error::TooLarge) => return Ok(()),
+            Err(error @ (Error::Full | Error::TooLarge)) => {
+                return self.check_refusal((&key, &write), &claim, &[], &error);
+            }
             sent => or_excuse!(self, sent),
         };
         let header = oracle::header(&key, write.version, object);
@@ -84,40 +93,47 @@ impl Client {
         } else if cut {
             match upload.commit(header).await {
                 Err(Error::WrongLength) => Ok(()),
-                Err(error) => self.excuse(&error),
+                Err(error) => self.excuse(Some(&key), &error),
                 Ok(_) => {
                     Err(Violation(format!("an upload of {key:?} was cut short, and accepted")))
                 }
             }
         } else {
-            self.check_write(&key, &write, upload.commit(header)).await
+            self.check_write((&key, &write), claim, &[], upload.commit(header)).await
         }
     }
 
     pub async fn link(self, key: Key, parts: Vec<Key>) -> Checked {
         let (write, named) = {
             let mut oracle = self.oracle.borrow_mut();
-            let (mut body, mut named) = (Vec::new(), Vec::new());
+            let (mut body, mut pieces, mut named) = (Vec::new(), Vec::new(), Vec::new());
             for part in parts {
                 if let Write { version, value: Value::Object(object) } =
                     oracle.model.promised(&part)
                 {
                     body.extend(object.body.iter().cloned());
-                    named.push((part, oracle::version(version)));
+                    pieces.extend(object.pieces());
+                    named.push((part, version));
                 }
             }
-            let metadata = oracle.noise(named.len() as u32 % 2 * 20);
-            (oracle.make(&key, 0, Value::Object(Rc::new(Object { body, metadata }))), named)
+            // Empty metadata is stored as a bare checksum, which no fault could be traced to.
+            let is_safe = matches!(oracle.hazard, Hazard::Healthy | Hazard::Failing(_));
+            let metadata = oracle.noise(if is_safe && named.len() % 2 == 0 { 0 } else { 20 });
+            let object = Object::new(body, metadata);
+            object.cut_into(&pieces);
+            (oracle.make(&key, 0, Value::Object(Rc::new(object))), named)
         };
         let Value::Object(object) = &write.value else { unreachable!("its version is new") };
-        let answer = self.store.link(oracle::header(&key, write.version, object), named);
-        self.check_write(&key, &write, answer).await
+        let parts = named.iter().map(|(part, version)| (part.clone(), oracle::version(*version)));
+        let answer = self.store.link(oracle::header(&key, write.version, object), parts.collect());
+        self.check_write((&key, &write), self.claim(&key, &write), &named, answer).await
     }
 
     async fn check_write(
         &self,
-        key: &Key,
-        write: &Written,
+        (key, write): (&Key, &Written),
+        claim: Claim,
+        parts: &[(Key, u64)],
         answer: impl Future<Output = Result<Answer, Error>>,
     ) -> Checked {
         let (since, count_before) = (self.promised(key), self.flush_count());
@@ -142,11 +158,12 @@ impl Client {
             Err(error @ (Error::Full | Error::TooLarge | Error::MissingPart(_))) => {
                 oracle.counters.add("puts refused by a full disk", u64::from(error == Error::Full));
                 oracle.model.refuse(key, write);
-                return Ok(());
+                drop(oracle);
+                return self.check_refusal((key, write), &claim, parts, &error);
             }
             Err(error) => {
                 drop(oracle);
-                return self.excuse(&error);
+                return self.excuse(Some(key), &error);
             }
         };
         oracle.counters.hit("writes acknowledged");
@@ -157,6 +174,32 @@ impl Client {
         allowed.then_some(()).ok_or_else(|| {
             Violation(format!("{write:?} of {key:?} got {answer:?}, after a promise of {since:?}"))
         })
+    }
+
+    fn check_refusal(
+        &self,
+        (key, write): (&Key, &Written),
+        claim: &Claim,
+        parts: &[(Key, u64)],
+        error: &Error,
+    ) -> Checked {
+        let mut oracle = self.oracle.borrow_mut();
+        let (allowance, cause) = match error {
+            Error::Full => (Allowance::Full, oracle.room.was_full_for(claim)),
+            Error::MissingPart(nth) => {
+                (Allowance::MissingPart, oracle.may_have_gone(&parts[*nth].0, parts[*nth].1))
+            }
+            _ => (Allowance::TooLarge, oracle.room.is_too_large(key, write)),
+        };
+        let needless = || Violation(format!("{write:?} of {key:?} got a needless {error:?}"));
+        oracle.allow(allowance, cause).then_some(()).ok_or_else(needless)
+    }
+
+    pub async fn stat(self, key: Key, sight: Sight) -> Checked {
+        let since = self.promised(&key);
+        let stat = or_excuse!(self, self.store.stat_with(key.clone(), sight).await);
+        self.oracle.borrow_mut().counters.hit("versions asked for");
+        self.observe(&key, &since, stat.as_ref()).map(drop)
     }
 
     pub async fn forget(self, key: Key, wrong_version: bool) -> Checked {
@@ -188,6 +231,7 @@ impl Client {
         let reader = or_excuse!(self, self.store.open_with(key.clone(), sight).await);
         let seen = self.observe(&key, &since, reader.as_ref().map(Reader::stat))?;
         let (Some(reader), Value::Object(object)) = (reader, &seen.value) else { return Ok(()) };
+        let _claim = self.claim(&key, &seen);
         self.dawdle(pace).await;
 
         let size_bytes = object.size_bytes();
@@ -198,7 +242,7 @@ impl Client {
         let mut metadata = true;
         while metadata || range.start < range.end.min(size_bytes) {
             let span = Span { range: range.clone(), metadata, priority: Priority::Foreground };
-            let piece = or_excuse!(self, reader.read(span).await);
+            let piece = or_excuse!(self, Some(&key), reader.read(span).await);
             if piece.metadata.as_ref() != Some(&object.metadata).filter(|_| metadata) {
                 return wrong("metadata");
             }
@@ -267,6 +311,10 @@ impl Client {
         self.oracle.borrow().model.promised(key)
     }
 
+    fn claim(&self, key: &Key, write: &Written) -> Claim {
+        self.oracle.borrow().room.claim(key, write)
+    }
+
     fn flush_count(&self) -> u64 {
         self.store.stats().flush_count
     }
@@ -280,11 +328,11 @@ impl Client {
         self.oracle.borrow_mut().observe_stat(key, since, self.flush_count(), stat)
     }
 
-    fn excuse(&self, error: &Error) -> Checked {
+    fn excuse(&self, key: Option<&Key>, error: &Error) -> Checked {
         if *error == Error::Closed && self.closing.get() {
             return Ok(());
         }
-        self.oracle.borrow_mut().excuse(error)
+        self.oracle.borrow_mut().excuse(key, error)
     }
 
     async fn dawdle(&self, pace: Pace) {

@@ -4,9 +4,13 @@
 //! operation; they make progress as later operations complete I/O, in any order, so many are in
 //! flight when the next crash comes. Every answer is held against [`cairn_model::store`].
 
+mod allowance;
 mod client;
+mod damage;
+mod noise;
 mod oracle;
 mod rig;
+mod room;
 mod run;
 mod scenario;
 
@@ -15,6 +19,7 @@ use proptest::test_runner::{RngAlgorithm, TestRng, TestRunner};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+pub use self::allowance::Allowance;
 pub use self::rig::Rig;
 pub use self::run::Conformance;
 pub use self::scenario::{Aim, Crash, Hazard, Op, Pace, Put, Scenario, Setup};

@@ -1,34 +1,50 @@
 //! Joins the store's answers to the reference model: makes up keys, versions and contents, and
 //! says which answers the model allows.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use std::sync::LazyLock;
 
 use bytes::Bytes;
 use cairn_model::store::{Model, Value, Write};
 use cairn_store::{Attributes, Error, Header, Key, Stat, Version};
-use rand::{Rng, RngCore, SeedableRng};
+use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::{Hazard, Setup};
+use super::damage::{Damage, READS};
+use super::room::Room;
+use super::{Allowance, Hazard, Rig, Setup, noise};
 use crate::{Counters, Violation};
 
-/// Contents are slices of this, so that the model costs no memory.
-static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
-    let mut noise = vec![0; 16 << 20];
-    Xoshiro256PlusPlus::seed_from_u64(0).fill_bytes(&mut noise);
-    noise.into()
-});
-
-#[derive(Clone, PartialEq)]
 pub struct Object {
     /// To be read one after the other.
     pub body: Vec<Bytes>,
     pub metadata: Bytes,
+    /// For each way in which it was handed to the store, the pieces, with the metadata as one.
+    pub cuts: RefCell<Vec<Vec<Bytes>>>,
+}
+
+impl PartialEq for Object {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.body, &self.metadata) == (&other.body, &other.metadata)
+    }
 }
 
 impl Object {
+    pub fn new(body: Vec<Bytes>, metadata: Bytes) -> Self {
+        Self { body, metadata, cuts: RefCell::default() }
+    }
+
+    /// Notes that the store is given its body in these pieces.
+    pub fn cut_into(&self, pieces: &[Bytes]) {
+        self.cuts.borrow_mut().push([pieces, std::slice::from_ref(&self.metadata)].concat());
+    }
+
+    /// All the pieces that it may lie in.
+    pub fn pieces(&self) -> Vec<Bytes> {
+        self.cuts.borrow().concat()
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.body.iter().map(|piece| piece.len() as u64).sum()
     }
@@ -71,12 +87,17 @@ pub struct Oracle {
     promises: Vec<(u64, Key, Written)>,
     /// The highest flush count that a durable batch vouches for.
     pub vouched_count: u64,
-    /// Whether anything has happened that may have cost an object its bytes.
-    pub harmed: bool,
+    pub room: Room,
+    rig: Rig,
+    /// How many requests the disk had failed when the store last started.
+    earlier_errors: u64,
+    allowed: BTreeSet<Allowance>,
+    /// How many errors have been let pass.
+    pub excused_errors: u64,
 }
 
 impl Oracle {
-    pub fn new(setup: &Setup) -> Self {
+    pub fn new(setup: &Setup, rig: Rig) -> Self {
         Self {
             model: Model::default(),
             hazard: setup.hazard,
@@ -87,13 +108,16 @@ impl Oracle {
             in_flight: BTreeMap::new(),
             promises: Vec::new(),
             vouched_count: 0,
-            harmed: matches!(setup.hazard, Hazard::Flaky(_) | Hazard::Rotting(_)),
+            room: Room::new(setup.geometry),
+            rig,
+            earlier_errors: 0,
+            allowed: BTreeSet::new(),
+            excused_errors: 0,
         }
     }
 
     pub fn noise(&mut self, len: u32) -> Bytes {
-        let start = self.rng.random_range(0..NOISE.len() - len as usize);
-        NOISE.slice(start..start + len as usize)
+        noise::draw(&mut self.rng, len as usize)
     }
 
     /// A write of `value` with a version `staleness` below the next, or the write that already
@@ -146,6 +170,7 @@ impl Oracle {
         if seen.rank() > before.rank() {
             self.promises.push((flush_count, key.clone(), before));
         }
+        self.room.store(key, &self.model.promised(key));
         Some(seen)
     }
 
@@ -158,30 +183,87 @@ impl Oracle {
     ) -> Result<Written, Violation> {
         let damaged = stat.and_then(|stat| stat.object).is_some_and(|object| object.damaged);
         let seen = self.observe(key, since, flush_count, |write| describes(stat, write));
-        seen.filter(|_| self.harmed || !damaged)
+        seen.filter(|seen| !damaged || self.allow(Allowance::DamagedObject, self.is_hit(seen)))
             .ok_or_else(|| Violation(format!("{key:?} has {stat:?}, and was promised {since:?}")))
     }
 
     /// The store has restarted with this flush count. Takes back the promises made beyond it.
     pub fn restart(&mut self, flush_count: u64) {
         self.in_flight.clear();
+        self.rig.damage().iter_mut().for_each(|damage| damage.note_opening());
         for (_, key, before) in self.promises.drain(..).rev().filter(|(at, ..)| *at > flush_count) {
             self.model.retract(&key, before);
         }
     }
 
-    /// Whether the disk's faults excuse `error`.
-    pub fn excuse(&mut self, error: &Error) -> Result<(), Violation> {
+    /// A process is about to start. Only the errors from now on can excuse anything that it does.
+    pub fn forget_errors(&mut self) {
+        self.earlier_errors = self.rig.disk().counters().errors;
+    }
+
+    pub fn disk_errors(&self) -> u64 {
+        self.rig.disk().counters().errors - self.earlier_errors
+    }
+
+    /// Asks what faults have hit. On a healthy disk they have hit nothing.
+    pub fn faults(&self, have_hit: impl FnOnce(&Damage) -> bool) -> bool {
+        self.rig.damage().is_some_and(|damage| have_hit(&damage))
+    }
+
+    /// Whether something has happened to `key` that may keep a link from having its `version`.
+    pub fn may_have_gone(&self, key: &Key, version: u64) -> bool {
+        let made = &self.made[key];
+        made.range(version + 1..).next().is_some()
+            || self.is_forgotten(key, version)
+            || self.is_hit(&made[&version])
+    }
+
+    fn is_hit(&self, write: &Written) -> bool {
+        let Value::Object(object) = &write.value else { return false };
+        self.faults(|damage| damage.has_hit_object(&object.pieces()))
+    }
+
+    /// Notes that this run needed `allowance`, and gives back whether it had the `cause` for it.
+    pub fn allow(&mut self, allowance: Allowance, cause: bool) -> bool {
+        self.allowed.insert(allowance);
+        cause
+    }
+
+    /// Whether the disk's faults excuse `error`, in answer to a request about `key`.
+    pub fn excuse(&mut self, key: Option<&Key>, error: &Error) -> Result<(), Violation> {
         let excused = match error {
-            Error::Damaged(_) => self.harmed,
-            Error::Unknown => matches!(self.hazard, Hazard::Flaky(_) | Hazard::Rotting(_)),
-            Error::Failed(_) => matches!(self.hazard, Hazard::Failing(_)),
+            Error::Damaged(damaged) => {
+                let mut made = key.and_then(|key| self.made.get(key)).into_iter().flatten();
+                let write = made.find(|(number, _)| version(**number) == *damaged);
+                let is_hit = write.is_some_and(|(_, write)| self.is_hit(write));
+                self.allow(Allowance::DamagedObject, is_hit)
+            }
+            Error::Unknown => {
+                self.allow(Allowance::LostIndex, self.faults(Damage::has_hit_both_copies_of_index))
+            }
+            Error::Failed(_) => {
+                let cause = match self.hazard {
+                    Hazard::Failing(_) => self.disk_errors() > 0,
+                    Hazard::Flaky(_) => self.disk_errors() >= READS as u64,
+                    _ => false,
+                };
+                self.allow(Allowance::Stop, cause)
+            }
             _ => false,
         };
-        self.counters.hit("errors that a disk fault excuses");
+        self.excused_errors += 1;
         excused
             .then_some(())
-            .ok_or_else(|| Violation(format!("an error with no excuse: {error:?}")))
+            .ok_or_else(|| Violation(format!("an error with no excuse: {error:?} of {key:?}")))
+    }
+
+    /// What happened in this run, and which allowances it needed.
+    pub fn summary(&self) -> Counters {
+        let mut counters = self.counters.clone();
+        for allowance in Allowance::ALL {
+            counters.add(allowance.counter(), self.allowed.contains(&allowance).into());
+        }
+        counters
     }
 }
 

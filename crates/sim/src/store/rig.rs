@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::Crash;
+use super::damage::Damage;
 
 /// See the [module](self).
 #[derive(Clone)]
@@ -27,6 +28,8 @@ struct State {
     /// Which requests do not complete for now, and those of them that have fallen due.
     holds_back: Option<Box<Choice>>,
     held: Vec<IoId>,
+    /// Kept only where there are faults.
+    damage: Option<Damage>,
     sink: Option<Sink>,
     now: u64,
     /// Counts processes, so that one that has crashed can do no more.
@@ -78,6 +81,7 @@ impl Rig {
             due: BinaryHeap::new(),
             holds_back: None,
             held: Vec::new(),
+            damage: None,
             sink: None,
             now: 0,
             process: 0,
@@ -90,6 +94,16 @@ impl Rig {
     /// Has each request take milliseconds, so that a store takes it for a hard disk.
     pub fn seek(&self) {
         self.0.lock().clock = Some(Clock::default());
+    }
+
+    /// Keeps a record of what faults hit from now on.
+    pub(super) fn record_damage(&self, geometry: Geometry) {
+        self.0.lock().damage = Some(Damage::new(geometry));
+    }
+
+    /// That record, if it is kept.
+    pub(super) fn damage(&self) -> Option<MappedMutexGuard<'_, Damage>> {
+        MutexGuard::try_map(self.0.lock(), |state| state.damage.as_mut()).ok()
     }
 
     /// The disk itself, to be looked at or harmed.
@@ -124,6 +138,9 @@ impl Rig {
             clock.pass_request(rng);
         }
         let (completion, sink) = (state.disk.complete(id), state.sink.clone());
+        if let State { damage: Some(damage), disk, .. } = &mut *state {
+            disk.last_harm().iter().for_each(|harm| damage.note_harm(harm));
+        }
         drop(state);
         sink.expect("it came with the request")(completion);
         true
@@ -171,6 +188,7 @@ impl Device for Cable {
             let delay = state.rng.random_range(0..if straggles { 3_000 } else { 30 });
             state.due.push(Reverse((state.now + delay, io.id)));
             state.sink = Some(sink.clone());
+            state.damage.iter_mut().for_each(|damage| damage.note_request(&io));
             state.disk.submit(io);
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cairn_disk::Faults;
+use cairn_disk::{Faults, Harm};
 use cairn_model::store::Value;
 use cairn_store::{Error, Handle, Key, Label, OpenError, Opened, Start, Stats, Tail};
 use futures::FutureExt;
@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use rand::Rng;
 
 use super::client::{Checked, Client, Follower};
+use super::damage::Damage;
 use super::oracle::{self, Object, Oracle};
 use super::rig::Rig;
-use super::{Aim, Crash, Hazard, Op, Pace, Put, Scenario, Setup};
+use super::{Aim, Allowance, Crash, Hazard, Op, Pace, Put, Scenario, Setup};
 use crate::{Counters, Violation};
 
 /// More I/O than this without a pause is a livelock.
@@ -64,10 +65,11 @@ pub struct Conformance {
 impl Conformance {
     /// Formats the disk.
     pub fn new(setup: Setup) -> Result<Self, Violation> {
-        let (rig, oracle) = (
-            Rig::new(setup.geometry, setup.stragglers, setup.seed),
-            Rc::new(RefCell::new(Oracle::new(&setup))),
-        );
+        let rig = Rig::new(setup.geometry, setup.stragglers, setup.seed);
+        let oracle = Rc::new(RefCell::new(Oracle::new(&setup, rig.clone())));
+        if !matches!(setup.hazard, Hazard::Healthy | Hazard::Failing(_)) {
+            rig.record_damage(setup.geometry);
+        }
         if setup.seeks {
             rig.seek();
         }
@@ -115,6 +117,7 @@ impl Conformance {
             }
             Op::Forget(number, wrong) => process.spawn(client.forget(key(number), *wrong)),
             Op::Get(number, range, pace) => process.spawn(client.get(key(number), *range, *pace)),
+            Op::Stat(number, sight) => process.spawn(client.stat(key(number), *sight)),
             Op::Scan(from, to, limit) => {
                 let end = Some(key(to)).filter(|end| *end > key(from));
                 process.spawn(client.scan(key(from), end, *limit));
@@ -148,7 +151,7 @@ impl Conformance {
         let (key, mut oracle) = (oracle::key(put.key % self.setup.keys), self.oracle.borrow_mut());
         let (body, metadata) =
             (oracle.noise(self.setup.size(put.size)), oracle.noise(put.metadata_bytes));
-        let object = Value::Object(Rc::new(Object { body: vec![body], metadata }));
+        let object = Value::Object(Rc::new(Object::new(vec![body], metadata)));
         let (write, client) = (oracle.make(&key, put.staleness, object), process.client.clone());
         match put.stream {
             Some(stream) => process.spawn(client.stream(key, write, stream)),
@@ -211,17 +214,18 @@ impl Conformance {
             Hazard::OneSector => !std::mem::replace(&mut self.rotted, true),
             hazard => matches!(hazard, Hazard::Rotting(_)),
         };
-        let mut disk = self.rig.disk();
-        if let Some(offset) = disk.random_written_offset().filter(|_| allowed) {
-            if spoil {
-                disk.spoil_sector(offset)
-            } else {
-                disk.flip_bit(offset)
-            }
-            let mut oracle = self.oracle.borrow_mut();
-            oracle.harmed = true;
-            oracle.counters.hit("sectors rotted");
+        let Some(offset) = self.rig.disk().random_written_offset().filter(|_| allowed) else {
+            return;
+        };
+        if spoil {
+            // The disk says which sector was unreadable whenever a read meets it.
+            self.rig.disk().spoil_sector(offset);
+        } else {
+            self.rig.disk().flip_bit(offset);
+            let harm = Harm { span: offset..offset + 1, lasting: true };
+            self.rig.damage().iter_mut().for_each(|damage| damage.note_harm(&harm));
         }
+        self.oracle.borrow_mut().counters.hit("sectors rotted");
     }
 
     fn set_faults(&self) {
@@ -243,7 +247,7 @@ impl Conformance {
         self.settle()?;
         let closed = match (&mut closed).now_or_never() {
             Some(Ok(flush_count)) => Some(flush_count),
-            Some(Err(error)) => self.oracle.borrow_mut().excuse(&error).map(|()| None)?,
+            Some(Err(error)) => self.oracle.borrow_mut().excuse(None, &error).map(|()| None)?,
             None => return Err(Violation("the store does not close".into())),
         };
         self.recover(Crash::Power, &[])?;
@@ -302,12 +306,14 @@ impl Conformance {
         }
 
         let hazard = self.setup.hazard;
-        let heavy = matches!(hazard, Hazard::Flaky(_) | Hazard::Rotting(_));
+        let is_rotting = matches!(hazard, Hazard::Rotting(_));
         let mut started = self.start(Start::Existing, u64::MAX);
         if matches!(started, Some(Err(_)))
+            && self.oracle.borrow().disk_errors() > 0
             && matches!(hazard, Hazard::Failing(_) | Hazard::Flaky(_))
         {
             // Faults that pass must leave nothing behind.
+            self.oracle.borrow_mut().allow(Allowance::SecondOpening, true);
             self.rig.crash(Crash::Process);
             self.rig.disk().set_faults(Faults::default());
             started = self.start(Start::Existing, u64::MAX);
@@ -315,10 +321,7 @@ impl Conformance {
         }
         let started = match started.ok_or(Violation("recovery hangs".into()))? {
             Ok(started) if started.1.openings > before.openings => started,
-            _ if matches!(hazard, Hazard::Rotting(_)) => {
-                self.oracle.borrow_mut().counters.hit("disks that rot made old");
-                return Ok(());
-            }
+            _ if is_rotting && self.allow_lost_disk() => return Ok(()),
             Ok((_, opened)) => return Err(Violation(format!("{opened:?} came after {before:?}"))),
             Err(error) => return Err(Violation(format!("the disk does not open: {error}"))),
         };
@@ -326,14 +329,18 @@ impl Conformance {
         let (opened, mut oracle) = (started.1, self.oracle.borrow_mut());
         if opened.flush_count < stats.flush_count {
             let unvouched = self.rotted && opened.flush_count >= oracle.vouched_count;
+            let has_rotted = oracle.faults(|damage| {
+                damage.has_hit_batch(opened.flush_count + 1)
+                    || (is_rotting && damage.has_hit_roots())
+            });
+            let cause = has_rotted && (is_rotting || unvouched);
             // With crashes in between, the opening that lost the tail may not be this one.
-            if !(heavy || unvouched) || opened.tail != Tail::Uncertain {
+            if !oracle.allow(Allowance::LostTail, cause) || opened.tail != Tail::Uncertain {
                 return Err(Violation(format!(
                     "{} batches were durable: {opened:?}",
                     stats.flush_count
                 )));
             }
-            oracle.counters.hit("tails lost to rot, and reported");
         }
         oracle.restart(opened.flush_count);
         oracle.vouched_count = opened.flush_count;
@@ -342,9 +349,21 @@ impl Conformance {
         self.check_everything()
     }
 
+    fn allow_lost_disk(&self) -> bool {
+        let mut oracle = self.oracle.borrow_mut();
+        let causes = [
+            Damage::has_hit_roots,
+            Damage::has_hit_batch_and_echo,
+            Damage::has_hit_both_copies_of_index,
+        ];
+        let cause = causes.into_iter().any(|cause| oracle.faults(cause));
+        oracle.allow(Allowance::LostDisk, cause)
+    }
+
     /// Gives a new process up to `steps` I/Os to start in.
     fn start(&self, start: Start, steps: u64) -> Option<Result<(Handle, Opened), OpenError>> {
         let (config, seed) = (self.setup.config.clone(), self.oracle.borrow_mut().rng.random());
+        self.oracle.borrow_mut().forget_errors();
         let starting = Handle::start(self.rig.device(), start, config, seed, drop);
         self.rig.drive(starting, steps.min(MOST_STEPS))
     }
@@ -359,8 +378,7 @@ impl Conformance {
 
     /// Lists and reads every key, recounts the books, and mends what rot has taken.
     fn check_everything(&mut self) -> Checked {
-        let errors =
-            |run: &Self| run.oracle.borrow().counters.get("errors that a disk fault excuses");
+        let errors = |run: &Self| run.oracle.borrow().excused_errors;
         let errors_before = errors(self);
         self.run_task(|client| client.scan(Key::new(), None, 1000))?;
         if errors(self) > errors_before {
@@ -404,7 +422,8 @@ impl Conformance {
             }
         }
         self.apply(&Op::Checkpoint)?;
-        (self.rotted, self.oracle.borrow_mut().harmed) = (false, false);
+        self.rotted = false;
+        self.rig.damage().iter_mut().for_each(|damage| damage.note_mending());
         self.settle()
     }
 
@@ -438,7 +457,7 @@ impl Conformance {
         self.check_follower()?;
         self.apply(&Op::Restart)?;
         if !matches!(self.setup.hazard, Hazard::Healthy | Hazard::OneSector) {
-            return Ok(self.oracle.borrow().counters.clone());
+            return Ok(self.oracle.borrow().summary());
         }
 
         let keys: Vec<Key> = self.oracle.borrow().model.keys().cloned().collect();
@@ -455,7 +474,7 @@ impl Conformance {
         if stats.used_bytes > 0 || stats.free_extents + 6 < self.setup.geometry.extents() {
             return Err(Violation(format!("room has leaked: {stats:?}")));
         }
-        Ok(self.oracle.borrow().counters.clone())
+        Ok(self.oracle.borrow().summary())
     }
 
     /// An observer must have been told exactly what a scan shows.

@@ -1,8 +1,8 @@
 //! What a conformance test does, and how `proptest` draws it.
 
-use cairn_store::{Config, Geometry, Policy};
+use cairn_store::{Config, Geometry, Policy, Sight};
 use proptest::prelude::*;
-use proptest::sample::select;
+use proptest::sample::{Index, select};
 
 /// A disk, and what happens to it.
 #[derive(Debug, Clone)]
@@ -65,6 +65,8 @@ pub enum Op {
     Forget(u32, bool),
     /// Reads a key: a range, in 256ths of the size.
     Get(u32, (u8, u8), Pace),
+    /// Asks for the version of a key.
+    Stat(u32, Sight),
     /// Lists from one key to another, so many a page.
     Scan(u32, u32, usize),
     /// Lets slow clients take their next step.
@@ -209,10 +211,13 @@ fn config() -> impl Strategy<Value = Config> {
     )
 }
 
+/// A few keys are busy, however many there are.
+fn key() -> impl Strategy<Value = u32> {
+    prop_oneof![0..4u32, 0..600u32]
+}
+
 impl Op {
     fn strategy() -> impl Strategy<Value = Self> {
-        // A few keys are busy, however many there are.
-        let key = || prop_oneof![0..4u32, 0..600u32];
         let pace = || prop_oneof![2 => Just(Pace::Quick), 1 => Just(Pace::Slow)];
         let staleness = || prop_oneof![5 => Just(0), 1 => 1..6u64];
         let stream =
@@ -266,7 +271,14 @@ impl Scenario {
     /// Draws scenarios, and shrinks them.
     pub fn strategy() -> impl Strategy<Value = Self> {
         // What is new is drawn last, so that a seed that once failed keeps its operations.
-        (Setup::strategy(), prop::collection::vec(Op::strategy(), 0..300), any::<bool>())
-            .prop_map(|(setup, ops, seeks)| Self { setup: Setup { seeks, ..setup }, ops })
+        let sight = select(vec![Sight::Latest, Sight::Past { epoch: 0 }, Sight::Past { epoch: 3 }]);
+        let stats = prop::collection::vec((any::<Index>(), key(), sight), 0..60);
+        (Setup::strategy(), prop::collection::vec(Op::strategy(), 0..300), any::<bool>(), stats)
+            .prop_map(|(setup, mut ops, seeks, stats)| {
+                for (place, key, sight) in stats {
+                    ops.insert(place.index(ops.len() + 1), Op::Stat(key, sight));
+                }
+                Self { setup: Setup { seeks, ..setup }, ops }
+            })
     }
 }

@@ -1,6 +1,6 @@
 //! Random scenarios against the reference model, and the proof that they can fail.
 
-use cairn_sim::store::{self, Aim, Crash, Hazard, Op, Scenario};
+use cairn_sim::store::{self, Aim, Allowance, Crash, Hazard, Op, Scenario};
 use cairn_sim::{Campaign, Counters, Run};
 use cairn_store::Edge;
 use proptest::prelude::*;
@@ -26,6 +26,11 @@ const REGRESSIONS: &[u64] = &[
     200601489305164,
     // Moves were written while a merge had its room, and could not be recorded once it had ended.
     54026419764314,
+    // Recovery took a few bad reads for the end of the log, and dropped acknowledged batches.
+    789,
+    845,
+    // The oracle overlooked rot in a batch that was written in two parts.
+    10052,
 ];
 
 proptest! {
@@ -49,6 +54,9 @@ fn fixed_seeds_conform_and_reach_the_rare_paths() {
         "resets that raced a read",
         "puts refused by a full disk",
         "objects mended",
+        "versions asked for",
+        Allowance::DamagedObject.counter(),
+        Allowance::LostTail.counter(),
     ] {
         assert!(counters.get(path) > 0, "there were no {path}");
     }

@@ -1,0 +1,190 @@
+//! What the disk's faults have hit. It is worked out from the writes that the store asked for and
+//! from `docs/disk-format.md`, and never from what the store says.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use cairn_disk::{Activity, Command, Harm, Image, Io};
+use cairn_store::Geometry;
+
+use super::noise::{self, TRACEABLE_BYTES};
+
+const ROOT_COPY_BYTES: u64 = 4096;
+const FIRST_EXTENT_OFFSET: u64 = 4 * ROOT_COPY_BYTES;
+const FRAME_BYTES: u64 = 128;
+const CHECKSUM_BYTES: u64 = 8;
+/// The store reads everything so many times before it calls it lost.
+pub const READS: usize = 4;
+
+/// A frame after its checksum: the batch's number, two more numbers, the next two extents, and the
+/// length and checksum of each section.
+type Frame = (u64, u64, u64, [u32; 2], [(u32, u64); 3]);
+
+/// Every fault since the disk was last mended.
+pub struct Damage {
+    geometry: Geometry,
+    /// What the disk would hold if it had no faults and lost no writes.
+    intended: Image,
+    /// The extents whose last write was of the index.
+    index_extents: BTreeSet<u64>,
+    /// Those of this opening: their numbers and places.
+    batches: Vec<(u64, Range<u64>)>,
+    hit_batches: BTreeSet<u64>,
+    /// Where writes of the log have begun, and how many hits came before each.
+    commits: BTreeMap<u64, usize>,
+    hits: Vec<Hit>,
+    /// How many of those came before this opening.
+    earlier_hits: usize,
+}
+
+struct Hit {
+    harm: Harm,
+    in_index: bool,
+    /// The bytes that should have been there, and enough around them to trace their blocks.
+    context: Vec<u8>,
+    words: OnceCell<Vec<u64>>,
+}
+
+impl Hit {
+    /// Whether it hit a block of `piece`, or the checksum after one.
+    fn touches(&self, piece: &Bytes, block_bytes: usize) -> bool {
+        let (words, own) =
+            (self.words.get_or_init(|| noise::words_in(&self.context)), noise::words_of(piece));
+        let first = words.get(words.partition_point(|word| *word < own.start));
+        let last_block = &piece[piece.len() - piece.len() % block_bytes..];
+        first.is_some_and(|word| own.contains(word))
+            || ((1..TRACEABLE_BYTES).contains(&last_block.len())
+                && self.context.windows(last_block.len()).any(|bytes| bytes == last_block))
+    }
+}
+
+impl Damage {
+    pub fn new(geometry: Geometry) -> Self {
+        let (intended, index_extents, batches, hit_batches, commits, hits) = Default::default();
+        Self {
+            geometry,
+            intended,
+            index_extents,
+            batches,
+            hit_batches,
+            commits,
+            hits,
+            earlier_hits: 0,
+        }
+    }
+
+    pub fn note_request(&mut self, io: &Io) {
+        let Command::Write { offset, data } = &io.command else { return };
+        self.intended.write(*offset, Bytes::copy_from_slice(data));
+        let Some(extent) = self.extent_of(*offset) else { return };
+        match io.activity {
+            Activity::Index => self.index_extents.insert(extent),
+            _ => self.index_extents.remove(&extent),
+        };
+        if io.activity == Activity::Commit {
+            self.note_commit(*offset, data);
+        }
+    }
+
+    fn note_commit(&mut self, offset: u64, data: &[u8]) {
+        self.commits.insert(offset, self.hits.len());
+        let frame = postcard::from_bytes::<Frame>(&data[CHECKSUM_BYTES as usize..]);
+        let Ok((number, .., sections)) = frame else { return };
+        let bytes: u64 = sections.iter().map(|section| u64::from(section.0)).sum();
+        let (span, rest) = (offset..offset + FRAME_BYTES + bytes, offset + data.len() as u64);
+        // With `Config::barriers`, all but the first sector was written earlier.
+        if let Some(&since) = self.commits.get(&rest).filter(|_| span.contains(&rest))
+            && self.hits[since..]
+                .iter()
+                .any(|hit| hit.harm.lasting && overlap(&hit.harm.span, &span))
+        {
+            self.hit_batches.insert(number);
+        }
+        self.batches.push((number, span));
+    }
+
+    pub fn note_harm(&mut self, harm: &Harm) {
+        let Range { start, end } = harm.span;
+        let batches = self.batches.iter().filter(|(_, span)| overlap(span, &harm.span));
+        self.hit_batches.extend(batches.filter(|_| harm.lasting).map(|(number, _)| number));
+        let mut extents = [start, end - 1].into_iter().filter_map(|at| self.extent_of(at));
+        let in_index = extents.any(|extent| self.index_extents.contains(&extent));
+        let from = start.saturating_sub(TRACEABLE_BYTES as u64 + CHECKSUM_BYTES);
+        let context = self.intended.read(from, (end - from) as usize + TRACEABLE_BYTES);
+        self.hits.push(Hit { harm: harm.clone(), in_index, context, words: OnceCell::new() });
+    }
+
+    /// The store has started again, and its log with it.
+    pub fn note_opening(&mut self) {
+        self.batches.clear();
+        self.commits.clear();
+        self.hit_batches.clear();
+        self.earlier_hits = self.hits.len();
+    }
+
+    /// Whatever was hit has been written again.
+    pub fn note_mending(&mut self) {
+        self.hits.clear();
+        self.commits.clear();
+        self.earlier_hits = 0;
+    }
+
+    /// Whether the bytes of an object that was written in `pieces` were hit.
+    pub fn has_hit_object(&self, pieces: &[Bytes]) -> bool {
+        let block_bytes = self.geometry.block_bytes as usize;
+        let touches = |hit: &&Hit| pieces.iter().any(|piece| hit.touches(piece, block_bytes));
+        is_enough(self.hits.iter().rev().filter(touches))
+    }
+
+    pub fn has_hit_batch(&self, number: u64) -> bool {
+        self.hit_batches.contains(&number)
+    }
+
+    /// Whether a batch was hit, and so was the next, which has the echo of its records.
+    pub fn has_hit_batch_and_echo(&self) -> bool {
+        self.hit_batches.iter().any(|number| self.has_hit_batch(number + 1))
+    }
+
+    /// Whether the index was hit at about the same place in both of its copies.
+    pub fn has_hit_both_copies_of_index(&self) -> bool {
+        let extent_bytes = u64::from(self.geometry.extent_bytes);
+        // No leaf, and no piece of a directory or a manifest, is longer.
+        let reach = extent_bytes / 6;
+        let counts = |&(nth, hit): &(usize, &Hit)| {
+            hit.in_index && (hit.harm.lasting || nth >= self.earlier_hits)
+        };
+        let hits: Vec<_> = self.hits.iter().enumerate().filter(counts).map(|it| it.1).collect();
+        hits.iter().any(|first| {
+            [0, extent_bytes / 2].into_iter().all(|shift| {
+                let Range { start, end } = first.harm.span;
+                let near = (start + shift).saturating_sub(reach)..end + shift + reach;
+                is_enough(hits.iter().copied().filter(|hit| overlap(&hit.harm.span, &near)))
+            })
+        })
+    }
+
+    /// Whether two of the four roots were hit. A crash may tear the other two.
+    pub fn has_hit_roots(&self) -> bool {
+        let end = self.geometry.disk_bytes;
+        let copies = [0, ROOT_COPY_BYTES, end - 2 * ROOT_COPY_BYTES, end - ROOT_COPY_BYTES];
+        let lasting = || self.hits.iter().filter(|hit| hit.harm.lasting);
+        let is_hit =
+            |&at: &u64| lasting().any(|hit| overlap(&hit.harm.span, &(at..at + ROOT_COPY_BYTES)));
+        copies.into_iter().filter(is_hit).count() >= 2
+    }
+
+    fn extent_of(&self, offset: u64) -> Option<u64> {
+        Some(offset.checked_sub(FIRST_EXTENT_OFFSET)? / u64::from(self.geometry.extent_bytes))
+    }
+}
+
+/// One hit that lasts is enough to lose something. Of those that pass, each read needs one.
+fn is_enough<'a>(hits: impl Iterator<Item = &'a Hit>) -> bool {
+    hits.enumerate().any(|(nth, hit)| hit.harm.lasting || nth + 1 >= READS)
+}
+
+fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+    a.start < b.end && b.start < a.end
+}
