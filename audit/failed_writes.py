@@ -1,10 +1,11 @@
-"""Scenarios in which a put fails after reaching one disk, and the key is then written again."""
+"""Scenarios in which a write fails after reaching one disk, and the key is then written again."""
 
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import load
-from client import BUCKET
+from client import BUCKET, Client
 from history import now
 from scenarios import A, B, C, conclude, cut_the_power, delete_all, in_parallel, put_all, read_all, scenario, witnesses
 
@@ -74,3 +75,88 @@ def puts_fail_on_full_disks_and_are_deleted(rig, client, _seconds):
         rig.operate("scrub")
         time.sleep(20)
     conclude(rig, client)
+
+
+def any_write(client, node, key, with_tags):
+    """Gets one ready, so that calling the result sends a single request."""
+    seen = client.get(node, key).get("etag")
+    # A copy gives an object of parts a new ETag, which the judge could not follow. So no key gets both.
+    copied = key[-1] in "012"
+    upload = not copied and client.send_parts(key, 5000, lambda: node)
+    writes = [
+        lambda: client.put(node, key, 5000),
+        lambda: client.delete(node, key),
+        lambda: client.put(node, key, 5000, condition=("is", seen)),
+        lambda: client.delete(node, key, ("is", seen) if seen else ("is-not", None)),
+        *[lambda: client.copy_onto_itself(node, key)] * 2 * copied,
+        *[lambda: client.complete(node, upload), lambda: client.complete(node, upload, ("is", seen))] * bool(upload),
+        *[lambda: client.set_tags(node, key)] * 5 * with_tags,
+    ]
+    return client.random.choice(writes), upload
+
+
+def fail_after_round_trips(rig, count, writes):
+    """A and the others take turns to run, so all the writes go in step. After `count` answers, A is no longer heard."""
+    others = rig.others(A)
+    rig.pause(*others)
+    with ThreadPoolExecutor(len(writes)) as threads:
+        for write in writes:
+            threads.submit(write)
+        for answers in range(1, count + 1):
+            time.sleep(0.15)
+            rig.pause(A)
+            rig.resume(*others)
+            time.sleep(0.1)
+            rig.pause(*others)
+            if answers == count:
+                rig.cut([A], others)
+            rig.resume(A)
+        rig.resume(*others)
+
+
+def cut_writes_short(rig, client, away_s, with_tags=False):
+    """Writes of every kind fail at each of their steps. Each key then gets one more, of any kind, through the others."""
+
+    def write_again(c, key):
+        if uploads[key] and c.random.random() < 0.3:
+            c.abort(B, key, uploads[key].id)
+        else:
+            any_write(c, B, key, with_tags)[0]()
+
+    def finish_what_is_pending(c, key):
+        c.put(c.random.choice(rig.others(away)), key, 5000, condition=("is", "0" * 32))
+        c.get_tags(A, key)
+
+    for round_trips in range(1, 9):
+        keys = witnesses(f"cut-short-{round_trips}", 64)
+        put_all(rig, A, keys[:48], size=5000)
+        ready = [any_write(Client(rig.cluster, rig.recorder, rig.random.random()), A, key, with_tags) for key in keys]
+        uploads = {key: upload for key, (_, upload) in zip(keys, ready)}
+        fail_after_round_trips(rig, round_trips, [write for write, _ in ready])
+        time.sleep(rig.random.choice(away_s))
+        in_parallel(rig, write_again, keys, width=32)
+        time.sleep(rig.random.choice(away_s))
+        rig.heal()
+        rig.wait_whole()
+        for away in (B, C):
+            rig.cut([away], rig.others(away))
+            in_parallel(rig, finish_what_is_pending, keys, width=32)
+            read_all(rig, keys, [A])
+        rig.heal()
+        rig.wait_whole()
+    conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600, production=True)
+def writes_of_every_kind_are_cut_short(rig, client, _seconds):
+    cut_writes_short(rig, client, away_s=[0])
+
+
+@scenario(rebuild_after_s=600, production=True)
+def writes_are_cut_short_and_tags_are_set(rig, client, _seconds):
+    cut_writes_short(rig, client, away_s=[0], with_tags=True)
+
+
+@scenario(nodes=4, production=True)
+def writes_are_cut_short_while_partitions_move_and_tombstones_go(rig, client, _seconds):
+    cut_writes_short(rig, client, away_s=[0, 0, 12])
