@@ -153,7 +153,8 @@ pub(super) fn stored_bytes<'a>(map: &Map, reports: impl Iterator<Item = &'a Node
     }
     let (mut used_bytes, mut seats) = (0, 0);
     for report in reports.flat_map(|report| &report.disks) {
-        let Some(disk) = map.disk(report.disk) else { continue };
+        // A disk that is gone loses its seats, and its last report does not shrink with them.
+        let Some(disk) = map.disk(report.disk).filter(|disk| !disk.is_gone()) else { continue };
         // The planner compares this with whole devices, of which a store keeps a part for itself.
         let share = report.used_bytes as f64 / report.capacity_bytes.max(1) as f64;
         used_bytes += (share * disk.capacity_bytes as f64) as u64;

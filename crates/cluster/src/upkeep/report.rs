@@ -57,7 +57,8 @@ impl NodeReport {
         postcard::from_bytes(body.strip_prefix(&[FORMAT])?).ok()
     }
 
-    fn encode(&self) -> Bytes {
+    /// As the registry keeps it.
+    pub fn encode(&self) -> Bytes {
         postcard::to_extend(self, vec![FORMAT]).expect("a report is plain data").into()
     }
 

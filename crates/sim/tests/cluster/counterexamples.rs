@@ -13,25 +13,13 @@ use cairn_store::Key;
 
 use crate::stage::*;
 
-/// Deletes another key until the floor has risen past the present epoch.
-async fn raise_the_floor(stage: &Stage) -> Played {
-    let epoch = stage.map().epoch();
-    until_nothing(async || {
-        stage.client(READER).delete("another").await.ok();
-        sleep(ms(500)).await;
-        let floor = stage.map().partition(PARTITION)?.floor;
-        (floor <= epoch).then(|| "the floor does not rise".into())
-    })
-    .await
-}
-
 #[test]
 fn a_delete_that_waits_out_the_floor_does_not_let_the_value_return() {
     holds_thanks_to(Rule::Seal, async |stage| {
         let commits = stage.hold(WRITER, [A, B, C], "Commit");
         let delete = stage.client(WRITER).delete(KEY);
         stage.until_caught(&commits, 3).await?;
-        raise_the_floor(&stage).await?;
+        stage.raise_the_floor().await?;
         let _cut = stage.cut(WRITER, [C]);
         commits.release();
         delete.await.ok();
@@ -83,18 +71,18 @@ fn an_old_disk_is_not_promoted_as_the_last_survivor() {
         stage.bring_back(C, before_w);
         stage.probe().await;
         assert_eq!(trace::counted("old-disk"), 1);
-        assert_eq!(trace::counted("round-promoted"), 0);
+        assert_eq!(stage.client(READER).get(KEY).await, Err(Error::PossiblyStale));
         Ok(())
     });
 }
 
 #[test]
 fn an_old_disk_does_not_revive_a_value_whose_tombstone_was_dropped() {
-    holds_thanks_to(Rule::OldDisks, async |stage| {
+    holds_thanks_to(Rule::DeletedValuesAreDropped, async |stage| {
         sleep(ms(100)).await;
         let before_delete = stage.snapshot(A);
         stage.client(WRITER).delete(KEY).await.expect("all three are there");
-        raise_the_floor(&stage).await?;
+        stage.raise_the_floor().await?;
         stage.bring_back(A, before_delete);
         stage.probe().await;
         Ok(())
@@ -126,8 +114,9 @@ fn a_behind_record_that_comes_after_a_promotion_acknowledges_nothing() {
         sleep(ms(500)).await;
         let writer = stage.machine(WRITER).life().expect("it runs").process;
         writer.pause();
+        let before = stage.holders(KEY);
         stage.wipe_a_and_b();
-        until("C is promoted", || trace::counted("round-promoted") > 0).await?;
+        until("C has new peers", || stage.map().losses(PARTITION) == 0 && stage.holders(KEY) != before).await?;
         stage.until_whole().await?;
         stage.probe().await;
         record.release();
@@ -186,11 +175,13 @@ fn the_delayed_record_of_a_round_does_not_vouch_for_a_disk_that_reopened_old() {
 #[test]
 fn a_survivor_that_restarted_before_flushing_is_not_promoted() {
     holds(async |stage| {
+        let rounds = stage.hold_rounds(C);
         stage.machine(C).drives()[0].stick_flushes(ms(1000));
         stage.put().await?;
-        assert!(stage.disk(C).behind.is_empty(), "C received W, so nothing is on record");
+        assert!(!stage.disk(C).behind.is_empty(), "C has not flushed W, so that is on record");
         stage.machine(C).crash(Crash::Power);
         stage.wipe_a_and_b();
+        drop(rounds);
         stage.machine(C).start();
         stage.probe().await;
         until_nothing(async || match stage.client(READER).get(KEY).await {

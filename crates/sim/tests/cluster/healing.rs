@@ -77,7 +77,7 @@ fn two_old_disks_with_nothing_that_the_survivor_lacks_make_room_for_new_writes()
 }
 
 #[test]
-fn an_old_disk_with_the_last_copy_of_an_object_is_kept_until_the_survivor_has_that() {
+fn the_last_copy_of_an_object_on_an_old_disk_is_given_to_the_survivor() {
     holds(async |stage| {
         let (rounds, cut) = (stage.hold_rounds(C), stage.cut(WRITER, [C]));
         let mut last_copies = Vec::new();
@@ -88,12 +88,12 @@ fn an_old_disk_with_the_last_copy_of_an_object_is_kept_until_the_survivor_has_th
         // Those versions could no longer be committed.
         let seal = Change::Seal { partition: PARTITION, seal: stage.map().epoch() };
         stage.machine(READER).perform(async |host| host.node().propose(seal).await).await;
-        let bequests = [A, B].map(|node| stage.hold(node, [C], "Bequeath"));
+        let disks = disk_ids(&stage);
         bring_back_two_old_disks(&stage, true).await?;
         stage.probe().await;
-        assert!([A, B].map(|node| stage.disk(node)).iter().any(|disk| disk.is_lost()));
+        assert_eq!(disk_ids(&stage), disks);
 
-        drop((rounds, cut, bequests));
+        drop((rounds, cut));
         until("the partition is in doubt", || stage.map().doubted().next().is_some()).await?;
         stage.put().await?;
         for (name, value) in last_copies {
@@ -122,7 +122,7 @@ fn two_disks_that_were_given_up_are_believed_when_they_return() {
 }
 
 #[test]
-fn an_error_that_strikes_all_three_disks_and_passes_loses_one_at_most() {
+fn an_error_that_strikes_all_three_disks_and_passes_loses_none() {
     holds(async |stage| {
         let disks = disk_ids(&stage);
         let drives = [A, B, C].map(|node| stage.machine(node).drives()[0].clone());
@@ -133,7 +133,7 @@ fn an_error_that_strikes_all_three_disks_and_passes_loses_one_at_most() {
         stage.let_reports_pass().await;
         drives.iter().for_each(|drive| drive.disk().set_faults(Faults::default()));
         stage.until_whole().await?;
-        assert!(disk_ids(&stage).iter().filter(|id| disks.contains(id)).count() >= 2);
+        assert_eq!(disk_ids(&stage), disks);
         Ok(())
     });
 }
@@ -150,7 +150,7 @@ fn a_disk_that_goes_back_while_the_registry_is_lost_is_still_found_to_be_old() {
         stage.bring_back(A, image);
         until("it runs", || stage.machine(A).host().is_some()).await?;
         stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
-        until("it has a new id", || stage.disk(A).id != disk).await
+        until("that is on record", || stage.map().seated(disk).rolled_back.contains(PARTITION)).await
     });
     assert!(counters.get("old-disk") > 0);
 }

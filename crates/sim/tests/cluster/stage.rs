@@ -47,6 +47,19 @@ pub fn holds_uncached(scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'stat
     play(|layout| layout.config.cache_bytes = 0, scene).expect_no_violation()
 }
 
+/// With other settings than the plain ones.
+pub fn holds_with(
+    adjust: impl Fn(&mut Layout) + Copy + Sync + 'static,
+    scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static,
+) -> Counters {
+    play(adjust, scene).expect_no_violation()
+}
+
+/// With production's settings, in which nothing is formatted unasked.
+pub fn holds_in_production(scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) -> Counters {
+    play(|layout| layout.formats_unasked = false, scene).expect_no_violation()
+}
+
 /// Like [`holds`], and shows that the scene is the dangerous one: without `rule` it goes wrong.
 pub fn holds_thanks_to(rule: Rule, scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) {
     holds(scene);
@@ -141,6 +154,18 @@ impl Stage {
             self.client(READER).hanging_up_after(ms(500)).get(KEY).await.ok();
             sleep(ms(300)).await;
         }
+    }
+
+    /// Deletes another key until the floor has risen past the present epoch.
+    pub async fn raise_the_floor(&self) -> Played {
+        let epoch = self.map().epoch();
+        until_nothing(async || {
+            self.client(READER).delete("another").await.ok();
+            sleep(ms(500)).await;
+            let floor = self.map().partition(PARTITION)?.floor;
+            (floor <= epoch).then(|| "the floor does not rise".into())
+        })
+        .await
     }
 
     /// Holds back the requests from `from` to any of `to` that start with `what`.

@@ -113,14 +113,27 @@ impl<'a> Admission<'a> {
                 OpenError::Blank => remains(Loss::Blank, Format::Blank, error.to_string()),
                 OpenError::Foreign => foreign(error.to_string())?,
                 OpenError::Damaged(_) => remains(Loss::Failed, Format::Anything, error.to_string()),
-                // However long that lasts, the disk may be intact. It is given up, and never lost.
-                OpenError::Io(_) => return Err(error.into()),
+                OpenError::Io(_) => {
+                    self.give_up_if_silent().await;
+                    return Err(error.into());
+                }
                 OpenError::OtherFormat(_) | OpenError::Geometry(_) => {
                     return Err(Setback::Lasting(error.to_string()));
                 }
             },
         };
         self.replace(remains).await
+    }
+
+    /// Has the partitions of a disk that keeps failing to open rebuilt. However long that lasts, the
+    /// disk may be intact, so it is never lost for it.
+    async fn give_up_if_silent(&self) {
+        let map = self.host.node.map();
+        let disk = map.disk_at(self.host.id(), &self.spec.path);
+        if let Some(&Disk { id: disk, opened_at, presence: Presence::Silent, .. }) = disk {
+            let presence = Presence::GivenUp;
+            self.host.ensure(Change::SetPresence { disk, opened_at, presence }).await.ok();
+        }
     }
 
     async fn start(&self, start: Start) -> Result<Candidate, OpenError> {

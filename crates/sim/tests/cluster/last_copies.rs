@@ -1,0 +1,258 @@
+//! Nothing is erased that may be the last copy, and what is left of a partition can be read.
+
+use cairn_cluster::{Error, ListQuery, Operation};
+use cairn_disk::Faults;
+use cairn_map::{NodeId, Presence, Rule};
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::{Crash, Value, Workload, ms, until, until_nothing};
+use cairn_sim::Violation;
+
+use crate::stage::*;
+
+/// What [`KEY`] holds now.
+async fn current(stage: &Stage) -> Value {
+    stage.client(READER).get(KEY).await.expect("it can be read").expect("it was put")
+}
+
+async fn until_in_doubt(stage: &Stage) -> Played {
+    until_nothing(async || match stage.client(READER).get(KEY).await {
+        Err(Error::PossiblyStale) => None,
+        other => Some(format!("a get gave {other:?}")),
+    })
+    .await
+}
+
+async fn until_it_reads(stage: &Stage, value: Value) -> Played {
+    until_nothing(async || match stage.client(READER).get(KEY).await {
+        Ok(found) if found == Some(value) => None,
+        other => Some(format!("a get gave {other:?}")),
+    })
+    .await
+}
+
+/// The disks of `nodes` lose one write of another key, which their nodes have reported.
+async fn lose_a_later_write<const N: usize>(stage: &Stage, nodes: [NodeId; N]) {
+    stage.let_reports_pass().await;
+    let images = nodes.map(|node| stage.snapshot(node));
+    stage.client(WRITER).put("another", 10).await.expect("two are well");
+    stage.let_reports_pass().await;
+    nodes.into_iter().zip(images).for_each(|(node, image)| stage.roll_back(node, 0, image));
+    nodes.into_iter().for_each(|node| stage.machine(node).start());
+}
+
+/// Adds spare disks, and gives the value of a put that C has missed by being down.
+async fn put_while_c_is_down(stage: &Stage) -> Result<Value, Violation> {
+    stage.add_newcomer().await?;
+    stage.add_newcomer().await?;
+    stage.machine(C).crash(Crash::Process);
+    stage.put().await?;
+    Ok(current(stage).await)
+}
+
+#[test]
+fn three_disks_from_a_backup_are_not_erased_and_accepting_them_brings_everything_back() {
+    holds_in_production(async |stage| {
+        for _ in 0..3 {
+            stage.add_newcomer().await?;
+        }
+        let (value, formats) = (current(&stage).await, trace::counted("format"));
+        lose_a_later_write(&stage, [A, B, C]).await;
+        until_in_doubt(&stage).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        until_it_reads(&stage, value).await?;
+        assert_eq!(trace::counted("format"), formats);
+        Ok(())
+    });
+}
+
+#[test]
+fn three_disks_from_before_the_floor_rose_are_believed_as_there_is_nothing_else() {
+    holds_in_production(async |stage| {
+        let (value, images) = (current(&stage).await, [A, B, C].map(|node| stage.snapshot(node)));
+        stage.raise_the_floor().await?;
+        [A, B, C].into_iter().zip(images).for_each(|(node, it)| stage.roll_back(node, 0, it));
+        for node in [A, B, C] {
+            stage.machine(node).start();
+            sleep(ms(2000)).await;
+        }
+        until_in_doubt(&stage).await?;
+        stage.order(Operation::AcceptSurvivor(PARTITION)).await?;
+        until_it_reads(&stage, value).await
+    });
+}
+
+#[test]
+fn two_old_disks_keep_what_the_third_has_missed() {
+    holds(async |stage| {
+        let value = put_while_c_is_down(&stage).await?;
+        lose_a_later_write(&stage, [A, B]).await;
+        sleep(ms(6000)).await;
+        stage.machine(C).start();
+        until_in_doubt(&stage).await?;
+        assert_eq!(stage.client(READER).get_salvaged(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}
+
+#[test]
+fn an_old_disk_is_not_erased_for_a_peer_that_is_behind_and_one_that_is_dead() {
+    holds(async |stage| {
+        let value = put_while_c_is_down(&stage).await?;
+        let (image, disk) = (stage.snapshot(A), stage.disk(A).id);
+        stage.client(WRITER).put("another", 10).await.expect("two are well");
+        stage.let_reports_pass().await;
+        let away = stage.isolate(B);
+        stage.bring_back(A, image);
+        stage.machine(C).start();
+        stage.probe().await;
+        assert_eq!(stage.disk(A).id, disk);
+
+        stage.wipe(B);
+        drop(away);
+        until_in_doubt(&stage).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        until_it_reads(&stage, value).await
+    });
+}
+
+/// Gives the value of a put that A, B and the joining disk D have flushed, while C is behind.
+async fn put_during_a_move(stage: &Stage) -> Result<(Value, impl Sized + use<>), Violation> {
+    stage.add_newcomer().await?;
+    let no_join = stage.hold(D, [A, B, C], "Probe");
+    stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+    until("the move begins", || stage.holders(KEY).len() == 4).await?;
+    sleep(ms(1000)).await;
+    let no_catching_up = stage.hold_rounds(C);
+    stage.put_without(C).await?;
+    stage.order(Operation::Undrain(vec![stage.disk(C).id])).await?;
+    Ok((current(stage).await, (no_join, no_catching_up)))
+}
+
+#[test]
+fn a_disk_whose_move_is_cancelled_hands_over_the_last_copy() {
+    holds_thanks_to(Rule::HandOver, async |stage| {
+        let (value, holds) = put_during_a_move(&stage).await?;
+        stage.wipe_a_and_b();
+        drop(holds);
+        until_in_doubt(&stage).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        until_it_reads(&stage, value).await
+    });
+}
+
+#[test]
+fn survivors_are_not_accepted_before_a_disk_within_reach_has_handed_over() {
+    holds(async |stage| {
+        let (value, holds) = put_during_a_move(&stage).await?;
+        let slow = stage.hold(D, [A, B, C], "HandOver");
+        stage.wipe_a_and_b();
+        drop(holds);
+        until_in_doubt(&stage).await?;
+        let refused = stage.operate(READER, Operation::AcceptSurvivors).await;
+        assert!(refused.is_err_and(|reason| reason.contains("hand over")));
+        drop(slow);
+        stage.order(Operation::AcceptSurvivors).await?;
+        assert_eq!(current(&stage).await, value);
+        Ok(())
+    });
+}
+
+#[test]
+fn disks_that_are_declared_lost_hand_over_what_only_they_have() {
+    holds_in_production(async |stage| {
+        let value = put_while_c_is_down(&stage).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id, stage.disk(B).id])).await?;
+        stage.machine(C).start();
+        until_in_doubt(&stage).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        assert_eq!(current(&stage).await, value);
+        Ok(())
+    });
+}
+
+#[test]
+fn disks_that_fail_for_longer_than_the_rebuild_timeout_are_not_lost() {
+    holds_with(
+        |layout| (layout.formats_unasked, layout.upkeep.rebuild_after) = (false, ms(2000)),
+        async |stage| {
+            let value = current(&stage).await;
+            let drives = [A, B, C].map(|node| stage.machine(node).drives()[0].clone());
+            for drive in &drives {
+                drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+            }
+            assert!(stage.client(WRITER).hanging_up_after(ms(1000)).put("another", 10).await.is_err());
+            sleep(ms(10_000)).await;
+            assert!(stage.map().disks().all(|disk| disk.presence == Presence::GivenUp));
+            drives.iter().for_each(|drive| drive.disk().set_faults(Faults::default()));
+            stage.until_whole().await?;
+            until_it_reads(&stage, value).await
+        },
+    );
+}
+
+#[test]
+fn a_survivor_that_only_crashed_answers_for_every_key_with_no_operator() {
+    holds_in_production(async |stage| {
+        stage.add_newcomer().await?;
+        stage.add_newcomer().await?;
+        stage.put().await?;
+        let value = current(&stage).await;
+        stage.machine(C).crash(Crash::Power);
+        stage.wipe_a_and_b();
+        stage.machine(C).start();
+        until_it_reads(&stage, value).await?;
+        let listing = stage.client(READER).list(ListQuery { limit: 10, ..ListQuery::default() }).await;
+        assert_eq!(listing.map(|page| page.entries.len()), Ok(1));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_missed_write_puts_only_its_own_partition_in_doubt_and_each_is_accepted_by_itself() {
+    holds_with(
+        |layout| layout.upkeep.partitions_per_disk = 8,
+        async |stage| {
+            let names: Vec<_> = (0..24).map(Workload::name).collect();
+            for name in &names {
+                stage.client(WRITER).put(name, 10).await.expect("all are well");
+            }
+            let partition = |name: &str| stage.partition(&stage.map(), name);
+            let second = names.iter().find(|name| partition(name) != partition(KEY));
+            let second = second.expect("the names are spread");
+            let (rounds, cut) = (stage.hold_rounds(C), stage.cut(WRITER, [C]));
+            for name in [KEY, second] {
+                stage.client(WRITER).put(name, 20).await.expect("two are well");
+            }
+            stage.wipe_a_and_b();
+            drop((rounds, cut));
+            let is_rebuilt = || stage.map().disks().all(|it| !it.is_lost() || it.partitions.is_empty());
+            until("both are in doubt", || is_rebuilt() && stage.map().doubted().count() == 2).await?;
+
+            stage.order(Operation::AcceptSurvivor(partition(KEY))).await?;
+            for name in &names {
+                let error = stage.client(READER).get(name).await.err();
+                assert_eq!(error, (partition(name) == partition(second)).then_some(Error::PossiblyStale));
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_bucket_that_is_younger_than_a_doubt_can_be_listed() {
+    holds(async |stage| {
+        let rounds = stage.hold_rounds(C);
+        stage.put_without(C).await?;
+        stage.wipe_a_and_b();
+        drop(rounds);
+        until_in_doubt(&stage).await?;
+        let listed = stage.machine(READER).perform(async |host| {
+            let node = host.node();
+            node.create_bucket("later", 0, Default::default()).await?;
+            node.list(&*node.bucket("later").await?, &ListQuery { limit: 1, ..ListQuery::default() }).await
+        });
+        assert_eq!(listed.await.map(|it| it.map(|page| page.entries.len())), Some(Ok(0)));
+        Ok(())
+    });
+}

@@ -1,0 +1,119 @@
+//! Disks and machines that go back in time, noticed or not.
+
+use cairn_cluster::{NodeReport, Operation};
+use cairn_map::Rule;
+use cairn_map::registry::Call;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{REGISTRY, trace};
+use cairn_sim::cluster::{Crash, ms, until};
+
+use crate::stage::*;
+
+/// A flushes a put that C misses, and then loses it with its power. As a rule no record has been made by then.
+async fn lose_a_put_silently(stage: &Stage, before_it_returns: impl FnOnce()) -> Played {
+    stage.let_reports_pass().await;
+    let image = stage.snapshot(A);
+    stage.put_without(C).await?;
+    stage.roll_back(A, 0, image);
+    before_it_returns();
+    stage.machine(A).start();
+    Ok(())
+}
+
+#[test]
+fn no_timeout_lets_a_disk_that_went_back_unnoticed_merge_with_one_that_is_behind() {
+    holds_thanks_to(Rule::CompleteRounds, async |stage| {
+        let rounds = stage.hold_rounds(C);
+        let mut away = None;
+        lose_a_put_silently(&stage, || away = Some(stage.isolate(B))).await?;
+        drop(rounds);
+        stage.give_up(B).await?;
+        sleep(ms(5000)).await;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_third_member_that_had_not_flushed_does_not_cover_for_a_disk_that_went_back() {
+    holds_thanks_to(Rule::BehindRecords, async |stage| {
+        stage.let_reports_pass().await;
+        let (image, _apart) = (stage.snapshot(A), stage.cut(C, [B]));
+        stage.machine(C).drives()[0].stick_flushes(ms(1000));
+        stage.put().await?;
+        let _away = stage.isolate(B);
+        stage.machine(C).crash(Crash::Power);
+        stage.bring_back(A, image);
+        stage.machine(C).start();
+        sleep(ms(5000)).await;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_whose_move_is_cancelled_is_heard_before_a_member_that_crashed_is_believed() {
+    holds_thanks_to(Rule::JoinersAreHeard, async |stage| {
+        stage.add_newcomer().await?;
+        let (_no_join, rounds) = (stage.hold(D, [A, B, C], "Probe"), stage.hold_rounds(C));
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("the move begins", || stage.holders(KEY).len() == 4).await?;
+        let mut away = None;
+        lose_a_put_silently(&stage, || away = Some((stage.isolate(D), stage.wipe(B)))).await?;
+        drop(rounds);
+        sleep(ms(3000)).await;
+        stage.probe().await;
+        stage.order(Operation::Undrain(vec![stage.disk(C).id])).await
+    });
+}
+
+#[test]
+fn a_put_that_was_only_read_outlasts_the_two_disks_that_it_was_read_from() {
+    holds_thanks_to(Rule::ReadsNeedEverySeat, async |stage| {
+        let _commit = stage.hold(WRITER, [C], "Commit");
+        let _record = stage.hold_change(WRITER, "MarkBehind");
+        assert!(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 200).await.is_err());
+        let cut = stage.cut(C, [A, B, READER]);
+        stage.client(READER).get(KEY).await.expect("two members answer");
+        stage.wipe_a_and_b();
+        drop(cut);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn two_disks_that_lose_their_last_flush_catch_up_and_nothing_is_erased() {
+    holds_in_production(async |stage| {
+        let images = [A, B].map(|node| stage.snapshot(node));
+        stage.put().await?;
+        for (node, image) in [A, B].into_iter().zip(images) {
+            stage.machine(node).crash(Crash::Process);
+            stage.machine(node).drives()[0].disk().roll_back(image);
+            stage.machine(node).start();
+        }
+        let formats = trace::counted("format");
+        assert!(matches!(stage.client(READER).get(KEY).await, Ok(Some(_))));
+        stage.until_whole().await?;
+        assert_eq!((trace::counted("old-disk"), trace::counted("format")), (2, formats));
+        Ok(())
+    });
+}
+
+/// The simulator cannot turn memory back, so it gives the registry a report from the future.
+#[test]
+fn a_running_node_that_finds_a_later_report_of_its_own_gives_up_its_vote() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        let _rounds = stage.hold_rounds(A);
+        let own = stage.machine(A).perform(async |host| host.reports().await).await;
+        let own = own.and_then(Result::ok).into_iter().flatten().find(|(node, _)| *node == A);
+        let mut report: NodeReport = own.expect("it has reported").1;
+        report.disks[0].flush_count += 1000;
+        let unreported = stage.cut(A, [REGISTRY]);
+        sleep(ms(100)).await;
+        stage.registry.execute(Call::Report { node: A, body: Some(report.encode()) }).expect("it is up");
+        drop(unreported);
+        until("it is on record", || stage.disk(A).rolled_back.contains(PARTITION)).await
+    });
+}
