@@ -176,6 +176,16 @@ fn with_both_copies_of_a_leaf_lost_its_keys_are_unknown_and_the_rest_can_be_read
 }
 
 #[test]
+fn an_index_that_cannot_be_read_while_the_whole_disk_fails_is_not_taken_for_lost() {
+    let (mut disk, _) = with_cold_index();
+    disk.rig.disk().set_faults(Faults { failed: true, ..Faults::default() });
+    assert!(matches!(disk.stat(NAME), Err(Error::Failed(_))));
+    disk.rig.disk().set_faults(Faults::default());
+    disk.restart(Crash::Power).unwrap();
+    assert_eq!(disk.get(NAME), Ok(Some(body(0, 10))));
+}
+
+#[test]
 fn any_one_of_the_four_roots_is_enough() {
     let mut disk = Fixture::new(32);
     disk.put("k", 1, &body(0, 10)).unwrap();

@@ -58,6 +58,8 @@ use crate::{Config, Edge, Error, Event, Stats};
 pub enum Reading {
     Object(ObjectRead),
     Leaves(Load, Loader),
+    /// After a read of leaves has failed, the start of this one of the log's extents.
+    Control(Load, Loader, usize),
     Sweep(Purpose),
     IndexScrub,
 }
@@ -67,7 +69,7 @@ impl Reading {
         match self {
             Self::Object(_) if priority == Priority::Background => Activity::Repair,
             Self::Object(_) => Activity::Get,
-            Self::Leaves(..) => Activity::Index,
+            Self::Leaves(..) | Self::Control(..) => Activity::Index,
             Self::Sweep(Purpose::Reclaim) => Activity::Reclaim,
             Self::Sweep(Purpose::Scrub) | Self::IndexScrub => Activity::Scrub,
         }
@@ -283,7 +285,19 @@ impl Store {
                 let sectors = result.ok().map(|bytes| Sectors { start, bytes });
                 match reading {
                     Reading::Object(read) => self.handle_object_read(read, sectors),
+                    Reading::Leaves(load, loader) if sectors.is_none() => {
+                        self.read_control(
+                            0,
+                            Priority::Foreground,
+                            Reading::Control(load, loader, 0),
+                        );
+                    }
+                    Reading::Control(load, loader, nth) if sectors.is_none() => {
+                        let reading = Reading::Control(load, loader, nth + 1);
+                        self.read_control(nth + 1, Priority::Foreground, reading);
+                    }
                     Reading::Leaves(load, loader) => self.handle_leaves(load, loader, sectors),
+                    Reading::Control(load, loader, _) => self.handle_leaves(load, loader, None),
                     Reading::Sweep(purpose) => self.handle_sweep_read(purpose, sectors),
                     Reading::IndexScrub => self.handle_index_scrub(sectors),
                 }
@@ -296,6 +310,17 @@ impl Store {
         self.phase = Phase::Failed;
         self.outputs.push_back(Output::Event(Event::Failed(Error::Failed(error.clone()))));
         self.outputs.push_back(Output::Stopped(Error::Failed(error)));
+    }
+
+    /// A failed read says something about its sectors only if others can be read meanwhile. Any
+    /// would do, but no one sector can be relied on, so the log's extents are tried in turn.
+    fn read_control(&mut self, nth: usize, priority: Priority, reading: Reading) {
+        match self.log.extents().get(nth).copied().map(crate::extent::Place::start_of) {
+            Some(start) => {
+                self.medium.read((start, start.plus(1)), priority, Dependency::NONE, reading)
+            }
+            None => self.fail(IoError("reads fail all over the disk".into())),
+        }
     }
 
     fn load_leaves(&mut self, load: Load, loader: Loader) {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cairn_disk::{IoError, Priority};
+use cairn_disk::Priority;
 
 use super::survey::Survey;
 use super::walks::Job;
@@ -18,7 +18,6 @@ use crate::chunk::{Chunk, Sectors};
 use crate::entry::Entry;
 use crate::extent::{ExtentId, Place, Role};
 use crate::probe::ATTEMPTS;
-use crate::scheduler::Dependency;
 use crate::{Edge, Geometry};
 
 /// A survey takes on no more extents once it expects this many entries, as they stay in memory.
@@ -208,8 +207,8 @@ impl Store {
                     .iter_mut()
                     .for_each(|swept| swept.take_from(sectors, &geometry));
             }
-            (Some(InFlight::Chunks(_)), None) => return self.read_control(purpose, 0),
-            (Some(InFlight::Control(nth)), None) => return self.read_control(purpose, nth + 1),
+            (Some(InFlight::Chunks(_)), None) => return self.control_sweep(purpose, 0),
+            (Some(InFlight::Control(nth)), None) => return self.control_sweep(purpose, nth + 1),
             (Some(InFlight::Control(_)), Some(_)) => {}
         }
         // A fault that passes must not cost a chunk, and one bad sector must not cost its neighbours.
@@ -222,18 +221,9 @@ impl Store {
         }
     }
 
-    fn read_control(&mut self, purpose: Purpose, nth: usize) {
-        let Some(start) = self.log.extents().get(nth).copied().map(Place::start_of) else {
-            return self.fail(IoError("reads fail all over the disk".into()));
-        };
+    fn control_sweep(&mut self, purpose: Purpose, nth: usize) {
         self.sweeper(purpose).reading = Some(InFlight::Control(nth));
-        let priority = self.sweep_priority(purpose);
-        self.medium.read(
-            (start, start.plus(1)),
-            priority,
-            Dependency::NONE,
-            Reading::Sweep(purpose),
-        );
+        self.read_control(nth, self.sweep_priority(purpose), Reading::Sweep(purpose));
     }
 
     fn read_stretch(&mut self, purpose: Purpose, which: Range<usize>) {
