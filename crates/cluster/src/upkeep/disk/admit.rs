@@ -215,6 +215,8 @@ impl<'a> Admission<'a> {
             Some(Presence::Lost(loss)) => format!("{disk} is lost ({loss}); replace it"),
             _ => format!("{disk} is no longer in the cluster; remove or replace it"),
         };
+        // The members may be waiting for the disk that was here since, and this one for them.
+        self.lose_displaced(Loss::Blank).await?;
         let is_redundant = self.hand_over(disk, store).await?;
         if !is_redundant && !self.host.node.map().may_erase(disk) {
             return Err(Setback::Kept(disk));
@@ -257,9 +259,7 @@ impl<'a> Admission<'a> {
     /// Records the loss, and starts afresh if the remains cannot be wanted.
     async fn replace(&self, remains: Remains) -> Result<Admitted, Setback> {
         let (host, spec) = (self.host, self.spec);
-        if let Some(disk) = self.displaced().await? {
-            host.insist(Change::LoseDisk { disk, loss: remains.loss }).await.ok();
-        }
+        self.lose_displaced(remains.loss).await?;
         if self.format < remains.needs {
             return Err(Setback::Lasting(remains.reason));
         }
@@ -272,17 +272,19 @@ impl<'a> Admission<'a> {
         }
     }
 
-    /// The disk that the map expects at this path, if it has held data and is nowhere else.
-    async fn displaced(&self) -> Result<Option<DiskId>, Setback> {
+    /// Records the loss of the disk that the map expects at this path, if it has held data and is
+    /// nowhere else.
+    async fn lose_displaced(&self, loss: Loss) -> Result<(), Setback> {
         let host = self.host;
         let map = host.follower().refresh().await?;
         let expected = map.disk_at(host.id(), &self.spec.path).filter(|it| it.opened_at > Epoch(0));
-        let Some(disk) = expected.map(|disk| disk.id) else { return Ok(None) };
+        let Some(disk) = expected.map(|disk| disk.id) else { return Ok(()) };
         host.bays.until(|bays| bays.values().all(|bay| bay.examined)).await;
         if host.bays.read(|bays| bays.values().any(|bay| bay.label == Some(disk))) {
             return Err(Setback::Passing(format!("{disk} is moving from here to another path")));
         }
-        Ok(Some(disk))
+        host.insist(Change::LoseDisk { disk, loss }).await.ok();
+        Ok(())
     }
 
     async fn format(&self) -> Result<Admitted, Setback> {
