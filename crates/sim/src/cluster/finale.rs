@@ -28,8 +28,14 @@ impl World {
             self.history.check(self)?;
             self.heal_and_empty().await
         };
-        let ended = ending.await;
+        let ended = ending.await.inspect_err(|_| self.trace_map());
         oracle::check_destructions(self).and(self.history.check(self)).and(ended)
+    }
+
+    fn trace_map(&self) {
+        let map = self.map();
+        map.partitions().for_each(|(id, partition)| tracing::info!("{id}: {partition:?}"));
+        map.disks().for_each(|disk| tracing::info!("{disk:?}"));
     }
 
     async fn heal_and_empty(self: &Rc<Self>) -> Result<(), Violation> {

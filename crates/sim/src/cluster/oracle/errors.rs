@@ -32,7 +32,13 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
         let first = timeline.until(now).iter().find(|state| state.shows(newest))?;
         first.entry.is_some_and(|entry| !entry.is_damaged()).then_some(first.since)
     };
-    let arrivals: Vec<_> = Copies::of(world, key).0.iter().filter_map(arrival).collect();
+    let copies = Copies::of(world, key);
+    let arrivals: Vec<_> = copies.0.iter().filter_map(arrival).collect();
+    // Only a fault may have spoiled a copy, and never a node.
+    let is_well = |it: &&Timeline| !it.drive.is_harmed() && !it.machine.is_dead();
+    if copies.0.iter().filter(is_well).any(|it| arrival(it).is_some() && it.at(now).shows(newest)) {
+        return false;
+    }
     let has_no_witness = |map: &Map| {
         let Some(partition) = cairn_cluster::key::partition(map, key) else { return false };
         let is_marked = |disk: &&&Disk| disk.is_gone() || !disk.is_unmarked(partition);

@@ -63,8 +63,13 @@ impl<'a> Limits<'a> {
 
     /// The drives that had the write intact at `time`.
     fn holders(&self, write: Write, time: Duration) -> impl Iterator<Item = &Timeline> {
+        // A later write stands in for it where it replaced it, or kept it from being stored at all.
+        let is_it = move |state: &State| state.entry.is_some_and(|it| it.version == write.version);
+        let was_stored = self.copies.0.iter().any(|it| it.until(time).iter().any(is_it));
         let holds = move |it: &&Timeline| {
-            it.at(time).holds(write.version) || self.knows_it_as_absence(it, write, time)
+            let mut unbroken = it.until(time).iter().rev().take_while(|it| it.shows(write.version));
+            (it.at(time).holds(write.version) && (!was_stored || unbroken.any(is_it)))
+                || self.knows_it_as_absence(it, write, time)
         };
         self.copies.0.iter().filter(holds)
     }
@@ -98,17 +103,22 @@ impl<'a> Limits<'a> {
         let mut starts = timeline.machine.starts();
         starts.retain(|it| it.at >= flushed.since && it.at <= now);
         starts.retain(|it| !timeline.at(it.at).shows(write.version));
-        let Some((disk, kept)) = starts.first().and_then(|it| timeline.at(it.at).disk) else {
-            return false;
-        };
-        // If the count has not fallen, the drive's own node forgot the write.
-        let has_fallen = flushed.disk.is_some_and(|(it, count)| it == disk && count > kept);
-        let is_known = |counts: &[_]| counts.iter().any(|&(it, count)| it == disk && count > kept);
-        (has_fallen || !flushed.shows(write.version))
-            && starts.iter().any(|start| {
-                let registry_is_lost = self.world.registry.was_restored(start.at, now);
-                !is_known(&start.in_folder) && (registry_is_lost || !is_known(&start.in_registry))
-            })
+        starts.iter().any(|start| {
+            // The count as the fault left it. Each opening since has raised it.
+            let fault = timeline.until(start.at).iter().rfind(|state| state.by_fault);
+            let first = starts.iter().find(|it| fault.is_none_or(|fault| it.at >= fault.since));
+            let Some((disk, kept)) = first.and_then(|it| timeline.at(it.at).disk) else {
+                return false;
+            };
+            // If the count has not fallen, it was the drive's own node that forgot the write.
+            let has_fallen = flushed.disk.is_some_and(|(it, count)| it == disk && count > kept);
+            let is_known =
+                |counts: &[_]| counts.iter().any(|&(it, count)| it == disk && count > kept);
+            let registry_is_lost = self.world.registry.was_restored(start.at, now);
+            (has_fallen || !flushed.shows(write.version))
+                && !is_known(&start.in_folder)
+                && (registry_is_lost || !is_known(&start.in_registry))
+        })
     }
 
     /// Whether the registry has gone back, and so has every node that flushed the write. Only
