@@ -80,6 +80,16 @@ impl Config {
         self.quorum_timeout * if background { BACKGROUND_PATIENCE } else { 1 }
     }
 
+    /// How long a conditional writer keeps its place in a key's queue, or its turn, without a word.
+    pub(crate) fn lock_term(&self) -> Duration {
+        self.quorum_timeout / 4
+    }
+
+    /// How often one that is waiting asks again.
+    pub(crate) fn lock_poll(&self) -> Duration {
+        self.lock_term() / 16
+    }
+
     /// As much of `range` as lies in the window where it starts.
     pub fn first_window(&self, range: &Range<u64>) -> Range<u64> {
         let next = (range.start / self.window_bytes + 1).saturating_mul(self.window_bytes);

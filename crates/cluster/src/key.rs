@@ -6,6 +6,7 @@
 //! part     bucket (8) | depth (1) | 2 | name | 0 | upload id (16) | number (2)
 //! salvage  bucket (8) | depth (1) | 3 | name
 //! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's time (8) and version (32)
+//! claim    bucket (8) | depth (1) | 5 | name
 //! local    zeros  (8) | anything
 //! ```
 //!
@@ -40,6 +41,8 @@ pub enum Kind {
     Salvage = 3,
     /// The tags that one version of an object was given after its put.
     Tags = 4,
+    /// The conditional write of an object that is being agreed on.
+    Claim = 5,
 }
 
 /// Which of a key's objects some tags were set on.
@@ -81,6 +84,7 @@ impl<'a> Parsed<'a> {
             2 => (Kind::Part, PART_TAIL_BYTES),
             3 => (Kind::Salvage, 0),
             4 => (Kind::Tags, TAGS_TAIL_BYTES),
+            5 => (Kind::Claim, 0),
             _ => return None,
         };
         let (name, tail) = rest.split_at(rest.len().checked_sub(tail_bytes)?);
@@ -123,14 +127,12 @@ pub fn local(name: &[u8]) -> Key {
 
 /// Where an object is kept.
 pub fn object(bucket: &Bucket, name: &str) -> Result<Key, Error> {
-    named(bucket, Kind::Object, name, &[])
+    named(bucket, Kind::Object, name)
 }
 
 /// Where an upload is recorded.
 pub fn upload(bucket: &Bucket, name: &str, id: UploadId) -> Result<Key, Error> {
-    let mut tail = [0; UPLOAD_TAIL_BYTES];
-    tail[1..].copy_from_slice(&id.0.to_be_bytes());
-    named(bucket, Kind::Upload, name, &tail)
+    Ok(upload_for(&object(bucket, name)?, id))
 }
 
 /// Where a part of the upload recorded at `upload` is kept.
@@ -141,6 +143,16 @@ pub fn part(upload: &[u8], number: u16) -> Key {
 /// Where the upload is recorded that `part` belongs to.
 pub(crate) fn upload_of(part: &[u8]) -> Key {
     as_kind(&part[..part.len() - 2], Kind::Upload)
+}
+
+/// Where the upload `id` is recorded that is to become `object`.
+pub(crate) fn upload_for(object: &[u8], id: UploadId) -> Key {
+    as_kind(&[object, &[0], &id.0.to_be_bytes()].concat(), Kind::Upload)
+}
+
+/// Where the object is kept that the upload recorded at `upload` is to become.
+pub(crate) fn object_of(upload: &[u8]) -> Key {
+    as_kind(&upload[..upload.len() - UPLOAD_TAIL_BYTES], Kind::Object)
 }
 
 /// Where the tags are kept of one of the objects that `object` has held.
@@ -175,7 +187,7 @@ pub(crate) fn parts_after(upload: &[u8], after: u16) -> Range<Key> {
 
 /// What every key of `kind` starts with whose name starts with `name`.
 pub(crate) fn prefix(bucket: &Bucket, kind: Kind, name: &str) -> Result<Key, Error> {
-    named(bucket, kind, name, &[])
+    named(bucket, kind, name)
 }
 
 /// Whether `key` holds what a client put, and can get.
@@ -216,15 +228,14 @@ pub(crate) fn beyond(prefix: &[u8]) -> Key {
     key.into()
 }
 
-fn named(bucket: &Bucket, kind: Kind, name: &str, tail: &[u8]) -> Result<Key, Error> {
+fn named(bucket: &Bucket, kind: Kind, name: &str) -> Result<Key, Error> {
     if name.len() > MAX_KEY_BYTES {
         return Err(Error::KeyTooLong);
     }
-    let mut key = Vec::with_capacity(HEAD_BYTES + name.len() + tail.len());
+    let mut key = Vec::with_capacity(HEAD_BYTES + name.len());
     key.put_u64(bucket.id.0);
     key.put_slice(&[bucket.grouping_depth, kind as u8]);
     key.put_slice(name.as_bytes());
-    key.put_slice(tail);
     Ok(key.into())
 }
 

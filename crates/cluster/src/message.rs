@@ -45,9 +45,12 @@ impl Call {
         let Request::Replica(_, op) = &self.request else { return false };
         let links = matches!(
             op,
-            Op::Commit { content: Content::Object { body: Source::Parts(..), .. }, .. }
+            Op::Commit {
+                content: Content::Object { body: Source::Parts(..) | Source::Shared(..), .. },
+                ..
+            }
         );
-        !links && !matches!(op, Op::Pull { .. } | Op::Scan(_))
+        !links && !matches!(op, Op::Pull { .. } | Op::Scan(_) | Op::Lock { .. })
     }
 }
 
@@ -85,8 +88,15 @@ pub(crate) enum Op {
     Stat { key: Key },
     /// The same, once nothing from an earlier epoch can change it. Gives [`Reply::Stat`].
     Attest { key: Key },
-    /// Has later writes of the key in this epoch exceed `counter`. Gives [`Reply::Reserved`].
-    Reserve { key: Key, counter: u64 },
+    /// Has later writes of the key in this epoch go above. Gives [`Reply::Reserved`].
+    Reserve { key: Key, reservation: Reservation },
+    /// Which plain writes of the key may have failed half way. Gives [`Reply::Unfinished`].
+    Unfinished { key: Key },
+    /// Joins the queue of the key's conditional writers. Gives [`Reply::Done`] at its head, or
+    /// after a moment [`Reply::Queued`].
+    Lock { key: Key, lease: LeaseId },
+    /// Leaves that queue. Gives [`Reply::Done`].
+    Unlock { key: Key, lease: LeaseId },
     /// The version, the metadata and the start of `range`. Gives [`Reply::Opened`], or to a get
     /// [`Reply::Occupied`].
     Open { key: Key, range: ByteRange, opener: Opener },
@@ -119,6 +129,28 @@ pub(crate) enum Op {
     /// What an old disk has and the survivor of two losses lacks: a tombstone, or a streamed object.
     /// Like a copy, and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
     Bequeath { key: Key, version: Version, content: Content },
+}
+
+/// What a voter is asked to reserve.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Reservation {
+    /// The version of a plain write, in the epoch of the call.
+    Write { counter: u64, writer: u64 },
+    /// The version of a plain write from an earlier epoch, which is about to be sent again.
+    Resent(Version),
+    /// A counter under which only a claim will write.
+    Counter(u64),
+}
+
+/// What one member knows about the plain writes of a key that it has not seen finish.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Unfinished {
+    /// What it has itself, once all that it has taken is durable.
+    pub stat: Option<Stat>,
+    /// The highest version that may lie on another member. `None` if it cannot tell.
+    pub elsewhere: Option<Version>,
+    /// The highest version that may yet arrive in this epoch. `None` if it cannot tell.
+    pub in_flight: Option<Version>,
 }
 
 /// Whom an object is opened for.
@@ -158,6 +190,10 @@ pub(crate) enum Source {
     Streamed(LeaseId),
     /// In these parts of the upload recorded at this key.
     Parts(Key, Vec<(u16, Version)>),
+    /// In this version of another key of the partition.
+    Shared(Key, Version),
+    /// Nowhere. Unlike an empty body in the message, this is taken on a full disk.
+    Nothing,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -194,6 +230,8 @@ pub(crate) enum Reply {
     Stat(Option<Stat>),
     /// The highest version that had been written or reserved before the call.
     Reserved(Version),
+    Unfinished(Unfinished),
+    Queued,
     /// Without contents if the key has no object, or the bytes asked for are damaged.
     Opened(Option<Stat>, Option<Contents>),
     /// It has this, but reading it would take about so long to begin.
@@ -417,7 +455,9 @@ impl Frame {
     /// Which step a request is, if it is one of those.
     pub fn step(&self) -> Option<Step> {
         Some(match Call::decode(self.clone())?.request {
-            Request::Replica(_, Op::Stat { .. } | Op::Reserve { .. }) => Step::Vote,
+            Request::Replica(_, Op::Stat { .. } | Op::Reserve { .. } | Op::Unfinished { .. }) => {
+                Step::Vote
+            }
             Request::Replica(_, Op::Open { .. }) => Step::Open,
             Request::Replica(_, Op::Append { .. }) => Step::Append,
             Request::Replica(_, Op::Commit { .. }) => Step::Commit,

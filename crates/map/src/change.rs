@@ -68,6 +68,8 @@ pub enum Change {
     /// Refuses client commits with versions from before `seal`, an epoch that the partition
     /// reached minutes ago. The floor follows once each member has had a round with both peers.
     Seal { partition: PartitionId, seal: Epoch },
+    /// Ends the partition's `epoch`, so that no commit which was sent in it can still be taken.
+    Fence { partition: PartitionId, epoch: Epoch },
 
     /// Creates the partitions: a power of two of them.
     Place { seats: Vec<[DiskId; REPLICAS]> },

@@ -27,11 +27,31 @@ pub enum Rule {
     Probation,
     /// A quorum of voters knows a write's version before anything is written under it.
     Reservations,
+    /// A conditional write is agreed on as a claim, which gets do not see, before it is committed.
+    Claims,
+    /// A claim counts only if no higher ballot has been reserved by the time it is durable.
+    ConfirmedClaims,
+    /// A claim is confirmed and committed only in the epoch of its ballot.
+    FreshBallots,
+    /// The seal and the floor judge a conditional write by the epoch in which it is committed.
+    BornEpochs,
+    /// A conditional write on an absent key sorts above every tombstone below the floor.
+    StepFromFloor,
+    /// A claim from below the floor is not finished on an absent key, which may have been deleted.
+    ClaimsExpire,
+    /// Before such a claim is dropped, every member is asked whether it has committed it.
+    ExpiredClaimsSought,
+    /// A conditional write first brings to light, or fences off, the plain writes that have failed.
+    FailedPutsFirst,
+    /// A commit that is sent again in a new epoch is first reserved again.
+    RenewedReservations,
+    /// A stray is made void by way of a claim, so that no conditional write is passed over.
+    ClaimedVoids,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 21] = [
         Self::WriteBack,
         Self::Fencing,
         Self::DurableVersions,
@@ -43,5 +63,15 @@ impl Rule {
         Self::Vows,
         Self::Probation,
         Self::Reservations,
+        Self::Claims,
+        Self::ConfirmedClaims,
+        Self::FreshBallots,
+        Self::BornEpochs,
+        Self::StepFromFloor,
+        Self::ClaimsExpire,
+        Self::ExpiredClaimsSought,
+        Self::FailedPutsFirst,
+        Self::RenewedReservations,
+        Self::ClaimedVoids,
     ];
 }

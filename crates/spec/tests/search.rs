@@ -36,6 +36,16 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::Seal => Bounds::new(&[Delete], &[Seal]),
         Rule::OldDisks => Bounds::new(&[Put], &[Destroy, Destroy]),
         Rule::Reservations => Bounds::new(&[Delete, Put], &[Fail]),
+        Rule::Claims
+        | Rule::ConfirmedClaims
+        | Rule::FreshBallots
+        | Rule::BornEpochs
+        | Rule::StepFromFloor
+        | Rule::ClaimsExpire
+        | Rule::ExpiredClaimsSought
+        | Rule::FailedPutsFirst
+        | Rule::RenewedReservations
+        | Rule::ClaimedVoids => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
     })

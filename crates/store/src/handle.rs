@@ -160,6 +160,18 @@ impl Handle {
         })
     }
 
+    /// The same, but like a tombstone it works on a full disk. It is for what frees room or takes
+    /// over the chunks of an entry that is about to go, and adds only its metadata.
+    pub fn link_when_full(&self, header: Header, parts: Vec<(Key, Version)>) -> Pending<Written> {
+        self.request(|store| {
+            let upload = store.new_upload(0, Priority::Foreground);
+            if !parts.is_empty() || store.has_room_for_entry() {
+                store.waive_admission(upload);
+            }
+            store.commit(upload, Vec::new(), header, parts)
+        })
+    }
+
     /// Records that this version exists and that its bytes are lost, so that no older one is
     /// taken for the latest. A put of the same version mends it.
     pub fn put_lost(&self, header: Header, size_bytes: u64) -> Pending<Written> {

@@ -27,6 +27,7 @@ pub(super) enum Purpose {
     Commit,
     Receipt,
     Pull,
+    Search,
 }
 
 impl Purpose {

@@ -3,19 +3,31 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_map::{Epoch, Rule};
 use cairn_store::{Key, Version};
 use futures::future::{Either, select};
 
 use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
+use super::reserve::Author;
 use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::health::Cost;
-use crate::message::{Content, Op, Refusal, Reply, Response};
+use crate::message::{Content, Op, Refusal, Reply, Reservation, Response};
 use crate::receipts::Receipt;
 use crate::replica::holds;
 use crate::route::{MAX_SEATS, Seat};
-use crate::{Error, Instant, Node};
+use crate::{Error, Instant, Node, key};
+
+/// Whether a commit is sent again when its partition changes epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Resend {
+    Freely,
+    /// The voters of the new epoch must first know of it, in case it fails there.
+    OnceReserved,
+    /// It rests on what was read in this epoch.
+    OnlyIn(Epoch),
+}
 
 impl Node {
     /// Writes `content` under a version higher than that of any write that has been answered.
@@ -25,28 +37,53 @@ impl Node {
         content: Content,
         size_bytes: u64,
     ) -> Result<Version, Error> {
-        let began = self.now();
         // From here on the version never changes. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
-        let version = self.choose_version(key).await?;
-        let round_trip = self.now() - began;
+        let version = self.choose_version(key, Author::Plain).await?;
+        let resend = if key::is_object(key) { Resend::OnceReserved } else { Resend::Freely };
+        self.commit(key, version, &content, size_bytes, resend).await.map(|()| version)
+    }
+
+    /// Done once `version`, or a higher one, may be acknowledged.
+    pub(super) async fn commit(
+        self: &Arc<Self>,
+        key: &Key,
+        version: Version,
+        content: &Content,
+        size_bytes: u64,
+        mut resend: Resend,
+    ) -> Result<(), Error> {
+        if resend == Resend::OnceReserved && !self.peek_map().obeys(Rule::RenewedReservations) {
+            resend = Resend::Freely;
+        }
+        let mut reserved_in = Epoch(version.born);
         let mut attempts = Attempts::new(self, self.commit_timeout(size_bytes));
         loop {
-            let calls = Calls::new(self, attempts.route(key, Access::Write).await?);
+            let route = attempts.route(key, Access::Write).await?;
+            match resend {
+                Resend::OnceReserved if route.epoch != reserved_in => {
+                    let renewal = self.reserve_at_quorum(key, Reservation::Resent(version));
+                    reserved_in = Box::pin(renewal).await.or(Err(Error::Unavailable))?.epoch;
+                    continue;
+                }
+                Resend::OnlyIn(epoch) if route.epoch != epoch => return Err(Error::Unavailable),
+                _ => {}
+            }
+            let calls = Calls::new(self, route);
             let place = self.admission.commits.join(self.now());
             let mut commit = Commit {
                 key,
                 version,
                 calls,
                 deadline: attempts.deadline,
-                round_trip,
+                round_trip: self.config.min_hedge / 8,
                 progress: [Progress::Sent; MAX_SEATS],
                 verdict: Verdict::default(),
             };
-            match commit.run(&content).await {
+            match commit.run(content).await {
                 Ok(()) => {
                     place.served(self.now());
-                    return Ok(version);
+                    return Ok(());
                 }
                 Err(refusal) => {
                     place.failed(self.now());

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::Bucket;
-use cairn_store::Key;
+use cairn_store::{Key, Stat};
 
 use super::Body;
 use super::attempts::{Access, Attempts};
 use super::inquiry::{Finding, Goal, Inquiry};
 use super::tally::version;
+use crate::message::Refusal;
 use crate::{ByteRange, Error, Node, ObjectInfo, Read, key};
 
 /// An object that is being read.
@@ -122,9 +123,23 @@ impl Node {
         }
     }
 
+    /// The metadata of exactly this version. If that is known to be damaged somewhere, all of it is
+    /// read, to find out whether the members still have it between them.
+    pub(super) async fn metadata_at(
+        self: &Arc<Self>,
+        key: &Key,
+        stat: Stat,
+    ) -> Result<Bytes, Refusal> {
+        let range = if stat.is_damaged() { ByteRange::ALL } else { ByteRange::Nothing };
+        let mut body = Body::new(self, key.clone(), stat, range, Priority::Foreground);
+        let metadata = body.reopen().await?;
+        while body.next_blocks().await?.is_some() {}
+        Ok(metadata)
+    }
+
     /// Starts over whenever the epoch changes, so that all the answers are from one.
     pub(super) async fn inquire(self: &Arc<Self>, key: &Key, goal: Goal) -> Result<Finding, Error> {
-        let access = if matches!(goal, Goal::Bound { .. }) { Access::Write } else { Access::Read };
+        let access = if matches!(goal, Goal::Bound(_)) { Access::Write } else { Access::Read };
         let mut attempts = Attempts::new(self, self.config.quorum_timeout);
         loop {
             let route = attempts.route(key, access).await?;
@@ -152,7 +167,7 @@ impl Node {
 
 impl Finding {
     /// After two losses, only what has been written since is known to be the latest.
-    fn certain(&self, possibly_stale: bool) -> Result<Option<ObjectInfo>, Error> {
+    pub(super) fn certain(&self, possibly_stale: bool) -> Result<Option<ObjectInfo>, Error> {
         let written = version(&self.holding).map_or(0, |version| version.epoch);
         match self.route.doubt {
             Some(doubt) if written < doubt.0 && !possibly_stale => Err(Error::PossiblyStale),

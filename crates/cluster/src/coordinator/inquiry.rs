@@ -16,7 +16,7 @@ use super::calls::{Calls, News, Purpose};
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::health::Cost;
-use crate::message::{Contents, Op, Opener, Refusal, Reply, Response};
+use crate::message::{Contents, Op, Opener, Refusal, Reply, Reservation, Response};
 use crate::route::{MAX_SEATS, Route, Seat, home_seat};
 use crate::{ByteRange, Instant, Node, key};
 
@@ -26,9 +26,9 @@ const ABOUT_FREE: Duration = Duration::from_millis(4);
 /// What is to be learned.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Goal {
-    /// How high a new version must be, from voters that each reserve `counter`. Nothing is shown,
+    /// How high a new version must be, from voters that each make the reservation. Nothing is shown,
     /// so nothing is written back.
-    Bound { counter: u64 },
+    Bound(Reservation),
     /// What the index says.
     Stat,
     /// That, the metadata and the start of a range. The cache may have them at some version.
@@ -170,7 +170,7 @@ impl<'a> Inquiry<'a> {
             return None;
         };
         let choice = match self.goal {
-            Goal::Bound { .. } => return Some(least),
+            Goal::Bound(_) => return Some(least),
             Goal::Stat => least,
             Goal::Contents { range, cached } => {
                 let Some(choice) = self.in_hand(&least, cached) else {
@@ -304,7 +304,7 @@ impl<'a> Inquiry<'a> {
         self.asked[seat].vote = true;
         let key = self.key.clone();
         let op = match self.goal {
-            Goal::Bound { counter } => Op::Reserve { key, counter },
+            Goal::Bound(reservation) => Op::Reserve { key, reservation },
             _ if self.may_decide_removal() => Op::Attest { key },
             _ => Op::Stat { key },
         };

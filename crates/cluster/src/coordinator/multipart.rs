@@ -91,52 +91,6 @@ impl Node {
         self.parts(&self.open_upload(bucket, name, id).await?, after, limit).await
     }
 
-    /// Makes the object from these parts, each given by number and ETag, and ends the upload.
-    /// `metadata` is told their sizes.
-    pub async fn complete_upload(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        name: &str,
-        id: UploadId,
-        parts: &[(u16, [u8; 16])],
-        etag: [u8; 16],
-        metadata: impl FnOnce(Vec<u64>) -> Bytes,
-    ) -> Result<ObjectInfo, Error> {
-        if parts.is_empty() || !parts.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err(Error::InvalidPartOrder);
-        }
-        let count = u16::try_from(parts.len()).map_err(|_| Error::TooLarge)?;
-        let upload = self.open_upload(bucket, name, id).await?;
-        let uploaded = self.parts(&upload, 0, usize::from(u16::MAX)).await?;
-        let (mut versions, mut sizes) = (Vec::new(), Vec::new());
-        for (index, &(number, etag)) in parts.iter().enumerate() {
-            let found = uploaded.binary_search_by_key(&number, |(number, _)| *number).ok();
-            let part = found.map(|at| uploaded[at].1).filter(|part| part.attributes.etag == etag);
-            let part = part.ok_or(Error::InvalidPart(number))?;
-            if part.size_bytes < self.config.min_part_bytes && index + 1 < parts.len() {
-                return Err(Error::PartTooSmall(number));
-            }
-            versions.push((number, part.version));
-            sizes.push(part.size_bytes);
-        }
-        let (size_bytes, metadata) = (sizes.iter().sum(), metadata(sizes));
-        let (object, body) = (key::object(bucket, name)?, Source::Parts(upload.clone(), versions));
-        let info = self.write_object(&object, (etag, count), metadata, body, size_bytes).await?;
-        // The object is there whatever happens now. An upload that stays open expires.
-        self.remove_upload(upload).await.ok();
-        Ok(info)
-    }
-
-    /// Ends an upload, and frees its parts.
-    pub async fn abort_upload(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        name: &str,
-        id: UploadId,
-    ) -> Result<(), Error> {
-        self.remove_upload(self.open_upload(bucket, name, id).await?).await
-    }
-
     /// One page of the open uploads, by key and then by age. With `after_id`, it starts with the
     /// later uploads of the key `query.after`.
     pub async fn list_uploads(
@@ -162,7 +116,7 @@ impl Node {
         self.stat(&upload, false).await?.map(|_| upload).ok_or(Error::NoSuchUpload)
     }
 
-    async fn parts(
+    pub(super) async fn parts(
         self: &Arc<Self>,
         upload: &Key,
         after: u16,
@@ -182,7 +136,7 @@ impl Node {
     }
 
     /// The record goes first, so that a sweep can tell any part that is left for an orphan.
-    pub(crate) async fn remove_upload(self: &Arc<Self>, upload: Key) -> Result<(), Error> {
+    pub(super) async fn remove_upload(self: &Arc<Self>, upload: Key) -> Result<(), Error> {
         self.erase(&upload).await?;
         let node = self.clone();
         self.spawn(async move { node.remove_parts(&upload).await });

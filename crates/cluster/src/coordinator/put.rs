@@ -10,7 +10,7 @@ use super::feed::Feed;
 use crate::budget::Share;
 use crate::key::{self, Kind, Parsed};
 use crate::message::{Content, Source};
-use crate::{Error, Instant, Node, ObjectInfo};
+use crate::{Condition, Error, Instant, Node, ObjectInfo};
 
 /// What a put is charged: a window here, and one more for its copies on their way to the disks.
 const WINDOWS_HELD: u64 = 2;
@@ -50,11 +50,16 @@ impl Node {
         self.write(key, Content::Tombstone, 0).await.map(drop)
     }
 
+    /// Those of an object that is written now.
+    pub(super) fn attributes(&self, etag: [u8; 16], parts: u16) -> Attributes {
+        Attributes { etag, parts, modified_ms: self.env.runtime.wall_ms() }
+    }
+
     /// Makes `body` the key's value.
     pub(super) async fn write_object(
         self: &Arc<Self>,
         key: &Key,
-        (etag, parts): ([u8; 16], u16),
+        etag: [u8; 16],
         metadata: Bytes,
         body: Source,
         size_bytes: u64,
@@ -62,7 +67,7 @@ impl Node {
         if metadata.len() > BLOCK_BYTES {
             return Err(Error::TooLarge);
         }
-        let attributes = Attributes { etag, parts, modified_ms: self.env.runtime.wall_ms() };
+        let attributes = self.attributes(etag, 0);
         let content = Content::Object { attributes, metadata, body };
         Ok(ObjectInfo {
             version: self.write(key, content, size_bytes).await?,
@@ -149,17 +154,37 @@ impl Put {
         Ok(())
     }
 
-    /// Makes the object visible. Done once two replicas have flushed it.
-    pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
-        let key = self.key?;
+    /// The whole body, as a commit names it.
+    async fn finish(&mut self) -> Result<(Key, Source), Error> {
+        let key = self.key.clone()?;
         if self.cut_bytes != self.size_bytes {
             return Err(Error::WrongLength);
         }
         let body = match &mut self.feed {
             Some(feed) => Source::Streamed(Box::pin(feed.finish()).await?),
-            None => Source::Inline(self.window),
+            None => Source::Inline(std::mem::take(&mut self.window)),
         };
-        let info = self.node.write_object(&key, (etag, 0), metadata, body, self.size_bytes).await?;
+        Ok((key, body))
+    }
+
+    /// Like [`commit`](Self::commit), but only if `condition` holds of the object that it replaces.
+    pub async fn commit_if(
+        mut self,
+        etag: [u8; 16],
+        metadata: Bytes,
+        condition: &Condition<'_>,
+    ) -> Result<ObjectInfo, Error> {
+        let (key, body) = self.finish().await?;
+        let Self { node, size_bytes, .. } = &self;
+        let attributes = node.attributes(etag, 0);
+        let write = node.write_if(&key, Some((attributes, metadata)), body, *size_bytes, condition);
+        Ok(ObjectInfo { version: write.await?, size_bytes: *size_bytes, attributes })
+    }
+
+    /// Makes the object visible. Done once two replicas have flushed it.
+    pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
+        let (key, body) = self.finish().await?;
+        let info = self.node.write_object(&key, etag, metadata, body, self.size_bytes).await?;
         if Parsed::of(&key).is_some_and(|parsed| parsed.kind == Kind::Part) {
             Box::pin(self.node.confirm_part(&key)).await?;
         }

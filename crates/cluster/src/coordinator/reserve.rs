@@ -12,6 +12,7 @@ use cairn_store::{Key, Version};
 use super::inquiry::Goal;
 use super::tally::version;
 use crate::counters::Event;
+use crate::message::Reservation;
 use crate::{Error, Node};
 
 /// What a quorum said on reserving a counter.
@@ -21,34 +22,59 @@ pub(super) struct Reserved {
     pub highest: u64,
 }
 
+impl Reserved {
+    /// The lowest counter that would not have been outbid.
+    pub fn next(&self) -> Result<u64, Error> {
+        self.highest.checked_add(1).ok_or(Error::Damaged)
+    }
+
+    pub fn version(&self, counter: u64, writer: u64) -> Version {
+        Version { epoch: self.epoch.0, counter, writer, step: 0, born: self.epoch.0 }
+    }
+}
+
+/// What is going to write under a version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Author {
+    /// A put or a delete, which leaves no other trace if it fails.
+    Plain,
+    /// A claim, which the next conditional write will find.
+    Claim,
+}
+
 impl Node {
     /// A reserved version that is higher than all which were reserved before this call.
     ///
     /// The clock supplies only a first guess, which usually saves the second round trip. That one
     /// cannot be outbid: any reservation that it finds is of a write that overlaps this one.
-    pub(super) async fn choose_version(self: &Arc<Self>, key: &Key) -> Result<Version, Error> {
+    pub(super) async fn choose_version(
+        self: &Arc<Self>,
+        key: &Key,
+        author: Author,
+    ) -> Result<Version, Error> {
+        let writer = self.env.runtime.random();
+        let reservation = |counter| match author {
+            Author::Plain => Reservation::Write { counter, writer },
+            Author::Claim => Reservation::Counter(counter),
+        };
         let mut counter = self.env.runtime.wall_ms();
-        let mut reserved = self.reserve_counter(key, counter).await?;
+        let mut reserved = self.reserve_at_quorum(key, reservation(counter)).await?;
         if reserved.highest >= counter {
             self.counters.note(Event::LowGuess);
-            counter = reserved.highest.checked_add(1).ok_or(Error::Damaged)?;
-            reserved = self.reserve_counter(key, counter).await?;
+            counter = reserved.next()?;
+            reserved = self.reserve_at_quorum(key, reservation(counter)).await?;
         }
-        Ok(self.new_version(reserved.epoch, counter))
-    }
-
-    pub(super) fn new_version(&self, Epoch(epoch): Epoch, counter: u64) -> Version {
-        Version { epoch, counter, writer: self.env.runtime.random(), step: 0, born: epoch }
+        Ok(reserved.version(counter, writer))
     }
 
     /// One round trip to a quorum of voters, in an epoch no earlier than that of the key's version.
-    pub(super) async fn reserve_counter(
+    pub(super) async fn reserve_at_quorum(
         self: &Arc<Self>,
         key: &Key,
-        counter: u64,
+        reservation: Reservation,
     ) -> Result<Reserved, Error> {
         loop {
-            let bound = self.inquire(key, Goal::Bound { counter }).await?;
+            let bound = self.inquire(key, Goal::Bound(reservation)).await?;
             let (epoch, highest) = (bound.route.epoch, version(&bound.holding).unwrap_or_default());
             let written = Epoch(highest.epoch);
             if written <= epoch {

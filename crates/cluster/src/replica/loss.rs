@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_map::{Change, DiskId, Map, Presence, REPLICAS};
+use cairn_map::{Change, DiskId, Map, Presence, REPLICAS, Rule};
 use cairn_store::{Header, Key, Stat, Version};
 
 use super::{Replica, holds};
-use crate::Node;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply};
 use crate::route::{Route, Seat};
+use crate::{Node, key};
 
 /// What the members have of a key, in one epoch, with nothing of earlier epochs still in flight.
 struct Census {
@@ -95,7 +95,7 @@ impl Node {
     ///
     /// No version ever goes back, so that value is written one step above the stray. Nothing can
     /// come between the two, nor can the stray's own commit still arrive somewhere, once the
-    /// stray's epoch is sealed.
+    /// stray's epoch is sealed. Only a conditional write could, so an object is rewritten as one.
     pub(super) async fn void_stray(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
@@ -112,6 +112,14 @@ impl Node {
             let seal = Change::Seal { partition: route.partition, seal: route.map_epoch() };
             self.propose(seal).await.ok();
             return Err(Refusal::Damaged);
+        }
+        if key::is_object(key) && self.peek_map().obeys(Rule::ClaimedVoids) {
+            if let Some((source, held)) = held {
+                self.spread(&route, key, held.version, source).await;
+            }
+            let least = held.map(|(_, held)| held.version);
+            let voided = self.rewrite_above(key, damaged.version, least).await;
+            return voided.map(|()| self.counters.note(Event::Void)).or(Err(Refusal::Damaged));
         }
         let version = Version { step: damaged.version.step + 1, ..damaged.version };
         let submit = match held {

@@ -3,6 +3,7 @@
 mod backlog;
 mod copy;
 mod leases;
+mod locks;
 mod loss;
 mod pace;
 mod read;
@@ -11,6 +12,7 @@ mod reservations;
 mod salvage;
 mod scan;
 mod sweep;
+mod unfinished;
 mod write;
 
 use std::sync::Arc;
@@ -40,6 +42,8 @@ pub struct Replica {
     pub(crate) pace: pace::Pace,
     backlog: backlog::Backlog,
     reservations: reservations::Reservations,
+    pub(crate) unfinished: unfinished::UnfinishedWrites,
+    locks: locks::Locks,
     readers: Leases<Arc<read::Opened>>,
     uploads: Leases<write::Incoming>,
     /// Many gets of one key may all ask for its write-back.
@@ -59,6 +63,8 @@ impl Replica {
             pace: pace::Pace::default(),
             backlog: backlog::Backlog::new(config),
             reservations: reservations::Reservations::default(),
+            unfinished: unfinished::UnfinishedWrites::default(),
+            locks: locks::Locks::default(),
             readers: Leases::new(),
             uploads: Leases::new(),
             copies: Turns::default(),
@@ -116,14 +122,20 @@ impl Visit<'_> {
         let (replica, began) = (self.replica, self.node.now());
         let writes = matches!(op, Op::Append { .. } | Op::Commit { .. });
         let _waiting = match &op {
-            Op::Release { .. } => None,
+            Op::Release { .. } | Op::Lock { .. } | Op::Unlock { .. } => None,
             op => Some(replica.backlog.enter(length(op.blocks()), began)?),
         };
         // Most requests are votes. The rest are boxed, so that a vote does not carry their state.
         let reply = match op {
             Op::Stat { key } => Reply::Stat(self.vote(&key).await?),
-            Op::Reserve { key, counter } => {
-                self.vouching(Box::pin(self.reserve(key, counter))).await?
+            Op::Reserve { key, reservation } => {
+                self.vouching(Box::pin(self.reserve(key, reservation))).await?
+            }
+            Op::Unfinished { key } => Box::pin(self.unfinished(key)).await?,
+            Op::Lock { key, lease } => Box::pin(self.lock(key, lease)).await?,
+            Op::Unlock { key, lease } => {
+                replica.locks.leave(&key, lease);
+                Reply::Done
             }
             Op::Attest { key } => Reply::Stat(Box::pin(self.attest(&key)).await?),
             Op::Open { key, range, opener } => Box::pin(self.open(key, range, opener)).await?,

@@ -11,11 +11,16 @@ use cairn_store::{Key, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Visit;
-use crate::message::{Reply, Response};
+use crate::key::{self, Kind, Parsed};
+use crate::message::{Reply, Reservation, Response};
+use crate::route::Route;
 
 /// Keys that share a slot share its counter. That costs a write a second round trip if another key
 /// of its slot was written in the same millisecond, or by a node whose clock is ahead.
 const SLOTS: usize = 4096;
+
+/// Claims have slots of their own, or a busy key could outbid every ballot of another.
+const CLAIM_SLOTS: usize = 1024;
 
 /// The highest counter that has been reserved for any key of each slot.
 #[derive(Default)]
@@ -24,18 +29,37 @@ pub(super) struct Reservations(OnceLock<Box<[AtomicU64]>>);
 impl Reservations {
     /// Gives the highest counter that had been reserved before.
     fn reserve(&self, key: &[u8], counter: u64) -> u64 {
-        let slots = self.0.get_or_init(|| (0..SLOTS).map(|_| AtomicU64::default()).collect());
-        slots[xxh3_64(key) as usize % SLOTS].fetch_max(counter, SeqCst)
+        let fresh = || (0..SLOTS + CLAIM_SLOTS).map(|_| AtomicU64::default()).collect();
+        let (plain, claims) = self.0.get_or_init(fresh).split_at(SLOTS);
+        let is_claim = Parsed::of(key).is_some_and(|parsed| parsed.kind == Kind::Claim);
+        let slots = if is_claim { claims } else { plain };
+        slots[xxh3_64(key) as usize % slots.len()].fetch_max(counter, SeqCst)
     }
 }
 
 impl Visit<'_> {
-    pub(super) async fn reserve(&self, key: Key, counter: u64) -> Response {
+    pub(super) async fn reserve(&self, key: Key, reservation: Reservation) -> Response {
+        let epoch = self.target.epoch.0;
+        let (counter, write) = match reservation {
+            Reservation::Write { counter, writer } => {
+                (counter, Some(Version { epoch, counter, writer, step: 0, born: epoch }))
+            }
+            Reservation::Resent(version) => (0, Some(version)),
+            Reservation::Counter(counter) => (counter, None),
+        };
+        let reserve = |route: &Route| {
+            if let Some(version) = write.filter(|_| key::is_object(&key)) {
+                self.replica.unfinished.begin(&key, version, route);
+            }
+            self.replica.reservations.reserve(&key, counter)
+        };
+        let counter = self.admit(&key, reserve).await?;
         let written = self.vote(&key).await?.map(|stat| stat.version).unwrap_or_default();
-        let remembers = self.node.peek_map().obeys(Rule::Reservations);
-        let reserve = |_: &_| self.replica.reservations.reserve(&key, counter);
-        let counter = if remembers { self.admit(&key, reserve).await? } else { 0 };
-        let reserved = Version { epoch: self.target.epoch.0, counter, ..Version::default() };
-        Ok(Reply::Reserved(written.max(reserved)))
+        // A call that the quorum did not need may come after its commit.
+        if write.is_some_and(|version| version <= written) {
+            self.replica.unfinished.finish(&key, written);
+        }
+        let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
+        Ok(Reply::Reserved(written.max(Version { epoch, counter, ..Version::default() })))
     }
 }

@@ -1,6 +1,6 @@
 //! Removing what nobody will ask for again: idle leases, the keys of deleted buckets, abandoned
-//! uploads, parts that outlived their upload, tags that outlived their object, and salvaged values
-//! that have been replaced.
+//! uploads, parts that outlived their upload, tags that outlived their object, claims whose
+//! coordinator has gone, and salvaged values that have been replaced.
 
 use std::sync::Arc;
 
@@ -25,6 +25,7 @@ impl Node {
             while runtime.within(config.lease / 4, replica.detached.notified()).await.is_none() {
                 replica.readers.expire(self.now(), config.lease);
                 replica.uploads.expire(self.now(), config.lease);
+                replica.locks.expire(self.now(), config.lock_term());
             }
         };
         let sweeps = async {
@@ -61,6 +62,10 @@ impl Node {
                     if stat.object.is_some() {
                         self.review_salvage(replica, &key, stat.version).await;
                     }
+                } else if parsed.kind == Kind::Claim {
+                    if stat.object.is_some() {
+                        self.settle_claim(key::as_kind(&key, Kind::Object)).await.ok();
+                    }
                 } else if parsed.kind == Kind::Tags {
                     if stat.object.is_some() {
                         self.remove_tags_if_orphaned(&replica.store, &key).await;
@@ -83,7 +88,7 @@ impl Node {
         } else if let Some(upload) = parsed.upload()
             && let Ok(now) = self.cluster_time().await
             && now.has_passed(upload.created_ms(), self.config.upload_lifetime)
-            && self.remove_upload(key.clone()).await.is_ok()
+            && self.abort(key::object_of(key), upload).await.is_ok()
         {
             self.counters.note(Event::Expiry);
         }

@@ -42,6 +42,8 @@ struct Progress {
     kept: Option<Kept>,
 }
 
+type Link = fn(&Handle, Header, Vec<(Key, Version)>) -> Pending<Written>;
+
 type Kept = (Vec<Block>, Share);
 
 impl Stream {
@@ -127,7 +129,13 @@ impl Visit<'_> {
                 let commit = |_: &Handle| Some(self.take_upload(lease)?.commit(header));
                 self.write(&key, version, commit).await
             }
-            Source::Parts(upload, parts) => Box::pin(self.link(header, &upload, parts)).await,
+            Source::Parts(upload, parts) => Box::pin(self.link_parts(header, &upload, parts)).await,
+            Source::Shared(other, version) => {
+                Box::pin(self.link(header, vec![(other, version)], Handle::link_when_full)).await
+            }
+            Source::Nothing => {
+                Box::pin(self.link(header, Vec::new(), Handle::link_when_full)).await
+            }
         };
         // A commit that is sent again in a new epoch finds that the first used up its body.
         match response {
@@ -212,19 +220,26 @@ impl Visit<'_> {
         if self.node.peek_map().obeys(Rule::DurableVersions) {
             self.replica.pace.time(self.node, Way::In, written).await?;
         }
+        self.replica.unfinished.finish(key, version);
         Ok(Reply::Done)
     }
 
-    /// Each part reached some two replicas, so it may be that none has all of them.
-    async fn link(&self, header: Header, upload: &[u8], parts: Vec<(u16, Version)>) -> Response {
+    async fn link_parts(
+        &self,
+        header: Header,
+        upload: &[u8],
+        parts: Vec<(u16, Version)>,
+    ) -> Response {
         key::Parsed::of(upload)
             .filter(|it| it.kind == key::Kind::Upload)
             .ok_or(Refusal::Missing)?;
-        let parts: Vec<(Key, Version)> = parts
-            .into_iter()
-            .map(|(number, version)| (key::part(upload, number), version))
-            .collect();
-        let link = |store: &Handle| Some(store.link(header.clone(), parts.clone()));
+        let parts = parts.into_iter().map(|(number, version)| (key::part(upload, number), version));
+        self.link(header, parts.collect(), Handle::link).await
+    }
+
+    /// Each part reached some two replicas, so it may be that none has all of them.
+    async fn link(&self, header: Header, parts: Vec<(Key, Version)>, link: Link) -> Response {
+        let link = |store: &Handle| Some(link(store, header.clone(), parts.clone()));
         match self.write(&header.key, header.version, link).await {
             Err(Refusal::Missing) => {}
             response => return response,

@@ -5,6 +5,7 @@
 
 mod admission;
 mod buckets;
+mod conditions;
 mod gets;
 mod hard_disks;
 mod listings;

@@ -73,6 +73,7 @@ impl Map {
                 self.forgot(disk, opened_at, stamp, began, partitions)
             }
             Change::Seal { partition, seal } => self.seal(partition, seal),
+            Change::Fence { partition, epoch } => self.fence_partition(partition, epoch),
             Change::Place { ref seats } => self.place(seats),
             Change::Split { count } => self.split(count),
             Change::StartMove { partition, from, to } => self.start_move(partition, from, to),

@@ -102,6 +102,13 @@ impl Map {
         Ok(())
     }
 
+    pub(super) fn fence_partition(&mut self, id: PartitionId, epoch: Epoch) -> Applied {
+        require(self.known_partition(id)?.fenced_at <= epoch, Refusal::AlreadySo)?;
+        let now = self.epoch;
+        self.partitions.update(id, |partition| partition.fenced_at = now);
+        Ok(())
+    }
+
     pub(super) fn seal(&mut self, id: PartitionId, seal: Epoch) -> Applied {
         require(self.known_partition(id)?.seal < seal, Refusal::AlreadySo)?;
         let now = self.epoch;

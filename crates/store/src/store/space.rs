@@ -102,8 +102,15 @@ impl Store {
         Ok(())
     }
 
+    /// Has an upload with no body admitted, however full the disk is.
+    pub fn waive_admission(&mut self, upload: HoldId) {
+        if let Some(state) = self.holds.upload(upload) {
+            state.reserved_bytes = Some(0);
+        }
+    }
+
     /// Tombstones for keys that are not here may go a little beyond the capacity.
-    pub(super) fn has_room_for_entry(&self) -> bool {
+    pub fn has_room_for_entry(&self) -> bool {
         self.used_bytes() < self.capacity_bytes() + u64::from(self.medium.geometry.extent_bytes)
     }
 

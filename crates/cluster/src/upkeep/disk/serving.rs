@@ -140,6 +140,7 @@ impl Host {
             self.keep_syncing(disk, Lane::CatchUp).boxed(),
             self.keep_syncing(disk, Lane::Bulk).boxed(),
             self.keep_gathering(disk).boxed(),
+            self.keep_comparing(disk).boxed(),
             self.keep_sealing(disk).boxed(),
             self.keep_forgetting(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),

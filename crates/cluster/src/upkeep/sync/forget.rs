@@ -72,6 +72,7 @@ impl Host {
         }
 
         if !entry.leftover.is_empty() {
+            disk.replica.unfinished.leave(entry.leftover.iter());
             let stamp = disk.vouch(&self.node).await.ok()?;
             let (began, partitions) = (map.epoch(), entry.leftover.iter().collect());
             let (disk, opened_at) = (disk.id(), disk.opened_at);

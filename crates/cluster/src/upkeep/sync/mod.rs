@@ -11,6 +11,7 @@
 //! Nothing of a round's progress is stored. One that is cut short starts again, and the digests
 //! pass over what it had done.
 
+mod compare;
 mod digests;
 mod forget;
 mod listing;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::{DiskId, Map};
+use cairn_map::{DiskId, Map, PartitionId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -62,21 +62,34 @@ impl Host {
         wanted: impl Fn(DiskId) -> bool,
     ) -> Option<()> {
         let map = &self.node.map();
+        let joined = map.partitions_of(map.disk(disk.id())?);
+        let partitions = joined.filter(|(_, it)| !it.is_joined_by(disk.id())).map(|(id, _)| id);
+        let wanted = |peer| wanted(peer) && !map.seated(peer).is_gone();
+        self.gather(disk, map, partitions.collect(), wanted).await.map(drop)
+    }
+
+    /// Gives those of `partitions` in which nothing was missed.
+    pub(super) async fn gather(
+        &self,
+        disk: &ServingDisk,
+        map: &Map,
+        mut partitions: BTreeSet<PartitionId>,
+        wanted: impl Fn(DiskId) -> bool,
+    ) -> Option<BTreeSet<PartitionId>> {
         let table = self.table_of(disk, map.partition_count()).await.ok()?;
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
-        for (id, partition) in map.partitions_of(map.disk(disk.id())?) {
-            let peers = partition.seats.into_iter().filter(|&seat| seat != disk.id());
-            for peer in peers.filter(|&peer| wanted(peer) && !map.seated(peer).is_gone()) {
-                if !partition.is_joined_by(disk.id()) {
+        for &id in &partitions {
+            for peer in map.partition(id)?.seats {
+                if peer != disk.id() && wanted(peer) {
                     by_source.entry(peer).or_default().push(id);
                 }
             }
         }
-        for (source, partitions) in by_source {
-            Pull { host: self, disk, map, table: &table, crew: &Crew::of(1), source }
-                .run(&partitions)
-                .await;
+        for (source, shared) in by_source {
+            let pull = Pull { host: self, disk, map, table: &table, crew: &Crew::of(1), source };
+            let missed = pull.run(&shared).await.map_or(shared, |it| it.into_keys().collect());
+            missed.iter().for_each(|id| _ = partitions.remove(id));
         }
-        Some(())
+        Some(partitions)
     }
 }

@@ -1,0 +1,290 @@
+//! Agreeing on a key's next conditional write.
+//!
+//! This is Paxos, with an ordinary register for its acceptors. Each object has a second key that
+//! holds its *claim*, and a claim's version is its *ballot*. A proposer
+//!
+//! 1. reserves a ballot, reads the claim, and finishes that if it is unfinished;
+//! 2. writes its own claim under the ballot;
+//! 3. confirms that no higher ballot has been reserved.
+//!
+//! The claim is then chosen: any higher ballot is reserved later, so its proposer reads the claim
+//! and finishes it. Only now is the object written, where gets can see it. As the claim is a key
+//! like any other, it survives moves, lost disks and damage in the same way.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_map::{Epoch, Rule};
+use cairn_store::{Attributes, BLOCK_BYTES, Key, Version};
+use serde::{Deserialize, Serialize};
+
+use super::attempts::Attempts;
+use super::commit::Resend;
+use super::failed_writes::Sought;
+use super::inquiry::{Finding, Goal};
+use super::lock::Lock;
+use crate::counters::Event;
+use crate::key::{self, Kind};
+use crate::message::{Content, Refusal, Reservation, Source};
+use crate::{Error, Node, ObjectInfo, UploadId};
+
+/// What is to happen, all or nothing.
+#[derive(Debug, Clone)]
+pub(super) struct Claim {
+    pub write: Option<Write>,
+    /// The multipart upload that ends, after the write.
+    pub ends: Option<UploadId>,
+    /// Where the write's body is.
+    pub body: Source,
+    pub size_bytes: u64,
+}
+
+/// A claim's write of the object. It is stored as the claim's metadata.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Write {
+    /// Its `born` is set by whoever commits it.
+    pub version: Version,
+    /// The attributes and metadata, or `None` for a tombstone.
+    pub object: Option<(Attributes, Bytes)>,
+}
+
+/// A claim as it was read.
+struct Stored {
+    /// Drawn by its first proposer, who knows it by this.
+    id: u64,
+    claim: Claim,
+}
+
+/// What has become of a claim's write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// The key has a lower version.
+    Due,
+    /// The key has its version or a higher one, or there is nothing to write.
+    Done,
+    /// It is on no member. It may have been written and deleted since, so it must not be again.
+    Expired,
+}
+
+/// Holds a ballot under which no earlier claim is unfinished.
+pub(super) struct Proposer<'a> {
+    node: &'a Arc<Node>,
+    key: &'a Key,
+    claim_key: Key,
+    ballot: Version,
+    attempts: Attempts<'a>,
+    _lock: Option<Lock>,
+}
+
+impl Node {
+    /// Finishes what a coordinator has left of a conditional write of `key`, and frees its claim.
+    pub(crate) async fn settle_claim(self: &Arc<Self>, key: Key) -> Result<(), Error> {
+        let Proposer { claim_key, ballot, .. } = Proposer::prepare(self, &key).await?;
+        self.commit(&claim_key, ballot, &Content::Tombstone, 0, Resend::Freely).await
+    }
+}
+
+impl<'a> Proposer<'a> {
+    /// What is read of `key` after this call stays as it is until the proposal, but for plain writes.
+    pub async fn prepare(node: &'a Arc<Node>, key: &'a Key) -> Result<Self, Error> {
+        let _lock = node.lock(key).await?;
+        let attempts = Attempts::new(node, node.config.quorum_timeout);
+        let (claim_key, ballot) = (key::as_kind(key, Kind::Claim), Version::default());
+        let mut proposer = Self { node, key, claim_key, ballot, attempts, _lock };
+        loop {
+            proposer.take_ballot().await?;
+            let Some(Stored { mut id, mut claim }) = proposer.read_claim().await? else {
+                return Ok(proposer);
+            };
+            let progress = proposer.progress(&claim).await?;
+            claim.write.take_if(|_| progress != Progress::Due);
+            if progress == Progress::Expired {
+                // Its proposer must not take what is left of it for success.
+                id = node.env.runtime.random();
+            }
+            if let Some(upload) = claim.ends {
+                let record = node.stat(&key::upload_for(key, upload), true).await?;
+                claim.ends = record.map(|_| upload);
+            }
+            if claim.write.is_none() && claim.ends.is_none() {
+                return Ok(proposer);
+            }
+            node.counters.note(Event::Adoption);
+            if proposer.carry_out(id, &claim).await? {
+                proposer.conclude(&claim).await?;
+            } else {
+                proposer.attempts.recover(Refusal::Busy).await.or(Err(Error::Conflict))?;
+            }
+        }
+    }
+
+    /// What the key holds, with no regard to doubt.
+    pub async fn read_key(&self) -> Result<Finding, Error> {
+        self.node.inquire(self.key, Goal::Stat).await
+    }
+
+    /// Has `claim` chosen and carried out, and gives the version that it wrote. After an error it
+    /// may have happened, or may yet.
+    pub async fn propose(mut self, claim: Claim) -> Result<Option<Version>, Error> {
+        let (id, version) =
+            (self.node.env.runtime.random(), claim.write.as_ref().map(|it| it.version));
+        let mut claim = claim;
+        while !self.carry_out(id, &claim).await? {
+            self.node.counters.note(Event::Outbid);
+            claim = self.recover_own(id).await.or(Err(Error::Unavailable))?;
+        }
+        let concluded = self.conclude(&claim).await;
+        match version {
+            // The object is there whatever happens now, and the sweep ends its upload.
+            Some(version) => Ok(Some(self.stamped(version))),
+            None => concluded.map(|()| None),
+        }
+    }
+
+    /// If another proposer has replaced the claim, nothing tells whether it was finished first.
+    async fn recover_own(&mut self, id: u64) -> Result<Claim, Error> {
+        self.attempts.recover(Refusal::Busy).await?;
+        self.take_ballot().await?;
+        let stored = self.read_claim().await?.filter(|stored| stored.id == id);
+        let claim = stored.ok_or(Error::Unavailable)?.claim;
+        (self.progress(&claim).await? != Progress::Expired)
+            .then_some(claim)
+            .ok_or(Error::Unavailable)
+    }
+
+    /// Unlike a plain write's version, a ballot must be the highest at the moment it is reserved.
+    async fn take_ballot(&mut self) -> Result<(), Error> {
+        let runtime = &self.node.env.runtime;
+        let (guess, writer) = (runtime.wall_ms().max(self.ballot.counter + 1), runtime.random());
+        let mut counter = guess;
+        loop {
+            let reservation = Reservation::Counter(counter);
+            let reserved = self.node.reserve_at_quorum(&self.claim_key, reservation).await?;
+            if reserved.highest < counter {
+                self.ballot = reserved.version(counter, writer);
+                return Ok(());
+            } else if counter != guess {
+                self.attempts.recover(Refusal::Busy).await.or(Err(Error::Conflict))?;
+            }
+            counter = reserved.next()?;
+        }
+    }
+
+    /// A claim that was lost in a partition's doubt was on a value that is doubted too.
+    async fn read_claim(&mut self) -> Result<Option<Stored>, Error> {
+        let (node, claim_key) = (self.node, &self.claim_key);
+        let (info, metadata) = loop {
+            let Some(stat) = node.inquire(claim_key, Goal::Stat).await?.holding else {
+                return Ok(None);
+            };
+            let Some(info) = ObjectInfo::of(&stat) else { return Ok(None) };
+            match node.metadata_at(claim_key, stat).await {
+                Ok(metadata) => break (info, Some(metadata)),
+                // Nobody can finish it, so it is enough to know whether it has been committed.
+                Err(Refusal::Damaged) => {
+                    node.fence(&node.route(claim_key)?).await?;
+                    node.surface(self.key, Sought::Claim).await?;
+                    break (info, None);
+                }
+                Err(refusal) => self.attempts.recover(refusal).await?,
+            }
+        };
+        let decode = |bytes: Bytes| postcard::from_bytes(&bytes).or(Err(Error::Damaged));
+        let (id, write) = metadata.map(decode).transpose()?.unwrap_or_default();
+        let ends = Some(UploadId(u128::from_be_bytes(info.attributes.etag)));
+        let (ends, size_bytes) = (ends.filter(|upload| upload.0 != 0), info.size_bytes);
+        let body = Source::Shared(claim_key.clone(), info.version);
+        Ok(Some(Stored { id, claim: Claim { write, ends, body, size_bytes } }))
+    }
+
+    async fn progress(&self, claim: &Claim) -> Result<Progress, Error> {
+        let Some(write) = &claim.write else { return Ok(Progress::Done) };
+        let obeys = |rule| self.node.peek_map().obeys(rule);
+        let judge = |Finding { route, holding, .. }| {
+            let is_absent = holding.is_none_or(|stat| stat.object.is_none());
+            if holding.is_some_and(|stat| stat.version >= Version { born: 0, ..write.version }) {
+                Progress::Done
+            } else if is_absent && write.version.epoch < route.floor.0 && obeys(Rule::ClaimsExpire)
+            {
+                Progress::Expired
+            } else {
+                Progress::Due
+            }
+        };
+        let progress = judge(self.read_key().await?);
+        if progress != Progress::Expired {
+            return Ok(progress);
+        }
+        self.node.counters.note(Event::ExpiredClaim);
+        if write.object.is_some() && obeys(Rule::ExpiredClaimsSought) {
+            self.node.surface(self.key, Sought::Claim).await?;
+        }
+        Ok(judge(self.read_key().await?))
+    }
+
+    /// Whether the claim was chosen and its write committed. If not, it needs a new ballot.
+    async fn carry_out(&self, id: u64, claim: &Claim) -> Result<bool, Error> {
+        let obeys = |rule| self.node.peek_map().obeys(rule);
+        let (mut body, epoch) = (claim.body.clone(), Epoch(self.ballot.epoch));
+        if obeys(Rule::Claims) {
+            self.accept(id, claim).await?;
+            body = Source::Shared(self.claim_key.clone(), self.ballot);
+            let confirmation =
+                self.node.reserve_at_quorum(&self.claim_key, Reservation::Counter(0));
+            let reserved = confirmation.await.or(Err(Error::Unavailable))?;
+            if (reserved.highest > self.ballot.counter && obeys(Rule::ConfirmedClaims))
+                || (reserved.epoch != epoch && obeys(Rule::FreshBallots))
+            {
+                return Ok(false);
+            }
+        }
+        let Some(Write { version, object }) = claim.write.clone() else { return Ok(true) };
+        let content = object.map_or(Content::Tombstone, |(attributes, metadata)| Content::Object {
+            attributes,
+            metadata,
+            body,
+        });
+        let resend = if obeys(Rule::FreshBallots) { Resend::OnlyIn(epoch) } else { Resend::Freely };
+        let version = self.stamped(version);
+        match self.node.commit(self.key, version, &content, claim.size_bytes, resend).await {
+            Err(_) if self.node.route(self.key)?.epoch != epoch => Ok(false),
+            committed => committed.map(|()| true),
+        }
+    }
+
+    /// The upload's id is kept in the index, so that it is known even if the claim's bytes rot.
+    async fn accept(&self, id: u64, claim: &Claim) -> Result<(), Error> {
+        let metadata = postcard::to_extend(&(id, &claim.write), Vec::new());
+        let metadata = Bytes::from(metadata.expect("a claim is plain data"));
+        if metadata.len() > BLOCK_BYTES {
+            return Err(Error::TooLarge);
+        }
+        let etag = claim.ends.map_or(0, |upload| upload.0).to_be_bytes();
+        let attributes = Attributes { etag, ..Attributes::default() };
+        let has_body = claim.write.as_ref().is_some_and(|write| write.object.is_some());
+        let body = if has_body { claim.body.clone() } else { Source::Nothing };
+        let content = Content::Object { attributes, metadata, body };
+        self.node
+            .commit(&self.claim_key, self.ballot, &content, claim.size_bytes, Resend::Freely)
+            .await
+    }
+
+    /// Ends the upload of a claim that has been carried out, and frees the claim.
+    async fn conclude(&self, claim: &Claim) -> Result<(), Error> {
+        if let Some(upload) = claim.ends {
+            self.node.remove_upload(key::upload_for(self.key, upload)).await?;
+        }
+        // One step above the ballot, it cannot replace the claim of a later proposer.
+        let version = Version { step: 1, ..self.ballot };
+        let (node, claim_key) = (self.node.clone(), self.claim_key.clone());
+        self.node.spawn(async move {
+            node.commit(&claim_key, version, &Content::Tombstone, 0, Resend::Freely).await.ok();
+        });
+        Ok(())
+    }
+
+    fn stamped(&self, version: Version) -> Version {
+        let is_stamped = self.node.peek_map().obeys(Rule::BornEpochs);
+        Version { born: if is_stamped { self.ballot.epoch } else { version.epoch }, ..version }
+    }
+}

@@ -1,0 +1,124 @@
+//! Completing or aborting a multipart upload.
+//!
+//! Either is a claim on the upload's object, which also ends the upload. So exactly one of them
+//! happens, and a completion that is repeated finishes the first one's claim and writes nothing new.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_map::Bucket;
+use cairn_store::{Key, Version};
+
+use super::claim::{Claim, Proposer, Write};
+use super::reserve::Author;
+use crate::message::Source;
+use crate::{Condition, Error, Node, ObjectInfo, UploadId, key};
+
+/// The parts that a client has listed, each by number and ETag.
+type Listed = [(u16, [u8; 16])];
+
+impl Node {
+    /// Makes the object from these parts, and ends the upload. `metadata` is told their sizes.
+    pub async fn complete_upload(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+        parts: &Listed,
+        etag: [u8; 16],
+        metadata: impl FnOnce(Vec<u64>) -> Bytes,
+    ) -> Result<ObjectInfo, Error> {
+        let key = key::object(bucket, name)?;
+        self.complete(key, id, parts, etag, metadata, None).await.map_err(unconditional)
+    }
+
+    /// The same, if `condition` holds of the object that it replaces. If not, the upload stays open.
+    #[expect(clippy::too_many_arguments, reason = "they are those of `complete_upload`")]
+    pub async fn complete_upload_if(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+        parts: &Listed,
+        etag: [u8; 16],
+        metadata: impl FnOnce(Vec<u64>) -> Bytes,
+        condition: &Condition<'_>,
+    ) -> Result<ObjectInfo, Error> {
+        self.complete(key::object(bucket, name)?, id, parts, etag, metadata, Some(condition)).await
+    }
+
+    /// Ends an upload, and frees its parts.
+    pub async fn abort_upload(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: UploadId,
+    ) -> Result<(), Error> {
+        self.abort(key::object(bucket, name)?, id).await.map_err(unconditional)
+    }
+
+    pub(crate) async fn abort(self: &Arc<Self>, key: Key, id: UploadId) -> Result<(), Error> {
+        let proposer = Proposer::prepare(self, &key).await?;
+        self.stat(&key::upload_for(&key, id), false).await?.ok_or(Error::NoSuchUpload)?;
+        let claim = Claim { write: None, ends: Some(id), body: Source::Nothing, size_bytes: 0 };
+        proposer.propose(claim).await.map(drop)
+    }
+
+    async fn complete(
+        self: &Arc<Self>,
+        key: Key,
+        id: UploadId,
+        parts: &Listed,
+        etag: [u8; 16],
+        metadata: impl FnOnce(Vec<u64>) -> Bytes,
+        condition: Option<&Condition<'_>>,
+    ) -> Result<ObjectInfo, Error> {
+        if parts.is_empty() || !parts.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(Error::InvalidPartOrder);
+        }
+        let count = u16::try_from(parts.len()).map_err(|_| Error::TooLarge)?;
+        let proposer = match condition {
+            Some(_) => self.prepare_to_check(&key).await?,
+            None => Proposer::prepare(self, &key).await?,
+        };
+        let upload = key::upload_for(&key, id);
+        // The record is read last, as the parts of an upload that has ended are missing too.
+        let found = self.find_parts(&upload, parts).await;
+        self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
+        let (versions, sizes) = found?;
+        let version = match condition {
+            Some(condition) => self.version_if(&proposer, condition).await?,
+            None => self.choose_version(&key, Author::Claim).await?,
+        };
+        let (size_bytes, attributes) = (sizes.iter().sum(), self.attributes(etag, count));
+        let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
+        let claim =
+            Claim { write, ends: Some(id), body: Source::Parts(upload, versions), size_bytes };
+        let version = proposer.propose(claim).await?.unwrap_or(version);
+        Ok(ObjectInfo { version, size_bytes, attributes })
+    }
+
+    /// The version and the size of each listed part.
+    async fn find_parts(
+        self: &Arc<Self>,
+        upload: &Key,
+        parts: &Listed,
+    ) -> Result<(Vec<(u16, Version)>, Vec<u64>), Error> {
+        let uploaded = self.parts(upload, 0, usize::from(u16::MAX)).await?;
+        let find = |(index, &(number, etag)): (usize, &(u16, [u8; 16]))| {
+            let found = uploaded.binary_search_by_key(&number, |(number, _)| *number).ok();
+            let part = found.map(|at| uploaded[at].1).filter(|part| part.attributes.etag == etag);
+            let part = part.ok_or(Error::InvalidPart(number))?;
+            if part.size_bytes < self.config.min_part_bytes && index + 1 < parts.len() {
+                return Err(Error::PartTooSmall(number));
+            }
+            Ok(((number, part.version), part.size_bytes))
+        };
+        parts.iter().enumerate().map(find).collect()
+    }
+}
+
+/// A client that set no condition expects no conflict, but knows what to do about overload.
+fn unconditional(error: Error) -> Error {
+    if error == Error::Conflict { Error::Overloaded } else { error }
+}

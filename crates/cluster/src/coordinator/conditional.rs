@@ -1,0 +1,105 @@
+//! Writes that depend on what the key holds.
+//!
+//! A conditional write takes the version that it read, plus one *step*. No plain write can sort
+//! between the two, so one that overlaps it is simply the later. Plain gets and puts therefore need
+//! not know of it. Conditional writes of one key do compete for that step, which `claim.rs` settles.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_map::{Bucket, Rule};
+use cairn_store::{Attributes, Key, Stat, Version};
+
+use super::claim::{Claim, Proposer, Write};
+use super::failed_writes::Sought;
+use super::inquiry::Finding;
+use super::tally::version;
+use crate::message::Source;
+use crate::{Condition, Error, Node, ObjectInfo, key};
+
+impl Node {
+    /// Deletes the object if `condition` holds of it, and gives the tombstone's version.
+    pub async fn delete_if(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        condition: &Condition<'_>,
+    ) -> Result<Version, Error> {
+        self.write_if(&key::object(bucket, name)?, None, Source::Nothing, 0, condition).await
+    }
+
+    /// Writes `object`, or with `None` a tombstone, if `condition` holds.
+    pub(super) async fn write_if(
+        self: &Arc<Self>,
+        key: &Key,
+        object: Option<(Attributes, Bytes)>,
+        body: Source,
+        size_bytes: u64,
+        condition: &Condition<'_>,
+    ) -> Result<Version, Error> {
+        // A condition that fails is only a read, and need wait for nobody.
+        check(condition, self.stat(key, false).await?)?;
+        let proposer = self.prepare_to_check(key).await?;
+        let version = self.version_if(&proposer, condition).await?;
+        let claim = Claim { write: Some(Write { version, object }), ends: None, body, size_bytes };
+        Ok(proposer.propose(claim).await?.unwrap_or(version))
+    }
+
+    pub(super) async fn prepare_to_check<'a>(
+        self: &'a Arc<Self>,
+        key: &'a Key,
+    ) -> Result<Proposer<'a>, Error> {
+        if self.peek_map().obeys(Rule::FailedPutsFirst) {
+            self.surface(key, Sought::Puts).await?;
+        }
+        Proposer::prepare(self, key).await
+    }
+
+    /// The version that follows the key's own, if `condition` holds of that.
+    pub(super) async fn version_if(
+        &self,
+        proposer: &Proposer<'_>,
+        condition: &Condition<'_>,
+    ) -> Result<Version, Error> {
+        let finding = proposer.read_key().await?;
+        let found = finding.certain(false)?;
+        check(condition, found)?;
+        let Finding { route, holding, .. } = finding;
+        let mut base = version(&holding).unwrap_or_default();
+        // Members may still have tombstones from below the floor, which they report as absence.
+        if found.is_none() && self.peek_map().obeys(Rule::StepFromFloor) {
+            base = base.max(Version { epoch: route.floor.0, ..Version::default() });
+        }
+        Ok(next_step(base))
+    }
+
+    /// Writes what `key` holds again, one step above `stray`. It must hold `least` or more.
+    pub(crate) async fn rewrite_above(
+        self: &Arc<Self>,
+        key: &Key,
+        stray: Version,
+        least: Option<Version>,
+    ) -> Result<(), Error> {
+        let proposer = Proposer::prepare(self, key).await?;
+        let holding = proposer.read_key().await?.holding;
+        if !(least..Some(stray)).contains(&version(&holding)) {
+            return Err(Error::Conflict);
+        }
+        let (mut object, mut body, mut size_bytes) = (None, Source::Nothing, 0);
+        if let Some(held @ Stat { version, object: Some(found) }) = holding {
+            object = Some((found.attributes, self.metadata_at(key, held).await?));
+            (body, size_bytes) = (Source::Shared(key.clone(), version), found.size_bytes);
+        }
+        let write = Some(Write { version: next_step(stray), object });
+        proposer.propose(Claim { write, ends: None, body, size_bytes }).await.map(drop)
+    }
+}
+
+fn check(condition: &Condition<'_>, found: Option<ObjectInfo>) -> Result<(), Error> {
+    let unmet = Error::ConditionFailed { exists: found.is_some() };
+    condition(found.as_ref()).then_some(()).ok_or(unmet)
+}
+
+fn next_step(base: Version) -> Version {
+    Version { step: base.step + 1, ..base }
+}

@@ -1,0 +1,163 @@
+//! Keeping a write that has failed from undoing a conditional one.
+//!
+//! A conditional write sorts just above the version that it read. A put that failed earlier sorts
+//! higher, and may lie on a member that the read did not ask, or still be on its way. So such a put
+//! is first either copied to a quorum, where the read will find it, or shown to be nowhere and
+//! fenced off. Usually two voters know that there is none, and this is one round trip.
+
+use std::sync::Arc;
+
+use cairn_map::{Change, Epoch};
+use cairn_store::{Key, Stat, Version};
+
+use super::attempts::{Access, Attempts, Verdict};
+use super::calls::{Calls, News, Purpose};
+use crate::backoff::Backoff;
+use crate::counters::Event;
+use crate::message::{Op, Refusal, Reply, Unfinished};
+use crate::route::{MAX_SEATS, Route, Seat};
+use crate::{Error, Instant, Node};
+
+/// Which writes are looked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sought {
+    /// The plain ones that have been answered.
+    Puts,
+    /// The commit of a claim from an earlier epoch. Voters know nothing of it, so all must answer.
+    Claim,
+}
+
+struct Search<'a> {
+    node: &'a Arc<Node>,
+    key: &'a Key,
+    sought: Sought,
+    /// The first epoch in which a quorum answered. What is sought was sent no later.
+    began_in: Option<Epoch>,
+    /// Each seat's first answer in that epoch. Later ones could only add writes that began later.
+    first: Answers,
+    /// Every member has answered, and a write may still be on its way.
+    needs_fence: bool,
+}
+
+impl Node {
+    /// Afterwards none of the `sought` writes can turn up above what a read finds.
+    pub(super) async fn surface(self: &Arc<Self>, key: &Key, sought: Sought) -> Result<(), Error> {
+        let (began, config) = (self.now(), &self.config);
+        let mut attempts = Attempts::new(self, config.quorum_timeout);
+        let mut patience = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
+        let first = [None; MAX_SEATS];
+        let mut search =
+            Search { node: self, key, sought, began_in: None, first, needs_fence: false };
+        loop {
+            let route = attempts.route(key, Access::Write).await?;
+            let alarm = attempts.deadline.min(self.now() + patience.next_delay());
+            let Err(refusal) = search.run(&route, alarm).await else { return Ok(()) };
+            // A write that is merely in progress ends sooner than this.
+            if std::mem::take(&mut search.needs_fence) && self.now() - began > config.behind_after {
+                self.fence(&route).await?;
+            }
+            attempts.recover(refusal).await?;
+        }
+    }
+
+    /// Ends the epoch of `route`, unless it has ended.
+    pub(super) async fn fence(self: &Arc<Self>, route: &Route) -> Result<(), Error> {
+        let (partition, epoch) = (route.partition, route.epoch);
+        self.counters.note(Event::Fence);
+        self.propose(Change::Fence { partition, epoch }).await.ok();
+        let is_over = self.peek_map().members(partition).is_some_and(|now| now.epoch > epoch);
+        is_over.then_some(()).ok_or(Error::Unavailable)
+    }
+}
+
+type Answers = [Option<Unfinished>; MAX_SEATS];
+
+impl Search<'_> {
+    async fn run(&mut self, route: &Route, alarm: Instant) -> Result<(), Refusal> {
+        let mut calls = Calls::new(self.node, route.clone());
+        for seat in route.seats() {
+            calls.send(seat, Purpose::Search, Op::Unfinished { key: self.key.clone() });
+        }
+        if self.began_in != Some(route.epoch) {
+            self.first = [None; MAX_SEATS];
+        }
+        let (mut answers, mut verdict): (Answers, Verdict) = Default::default();
+        while !self.is_conclusive(route, &answers) {
+            if calls.is_idle() {
+                self.needs_fence = route.seats().all(|seat| answers[seat].is_some());
+                return Err(verdict.refusal());
+            }
+            match calls.next(alarm).await {
+                News::Answer(seat, _, Ok(Reply::Unfinished(answer))) => {
+                    answers[seat] = Some(answer);
+                    self.first[seat].get_or_insert(answer);
+                    if route.can_vouch(|seat| answers[seat].is_some()) {
+                        self.began_in.get_or_insert(route.epoch);
+                    }
+                }
+                News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                News::Answer(_, _, other) => verdict.note(other.err().unwrap_or(Refusal::Missing)),
+                News::Late | News::Alarm => return Err(Refusal::Unreachable),
+            }
+        }
+        match self.newest(&answers) {
+            Some((holder, newest)) => self.spread(route, &answers, holder, newest).await,
+            None => Ok(()),
+        }
+    }
+
+    fn is_conclusive(&self, route: &Route, answers: &Answers) -> bool {
+        let newest = self.newest(answers).map(|(_, stat)| stat.version).unwrap_or_default();
+        let is_covered = |bound: fn(Unfinished) -> Option<Version>| {
+            route.can_vouch(|seat| self.first[seat].and_then(bound).is_some_and(|it| it <= newest))
+        };
+        let all_answered = route.seats().all(|seat| answers[seat].is_some());
+        let is_fenced = self.began_in.is_some_and(|epoch| epoch < route.epoch);
+        match self.sought {
+            Sought::Claim => all_answered,
+            Sought::Puts => {
+                is_covered(|answer| answer.elsewhere)
+                    || (all_answered && (is_fenced || is_covered(|answer| answer.in_flight)))
+            }
+        }
+    }
+
+    /// A claim's commit that is damaged cannot be read, and sorts below whatever replaces it.
+    fn newest(&self, answers: &Answers) -> Option<(Seat, Stat)> {
+        let stats = answers.iter().enumerate().filter_map(|(seat, it)| Some((seat, (*it)?.stat?)));
+        stats
+            .filter(|(_, stat)| self.sought == Sought::Puts || !stat.is_damaged())
+            .max_by_key(|(_, stat)| (stat.version, !stat.is_damaged()))
+    }
+
+    /// Has a quorum hold `newest`.
+    async fn spread(
+        &self,
+        route: &Route,
+        answers: &Answers,
+        holder: Seat,
+        newest: Stat,
+    ) -> Result<(), Refusal> {
+        let has = |stat: Option<Stat>| stat.is_some_and(|stat| stat.version >= newest.version);
+        let mut holds = answers.map(|answer| has(answer.and_then(|answer| answer.stat)));
+        let mut calls = Calls::new(self.node, route.clone());
+        let (version, from) = (newest.version, route.disks[holder].disk);
+        for seat in route.seats().filter(|&seat| !holds[seat]) {
+            calls.send(seat, Purpose::Pull, Op::Pull { key: self.key.clone(), version, from });
+        }
+        let deadline = self.node.now() + self.node.config.copy_timeout(newest.size_bytes());
+        let mut verdict = Verdict::default();
+        while !route.can_hold(|seat| holds[seat]) {
+            if calls.is_idle() {
+                return Err(verdict.refusal());
+            }
+            match calls.next(deadline).await {
+                News::Answer(seat, _, Ok(Reply::Stat(stat))) => holds[seat] = has(stat),
+                News::Answer(_, _, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                News::Answer(_, _, other) => verdict.note(other.err().unwrap_or(Refusal::Missing)),
+                News::Late | News::Alarm => return Err(Refusal::Unreachable),
+            }
+        }
+        Ok(())
+    }
+}

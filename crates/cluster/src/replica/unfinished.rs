@@ -1,0 +1,109 @@
+//! The plain writes that were reserved at this voter, and that it has not seen finish.
+//!
+//! A conditional write has to know of those that failed (see `coordinator/failed_writes.rs`). This
+//! table lets two voters tell it that there are none, so that it need not hear from the third.
+//!
+//! The table is in memory, so a disk that has just opened or joined a partition cannot tell. It can
+//! once it has *compared* the partition with every peer, and so has whatever was left on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_map::{Epoch, Map, PartitionId};
+use cairn_store::{Key, Version};
+use parking_lot::Mutex;
+
+use super::Visit;
+use crate::key;
+use crate::message::{Reply, Response, Unfinished};
+use crate::route::Route;
+
+/// Twice as many as the calls that may wait for one disk.
+const MAX_KEYS: usize = 16_384;
+
+#[derive(Default)]
+pub(crate) struct UnfinishedWrites(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    /// For each key the highest version, and the last epoch in which any was reserved.
+    keys: BTreeMap<Key, (Version, Epoch)>,
+    /// The partitions of which `keys` has every write that this disk lacks and voted for.
+    compared: BTreeSet<PartitionId>,
+    /// The last epoch of any reservation that was dropped because the table was full.
+    emptied_in: Epoch,
+}
+
+impl UnfinishedWrites {
+    pub(super) fn begin(&self, key: &[u8], version: Version, route: &Route) {
+        let mut table = self.0.lock();
+        if table.keys.len() == MAX_KEYS {
+            let last = table.keys.values().map(|&(_, epoch)| epoch).max().unwrap_or_default();
+            *table = Table { emptied_in: last.max(table.emptied_in), ..Table::default() };
+        }
+        // The key is copied, as it may be a slice of a large message.
+        let (highest, epoch) = table.keys.entry(Key::copy_from_slice(key)).or_default();
+        (*highest, *epoch) = (version.max(*highest), route.epoch.max(*epoch));
+    }
+
+    /// This disk durably has `version` or a higher one.
+    pub(super) fn finish(&self, key: &[u8], version: Version) {
+        let keys = &mut self.0.lock().keys;
+        if keys.get(key).is_some_and(|&(highest, _)| highest <= version) {
+            keys.remove(key);
+        }
+    }
+
+    /// Whether comparing the partition in `epoch` would let this disk tell, where now it cannot.
+    pub fn awaits_comparison(&self, id: PartitionId, epoch: Epoch) -> bool {
+        let table = self.0.lock();
+        !table.compared.contains(&id) && table.emptied_in < epoch
+    }
+
+    /// The partitions with writes that can no longer arrive, which a comparison would settle. That
+    /// is worth its cost only when the table is filling up: the next write of a key settles it too.
+    pub fn fenced_off(&self, map: &Map) -> BTreeSet<PartitionId> {
+        let table = self.0.lock();
+        if table.keys.len() < MAX_KEYS / 2 {
+            return BTreeSet::new();
+        }
+        table.keys.iter().filter_map(|(key, &(_, epoch))| fenced_in(map, key, epoch)).collect()
+    }
+
+    /// This disk has copied all that its peers had of `partitions`, in their epochs under `map`.
+    pub fn note_comparison(&self, map: &Map, partitions: &BTreeSet<PartitionId>) {
+        let mut table = self.0.lock();
+        table.keys.retain(|key, &mut (_, epoch)| {
+            fenced_in(map, key, epoch).is_none_or(|id| !partitions.contains(&id))
+        });
+        let emptied_in = table.emptied_in;
+        let is_later =
+            |id: &&PartitionId| map.members(**id).is_some_and(|it| it.epoch > emptied_in);
+        table.compared.extend(partitions.iter().filter(is_later));
+    }
+
+    /// This disk has left `partitions`, and will not hear of their writes.
+    pub fn leave(&self, partitions: impl IntoIterator<Item = PartitionId>) {
+        let compared = &mut self.0.lock().compared;
+        partitions.into_iter().for_each(|id| _ = compared.remove(&id));
+    }
+}
+
+/// The partition of `key`, if it has left `epoch` behind.
+fn fenced_in(map: &Map, key: &[u8], epoch: Epoch) -> Option<PartitionId> {
+    key::partition(map, key).filter(|&id| map.members(id).is_some_and(|it| it.epoch > epoch))
+}
+
+impl Visit<'_> {
+    /// The table is read before the index, so that a write which finishes meanwhile shows in one.
+    pub(super) async fn unfinished(&self, key: Key) -> Response {
+        let look = |route: &Route| {
+            let table = self.replica.unfinished.0.lock();
+            let (highest, epoch) = table.keys.get(&key).copied().unwrap_or_default();
+            let in_flight = if epoch < route.epoch { Version::default() } else { highest };
+            let elsewhere = table.compared.contains(&route.partition).then_some(highest);
+            (elsewhere, (table.emptied_in < route.epoch).then_some(in_flight))
+        };
+        let (elsewhere, in_flight) = self.admit(&key, look).await?;
+        Ok(Reply::Unfinished(Unfinished { stat: self.attest(&key).await?, elsewhere, in_flight }))
+    }
+}
