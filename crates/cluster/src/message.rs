@@ -191,7 +191,7 @@ pub(crate) enum Source {
     /// In these parts of the upload recorded at this key.
     Parts(Key, Vec<(u16, Version)>),
     /// In this version of another key of the partition.
-    Shared(Key, Version),
+    Shared(Box<(Key, Version)>),
     /// Nowhere. Unlike an empty body in the message, this is taken on a full disk.
     Nothing,
 }
@@ -230,7 +230,7 @@ pub(crate) enum Reply {
     Stat(Option<Stat>),
     /// The highest version that had been written or reserved before the call.
     Reserved(Version),
-    Unfinished(Unfinished),
+    Unfinished(Box<Unfinished>),
     Queued,
     /// Without contents if the key has no object, or the bytes asked for are damaged.
     Opened(Option<Stat>, Option<Contents>),

@@ -193,7 +193,7 @@ impl<'a> Proposer<'a> {
         let (id, write) = metadata.map(decode).transpose()?.unwrap_or_default();
         let ends = Some(UploadId(u128::from_be_bytes(info.attributes.etag)));
         let (ends, size_bytes) = (ends.filter(|upload| upload.0 != 0), info.size_bytes);
-        let body = Source::Shared(claim_key.clone(), info.version);
+        let body = Source::Shared((claim_key.clone(), info.version).into());
         Ok(Some(Stored { id, claim: Claim { write, ends, body, size_bytes } }))
     }
 
@@ -228,7 +228,7 @@ impl<'a> Proposer<'a> {
         let (mut body, epoch) = (claim.body.clone(), Epoch(self.ballot.epoch));
         if obeys(Rule::Claims) {
             self.accept(id, claim).await?;
-            body = Source::Shared(self.claim_key.clone(), self.ballot);
+            body = Source::Shared((self.claim_key.clone(), self.ballot).into());
             let confirmation =
                 self.node.reserve_at_quorum(&self.claim_key, Reservation::Counter(0));
             let reserved = confirmation.await.or(Err(Error::Unavailable))?;

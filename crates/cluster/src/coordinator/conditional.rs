@@ -88,7 +88,7 @@ impl Node {
         let (mut object, mut body, mut size_bytes) = (None, Source::Nothing, 0);
         if let Some(held @ Stat { version, object: Some(found) }) = holding {
             object = Some((found.attributes, self.metadata_at(key, held).await?));
-            (body, size_bytes) = (Source::Shared(key.clone(), version), found.size_bytes);
+            (body, size_bytes) = (Source::Shared((key.clone(), version).into()), found.size_bytes);
         }
         let write = Some(Write { version: next_step(stray), object });
         proposer.propose(Claim { write, ends: None, body, size_bytes }).await.map(drop)

@@ -89,8 +89,8 @@ impl Search<'_> {
             }
             match calls.next(alarm).await {
                 News::Answer(seat, _, Ok(Reply::Unfinished(answer))) => {
-                    answers[seat] = Some(answer);
-                    self.first[seat].get_or_insert(answer);
+                    answers[seat] = Some(*answer);
+                    self.first[seat].get_or_insert(*answer);
                     if route.can_vouch(|seat| answers[seat].is_some()) {
                         self.began_in.get_or_insert(route.epoch);
                     }

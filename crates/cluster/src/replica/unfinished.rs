@@ -104,6 +104,7 @@ impl Visit<'_> {
             (elsewhere, (table.emptied_in < route.epoch).then_some(in_flight))
         };
         let (elsewhere, in_flight) = self.admit(&key, look).await?;
-        Ok(Reply::Unfinished(Unfinished { stat: self.attest(&key).await?, elsewhere, in_flight }))
+        let stat = self.attest(&key).await?;
+        Ok(Reply::Unfinished(Box::new(Unfinished { stat, elsewhere, in_flight })))
     }
 }

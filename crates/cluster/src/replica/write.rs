@@ -130,8 +130,8 @@ impl Visit<'_> {
                 self.write(&key, version, commit).await
             }
             Source::Parts(upload, parts) => Box::pin(self.link_parts(header, &upload, parts)).await,
-            Source::Shared(other, version) => {
-                Box::pin(self.link(header, vec![(other, version)], Handle::link_when_full)).await
+            Source::Shared(other) => {
+                Box::pin(self.link(header, vec![*other], Handle::link_when_full)).await
             }
             Source::Nothing => {
                 Box::pin(self.link(header, Vec::new(), Handle::link_when_full)).await
