@@ -330,7 +330,7 @@ No answer was wrong, but **the audit failed**. Of 46 scenarios 44 held, the run 
 **Open: `a_crowd_is_turned_away`.** The node refused nothing, and acknowledged all 6,000 puts. For eight seconds its clients had 310 to 600 requests open and mostly waited 0.4 to 1.4 s, where
 [overload.md](../docs/overload.md) has a crowded line limited within five. The cause is not established. The machine was busy and the crowd took three seconds to gather, so the node may have learnt those
 waits as the ones of a short line (`Judge::learn`); or its own line was shorter than the clients saw. The last fix does not touch that code, and the other surge in this run was refused. The scenario was
-neither changed nor run again, and the system is not mended.
+neither changed nor run again, and the system was not mended then. [It has been since](refusing-without-starving.md#a-crowd-that-gathers-slowly).
 
 P1 to P6, L and S each had checks. What the fourth and fifth checks left unchecked still is. These were judged by reading:
 

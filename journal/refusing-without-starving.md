@@ -182,3 +182,18 @@ could no longer be told to slow down. It now keeps its source and asks again, fo
 
 A wrong guess on the way: with 600 readers of 64 MiB on a machine at a load of 110, 176 lost their connection and nothing was logged. We suspected that `TCP_USER_TIMEOUT` drops clients that are only slow. Readers with
 several sizes of buffer all lasted, down to 20 KB/s; one of two at 4 KB/s was dropped. Three repeats of the 600 or more lost none, so we suppose that the starved load generator really did leave connections unread for 20 s.
+
+## A crowd that gathers slowly
+
+In the [sixth independent check](independent-check.md#a-sixth-time) a node kept up to 600 puts waiting for 8 s and refused none. Its records were gone, so we logged every tick of the
+commit line in further runs of that scenario, four on the whole machine and four that shared two cores. All eight refused. But they showed how one could fail to.
+
+The judge takes what a line of up to 256 waits for the cost of distance, and calls a longer line crowded only at twice that. The estimate may rise by a sixteenth in each tick, with no ceiling.
+In the four ordinary runs it stayed near 10 ms, as the node had seen a quick commit before the disks were slowed, and from there 30 ticks reach only about 100 ms. So we first doubted
+the checker's guess. In one of the others the very first tick was slow, and the estimate *began* at 107 ms. From there 22 ticks of a short line reach 450 ms, and then 600 puts that wait 0.86 s are
+never crowded. `a_crowd_that_gathers_slowly_is_turned_away_from_slow_disks` plays that with the figures of the failed run, and refused nobody. That this is what happened in that run is an inference.
+
+The estimate now stops at 200 ms, which is more than a peer's distance costs; the test of distant peers goes up to 150. We considered learning only from shorter lines, or only from lines that are not
+growing. Neither can help, since a disk that commits in batches makes a line of any length wait about the same, just as distance does.
+
+Not mended: with four clusters on two cores commits took 10 s, and in one run none of the crowd's last 1,000 puts was acknowledged, which the scenario counts as a failure.

@@ -42,6 +42,10 @@ const WARINESS: Duration = Duration::from_millis(500);
 /// Refusals that have gone on for so long are such a reason. Those of one hiccup are not.
 const STEADY_REFUSALS: Duration = Duration::from_millis(250);
 
+/// No peer is farther away than this. A short line that waits longer has slow disks, and if that were
+/// taken for normal, a crowd that gathered slowly enough would never be refused.
+const LONGEST_UNQUEUED_WAIT: Duration = Duration::from_millis(200);
+
 /// The pace is that of about this much of the past.
 const PACE_MEMORY: Duration = Duration::from_millis(400);
 const MARK_EVERY: Duration = Duration::from_secs(1);
@@ -163,7 +167,8 @@ impl Judge {
         // It rises slowly, since the first answers after a stall also come from a short line.
         if tick.mean_waiting().max(tick.left_waiting) <= ALWAYS_ADMITTED + 1 {
             let known = self.unqueued_wait.unwrap_or(self.latency_limit());
-            self.unqueued_wait = Some(tick.mean_wait().min(known + known / 16 + TICK / 100));
+            let most = (known + known / 16 + TICK / 100).min(LONGEST_UNQUEUED_WAIT);
+            self.unqueued_wait = Some(tick.mean_wait().min(most));
         }
     }
 

@@ -135,6 +135,21 @@ fn a_crowd_is_turned_away_from_disks_that_answer_seldom_and_many_at_a_time() {
 }
 
 #[test]
+fn a_crowd_that_gathers_slowly_is_turned_away_from_slow_disks() {
+    let line = Line::new(Step::Commit);
+    let mut counter = Counter { distance: Duration::from_millis(500), ..Counter::new(&line) };
+    // For three seconds the line is short, and its waits are long all the same. Then 600 clients
+    // keep it full for eight, of which 700 a second are served.
+    let mut refused = 0;
+    for ms in 0..11_000 {
+        let clients = if ms < 3000 { ms / 12 } else { 600 };
+        let returning = usize::from(counter.queue.len() < clients);
+        refused += counter.run(1, returning, usize::from(ms % 10 < 7)).1;
+    }
+    assert!(refused > 0);
+}
+
+#[test]
 fn a_crowd_is_turned_away_from_disks_that_stall_again_and_again() {
     assert!(refused_in(&[(1000, 1, 4), (1000, 1, 0)].repeat(5)) > 0);
 }
