@@ -73,6 +73,11 @@ pub fn allow_many_files() {
     let _else_it_grows_later = fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
 
+/// How many files and sockets this process may have open.
+pub fn file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// The allocator gives back what has long been free only when it is next busy. An idle node would
 /// keep all that it needed for reading and saving a large map.
 pub async fn keep_returning_memory() {

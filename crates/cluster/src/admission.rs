@@ -55,17 +55,30 @@ impl Node {
     }
 
     /// Sets memory aside for a body.
+    pub(crate) fn reserve(&self, bytes: u64) -> Result<Share, Error> {
+        self.admit_body(bytes)?;
+        self.charge(bytes)
+    }
+
+    /// Whether to begin a body that will come to hold `bytes`.
     ///
     /// Later windows are in no line, and wait behind all that is. So an overloaded cluster that went
     /// on beginning long bodies would finish none of them, and be busy with them long afterwards.
-    pub(crate) fn reserve(&self, bytes: u64) -> Result<Share, Error> {
+    pub(crate) fn admit_body(&self, bytes: u64) -> Result<(), Error> {
         let hopeless = bytes > self.config.window_bytes
             && self.transfers.used() > self.config.transfer_bytes / OVERLOADED_TRANSFER_SHARE
             && self.is_overloaded();
-        self.transfers.take(bytes).filter(|_| !hopeless).ok_or_else(|| {
-            self.counters.note(Event::Overload);
-            Error::Overloaded
-        })
+        if hopeless { Err(self.refuse()) } else { Ok(()) }
+    }
+
+    /// Takes memory for a body that has been begun.
+    pub(crate) fn charge(&self, bytes: u64) -> Result<Share, Error> {
+        self.transfers.take(bytes).ok_or_else(|| self.refuse())
+    }
+
+    fn refuse(&self) -> Error {
+        self.counters.note(Event::Overload);
+        Error::Overloaded
     }
 
     /// How long a commit of `bytes` may take. One that is given up in a queue is written all the

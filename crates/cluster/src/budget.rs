@@ -34,6 +34,17 @@ impl Budget {
     }
 }
 
+impl Share {
+    pub fn amount(&self) -> u64 {
+        self.amount
+    }
+
+    /// Joins it with another of the same budget.
+    pub fn merge(&mut self, mut other: Self) {
+        self.amount += std::mem::take(&mut other.amount);
+    }
+}
+
 impl Drop for Share {
     fn drop(&mut self) {
         self.used.fetch_sub(self.amount, Relaxed);

@@ -36,6 +36,8 @@ pub struct Node {
     pub(crate) health: Health,
     pub(crate) counters: Counters,
     pub(crate) transfers: Budget,
+    /// For the first windows that its disks are reading. No coordinator knows their sizes yet.
+    pub(crate) first_windows: Budget,
     /// For the windows by which puts are ahead of their replicas.
     pub(crate) lead: Budget,
     pub(crate) admission: CachePadded<Admission>,
@@ -64,6 +66,7 @@ impl Node {
             health: Health::new(config.min_hedge / 2),
             counters: Counters::default(),
             transfers: Budget::new(config.transfer_bytes),
+            first_windows: Budget::new(config.transfer_bytes / 4),
             lead: Budget::new(config.lead_bytes),
             admission: Admission::new().into(),
             absentees: Absentees::default(),

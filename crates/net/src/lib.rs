@@ -12,6 +12,8 @@ mod caller;
 mod client;
 mod credentials;
 mod frame;
+mod handshakes;
+mod incident;
 mod link;
 mod message;
 mod server;
@@ -19,6 +21,8 @@ mod timing;
 
 pub use client::{CallError, Client, Lane, Peer};
 pub use credentials::{Credentials, MalformedSecret, Secret};
+pub use handshakes::client_at;
+pub use incident::Incidents;
 pub use message::{MAX_MESSAGE_BYTES, MAX_PIECES, Message, WINDOW_BYTES, WINDOW_CALLS};
 pub use server::{Handler, Server};
 pub use timing::Timing;

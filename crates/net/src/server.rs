@@ -8,18 +8,17 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{CallId, Frame, Kind, violation};
+use crate::handshakes::Handshakes;
 use crate::link::Link;
 use crate::timing::{Pulse, Tick};
-use crate::{Credentials, Message, Timing, WINDOW_BYTES};
-
-/// Bounds the sockets and memory that strangers can hold.
-const MAX_HANDSHAKES: usize = 256;
+use crate::{Credentials, Incidents, Message, Timing, WINDOW_BYTES};
 
 /// Room for every node of a large cluster to dial both lanes at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -51,6 +50,8 @@ where
 pub struct Server {
     address: SocketAddr,
     task: AbortHandle,
+    failed_handshakes: Counter,
+    evicted_handshakes: Counter,
 }
 
 impl Server {
@@ -66,8 +67,30 @@ impl Server {
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;
         let address = listener.local_addr()?;
-        let service = Arc::new(Service { tls: credentials.server, timing, handler });
-        Ok(Self { address, task: tokio::spawn(service.listen(listener)).abort_handle() })
+        let [failed_handshakes, evicted_handshakes] = <[Counter; 2]>::default();
+        let service = Arc::new(Service {
+            tls: credentials.server,
+            timing,
+            handler,
+            failures: Incidents::new(
+                "a connection to the port for peers did not prove the cluster's secret",
+                failed_handshakes.clone(),
+            ),
+            evictions: Incidents::new(
+                "the port for peers is short of room for handshakes, and closed one",
+                evicted_handshakes.clone(),
+            ),
+        });
+        let task = tokio::spawn(service.listen(listener)).abort_handle();
+        Ok(Self { address, task, failed_handshakes, evicted_handshakes })
+    }
+
+    /// Adds its metrics to `registry`.
+    pub fn register(&self, registry: &mut Registry) {
+        let help = "Connections that did not prove the cluster's secret";
+        registry.register("peer_failed_handshakes", help, self.failed_handshakes.clone());
+        let help = "Handshakes closed to make room for others";
+        registry.register("peer_evicted_handshakes", help, self.evicted_handshakes.clone());
     }
 
     /// Where it listens, which is news if the port asked for was 0.
@@ -86,34 +109,50 @@ struct Service<H> {
     tls: Arc<rustls::ServerConfig>,
     timing: Timing,
     handler: H,
+    failures: Incidents,
+    evictions: Incidents,
 }
 
 impl<H: Handler> Service<H> {
     async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-        let mut connections = JoinSet::new();
+        let (mut handshakes, mut connections) = (Handshakes::new(), JoinSet::new());
+        let failed_accepts =
+            Incidents::new("cannot accept a connection from a peer", Counter::default());
         loop {
-            let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
-            match listener.accept().await {
-                Ok((socket, from)) => {
-                    let service = self.clone();
-                    connections.spawn(async move {
-                        if let Err(error) = service.serve(socket, turn).await {
-                            tracing::debug!("closed the connection from {from}: {error}");
+            tokio::select! {
+                ended = handshakes.next() => match ended {
+                    Some((from, Ok(link))) => {
+                        let service = self.clone();
+                        connections.spawn(async move {
+                            if let Err(error) = service.converse(link).await {
+                                tracing::debug!("closed the connection from {from}: {error}");
+                            }
+                        });
+                    }
+                    Some((from, Err(error))) => self.failures.report(format_args!("{from} ({error})")),
+                    None => {}
+                },
+                accepted = listener.accept(), if handshakes.has_room() => match accepted {
+                    Ok((socket, from)) => {
+                        let service = self.clone();
+                        let handshake = async move { (from, service.greet(socket).await) };
+                        if let Some(evicted) = handshakes.start(from.ip(), handshake) {
+                            self.evictions.report(evicted);
                         }
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!("cannot accept a connection from a peer: {error}");
-                    // Most likely there are no file descriptors left, which time may mend.
-                    sleep(Duration::from_millis(50)).await;
-                }
+                    }
+                    Err(error) => {
+                        failed_accepts.report(format_args!("unknown ({error})"));
+                        // Most likely there are no file descriptors left, which time may mend.
+                        sleep(Duration::from_millis(50)).await;
+                    }
+                },
             }
             while connections.try_join_next().is_some() {}
         }
     }
 
-    async fn serve(&self, socket: TcpStream, turn: OwnedSemaphorePermit) -> io::Result<()> {
+    /// Gives the link once the peer has proved the cluster's secret.
+    async fn greet(&self, socket: TcpStream) -> io::Result<Link> {
         let tls = rustls::ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
         let mut link = Link::new(socket, tls)?;
         let handshake = async {
@@ -124,9 +163,8 @@ impl<H: Handler> Service<H> {
             early.is_empty().then_some(()).ok_or_else(|| violation("a frame before it was greeted"))
         };
         timeout(self.timing.silence, handshake).await??;
-        drop(turn);
         link.push(Frame::heartbeat());
-        self.converse(link).await
+        Ok(link)
     }
 
     /// Takes requests and sends replies until the connection is idle or fails.

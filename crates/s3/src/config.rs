@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Limits;
 
+/// One part in so many of the clients' memory is for heads. As much of the coordinator's is kept
+/// clear of bodies, for reading ahead and for connections that have been evicted and not yet closed.
+const HEAD_SHARE: u64 = 16;
+
 /// The front door's settings: the `[s3]` table of a node's configuration.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,12 +21,13 @@ pub struct Config {
     /// Whether presigned URLs may use Signature Version 2, as the AWS CLI 1 and boto3 do unless
     /// told otherwise. Nothing else may ever use it.
     pub presigned_v2: bool,
-    /// Connections beyond this many wait in the listener's backlog.
+    /// A connection beyond this many takes the place of one that keeps the node waiting.
     pub max_connections: u32,
-    /// Connections beyond this many from one address are closed.
+    /// The same for the connections of one address.
     pub max_connections_per_address: u32,
-    /// For bodies that are being read and checked. Requests beyond it are answered `SlowDown`.
-    pub upload_memory_mib: u32,
+    /// For unfinished heads, and for bodies on their way in and out.
+    #[serde(alias = "upload_memory_mib")]
+    pub client_memory_mib: u32,
     /// How long a client may stop sending or receiving in the middle of a body.
     pub stall_timeout_s: u32,
     /// How long a connection may take to bring the head of its next request.
@@ -37,7 +42,7 @@ impl Default for Config {
             presigned_v2: true,
             max_connections: 8192,
             max_connections_per_address: 6144,
-            upload_memory_mib: 1024,
+            client_memory_mib: 1024,
             stall_timeout_s: 20,
             idle_timeout_s: 60,
         }
@@ -66,7 +71,7 @@ impl Config {
         require(is_domain, "domain", "a lower-case host name without a port")?;
         require(self.max_connections > 0, "max_connections", "at least 1")?;
         require(self.max_connections_per_address > 0, "max_connections_per_address", "at least 1")?;
-        require(self.upload_memory_mib >= 8, "upload_memory_mib", "at least 8")?;
+        require(self.client_memory_mib >= 8, "client_memory_mib", "at least 8")?;
         require((1..=86_400).contains(&self.stall_timeout_s), "stall_timeout_s", "1 to 86400")?;
         require((1..=86_400).contains(&self.idle_timeout_s), "idle_timeout_s", "1 to 86400")
     }
@@ -76,8 +81,14 @@ impl Config {
     }
 
     /// What these settings allow the clients of the S3 port.
-    pub fn limits(&self) -> Limits {
+    ///
+    /// Bodies get less than the coordinator's `transfer_bytes`. That refuses whoever comes last, so
+    /// memory must run short here first, where it is known who holds it.
+    pub fn limits(&self, transfer_bytes: u64) -> Limits {
+        let memory_bytes = u64::from(self.client_memory_mib) << 20;
         Limits {
+            head_bytes: memory_bytes / HEAD_SHARE,
+            body_bytes: memory_bytes.min(transfer_bytes) / HEAD_SHARE * (HEAD_SHARE - 1),
             connections: self.max_connections as usize,
             connections_per_address: self.max_connections_per_address as usize,
             stall: self.stall_timeout(),

@@ -15,9 +15,9 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, StatusCode};
 use s3s::header::X_AMZ_BUCKET_REGION;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{Body, HttpResponse, S3Error};
+use s3s::{Body, HttpResponse, S3Error, S3Result};
 
-use crate::budget::Budget;
+use crate::clients::{Charge, Connection};
 use crate::cors::Rules;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
@@ -42,11 +42,16 @@ pub struct Door {
 impl Handler for Door {
     type Body = Body;
 
-    async fn answer(&self, request: Request<Incoming>) -> HttpResponse {
+    async fn answer(
+        &self,
+        request: Request<Incoming>,
+        connection: &Arc<Connection>,
+    ) -> HttpResponse {
         let began = Instant::now();
         let id = text::request_id(self.next_request_id.fetch_add(1, Ordering::Relaxed));
         if !self.gate.admits(request.method()).await {
             self.metrics.turned_away.inc();
+            connection.admit();
             let mut response = overload::turn_away(request, &id).await;
             response.headers_mut().insert(REQUEST_ID, text::header_value(id));
             return response;
@@ -54,7 +59,7 @@ impl Handler for Door {
         let (parts, body) = request.into_parts();
         let has_body = !body.is_end_stream();
         let expects_continue = parts.headers.contains_key(EXPECT);
-        let uri = parts.uri.clone();
+        let (uri, is_get) = (parts.uri.clone(), parts.method == Method::GET);
         let head = self.guard.read_head(parts);
         let operation = head.as_ref().ok().and_then(|head| head.operation);
 
@@ -65,9 +70,16 @@ impl Handler for Door {
                 let rules = Rules::of(&self.node, head.bucket());
                 (rules.preflight(&head.parts.headers).unwrap_or_else(refusal), false)
             }
-            Ok(head) => self.pass(head, body, &id).await,
+            Ok(head) => self.pass(head, body, connection, &id).await,
             Err(error) => (refusal(error), false),
         };
+        if !operation.is_some_and(Operation::returns_object) {
+            escape_carriage_returns(response.body_mut());
+            // Any other request has had its effect, and can no longer be refused.
+            if is_get && let Err(error) = charge_for_xml(response.body_mut(), connection) {
+                response = refusal(error);
+            }
+        }
         if let Some(headers) = browser {
             response.headers_mut().extend(*headers);
         }
@@ -85,9 +97,6 @@ impl Handler for Door {
         } else if response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
-        if !operation.is_some_and(Operation::returns_object) {
-            escape_carriage_returns(response.body_mut());
-        }
         // hyper sends no `100 Continue` for an empty body. The AWS CLI 1 asks for one all the same,
         // and without it misreads the next answer on that connection.
         if (has_body && !read_all) || (!has_body && expects_continue) {
@@ -102,14 +111,9 @@ impl Handler for Door {
 impl Door {
     /// A door to `node`.
     pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
-        let budget = Budget::new(config.upload_memory_mib);
-        let guard = Guard::new(node.clone(), config.clone(), budget.clone());
-        let operations = Operations {
-            node: node.clone(),
-            config: config.clone(),
-            budget,
-            metrics: metrics.clone(),
-        };
+        let guard = Guard::new(node.clone(), config.clone(), metrics.clone());
+        let operations =
+            Operations { node: node.clone(), config: config.clone(), metrics: metrics.clone() };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
             gate: Gate::new(node.clone()),
@@ -129,14 +133,24 @@ impl Door {
     }
 
     /// The answer, and whether the request's body was read to its end.
-    async fn pass(&self, head: Head, body: Incoming, id: &str) -> (HttpResponse, bool) {
-        let (operation, permit, request) = match self.guard.admit(head, body).await {
+    async fn pass(
+        &self,
+        head: Head,
+        body: Incoming,
+        connection: &Arc<Connection>,
+        id: &str,
+    ) -> (HttpResponse, bool) {
+        let (operation, permit, request) = match self.guard.admit(head, body, connection).await {
             Ok(admitted) => admitted,
             Err(error) => return (refusal(error), false),
         };
         let submission = request.extensions().get::<Submission>().cloned();
         let (mut parts, body) = request.into_parts();
-        let response = match self.operations.answer_directly(operation, &permit, &parts).await {
+        let response = match self
+            .operations
+            .answer_directly(operation, &permit, &parts, connection)
+            .await
+        {
             Ok(Some(response)) => response,
             Ok(None) => {
                 parts.extensions.insert(permit);
@@ -161,6 +175,15 @@ impl Door {
 
 fn refusal(error: S3Error) -> HttpResponse {
     error.to_http_response().expect("an error can be written into memory")
+}
+
+/// A long listing is charged until its last byte has been sent, however slowly it is read.
+fn charge_for_xml(body: &mut Body, connection: &Arc<Connection>) -> S3Result<()> {
+    let xml = body.bytes().unwrap_or_default();
+    if let Some(charge) = Charge::for_answer(connection, xml.len() as u64)? {
+        *body = charge.attach(xml).into();
+    }
+    Ok(())
 }
 
 /// What is left to send of an answer whose head has gone ahead.

@@ -2,7 +2,8 @@
 //!
 //! A request goes one way:
 //!
-//! 1. `listener` accepts the connection, and `door` names and counts each request on it.
+//! 1. `listener` accepts the connection, `clients` accounts for what it holds, and `door` names
+//!    and counts each request on it.
 //! 2. `guard` checks the signature and the key's rights, and refuses anything that would not be
 //!    honoured in full.
 //! 3. `s3s` parses what is left into a typed input, and later writes the answer. Gets, heads, puts
@@ -14,8 +15,8 @@
 //!
 //! This crate knows nothing of quorums or extents. `docs/s3.md` lists what is supported.
 
-mod budget;
 mod checksum;
+mod clients;
 mod config;
 mod cors;
 mod door;
@@ -33,7 +34,8 @@ mod server;
 mod tags;
 mod text;
 
+pub use clients::{Clients, Connection, Limits};
 pub use config::{Config, ConfigError};
-pub use listener::{Handler, Limits, Listener};
+pub use listener::{Handler, Listener};
 pub use metadata::of_content_type;
 pub use server::Server;

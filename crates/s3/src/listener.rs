@@ -1,28 +1,28 @@
-//! Accepting connections, bounding them, and letting them end in good order. The admin port is
-//! served by this too.
+//! Accepting connections, and letting them end in good order. The admin port is served by this too.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::error::Error;
 use std::io;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+
+use crate::clients::{Clients, Connection, Full, Limits, Socket};
 
 /// How long requests that are running get to finish when the server stops.
 const GRACE: Duration = Duration::from_secs(10);
@@ -31,34 +31,27 @@ const GRACE: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(5);
 
 /// The most that a connection buffers in each direction.
-const BUFFER_BYTES: usize = 256 * 1024;
+pub const BUFFER_BYTES: usize = 256 * 1024;
 
 /// Room for the longest key and the longest source of a copy, encoded, and all stored headers.
 const MAX_HEAD_BYTES: usize = 64 * 1024;
+
+/// How long to pause while evicted connections close, while none can be evicted, and after an error.
+const CLOSING_PAUSE: Duration = Duration::from_millis(1);
+const FULL_PAUSE: Duration = Duration::from_millis(20);
+const ERROR_PAUSE: Duration = Duration::from_millis(100);
 
 /// What answers the requests of a port.
 pub trait Handler: Send + Sync + 'static {
     /// The body of its answers.
     type Body: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send;
 
-    /// Answers one request.
+    /// Answers one request. What it brings counts as its head until `connection` is told to admit it.
     fn answer(
         &self,
         request: Request<Incoming>,
+        connection: &Arc<Connection>,
     ) -> impl Future<Output = Response<Self::Body>> + Send;
-}
-
-/// What the clients of a port may hold, and for how long.
-#[derive(Debug, Clone, Copy)]
-pub struct Limits {
-    /// Further ones wait in the listener's backlog.
-    pub connections: usize,
-    /// Further ones from that address are closed, so that one machine cannot shut all others out.
-    pub connections_per_address: usize,
-    /// For a TLS handshake, and for a client that has stopped reading.
-    pub stall: Duration,
-    /// For the head of a connection's next request.
-    pub idle: Duration,
 }
 
 /// A port that speaks HTTP.
@@ -74,103 +67,88 @@ type Stopped = oneshot::Receiver<Infallible>;
 
 impl Listener {
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
-    /// grace. `open` is kept at the number of connections.
+    /// grace.
     pub async fn serve(
         self,
         handler: Arc<impl Handler>,
-        limits: Limits,
-        open: Gauge,
+        clients: Arc<Clients>,
         stop: impl Future<Output = ()>,
     ) {
+        let (Self { socket: listener, tls }, limits) = (self, clients.limits);
         let mut stop = pin!(stop);
+        // A stream, so that a connection that is waiting for room survives a turn of the loop.
+        let mut arrivals = Box::pin(stream::unfold(listener, |listener| async {
+            Some((next_socket(&listener, &clients).await, listener))
+        }));
         let mut connections = JoinSet::new();
         // A channel each, because one that all shared would be locked at every wake-up.
         let mut stoppers = HashMap::new();
-        let mut clients = Clients::default();
         loop {
             tokio::select! {
                 () = &mut stop => break,
                 Some(ended) = connections.join_next_with_id() => {
-                    let id = ended.map_or_else(|error| error.id(), |(id, ())| id);
-                    if let Some((_, client)) = stoppers.remove(&id) {
-                        clients.leave(client);
-                    }
+                    stoppers.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
                 }
-                accepted = self.accept(limits), if connections.len() < limits.connections => {
-                    match accepted {
-                        Ok((socket, client)) if clients.enter(client, limits) => {
-                            let (stopper, stopped) = oneshot::channel();
-                            let (tls, handler) = (self.tls.clone(), handler.clone());
-                            let task = attend(socket, tls, handler, limits, stopped);
-                            stoppers.insert(connections.spawn(task).id(), (stopper, client));
-                        }
-                        Ok((_, client)) => tracing::debug!(%client, "too many connections"),
-                        Err(error) => {
-                            tracing::warn!(%error, "cannot accept a connection; check `ulimit -n`");
-                            sleep(Duration::from_millis(100)).await;
-                        }
-                    }
+                Some(socket) = arrivals.next() => {
+                    let (stopper, stopped) = oneshot::channel();
+                    let task = attend(socket, tls.clone(), handler.clone(), limits, stopped);
+                    stoppers.insert(connections.spawn(task).id(), stopper);
                 }
             }
-            open.set(connections.len() as i64);
         }
-        drop((self, stoppers));
+        drop((arrivals, stoppers));
         let _ = timeout(GRACE, async { while connections.join_next().await.is_some() {} }).await;
         connections.shutdown().await;
     }
-
-    async fn accept(&self, limits: Limits) -> io::Result<(TcpStream, IpAddr)> {
-        let (socket, from) = self.socket.accept().await?;
-        socket.set_nodelay(true)?;
-        // The kernel then drops a client that stops reading, at no cost to those that do not.
-        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(limits.stall))?;
-        Ok((socket, client_at(from.ip())))
-    }
 }
 
-/// One machine may have all the addresses of an IPv6 network, so those count as one.
-fn client_at(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    }
-}
-
-/// How many connections each client has.
-#[derive(Default)]
-struct Clients(HashMap<IpAddr, usize>);
-
-impl Clients {
-    /// Whether there was room for one more.
-    fn enter(&mut self, client: IpAddr, limits: Limits) -> bool {
-        let count = self.0.entry(client).or_default();
-        let has_room = *count < limits.connections_per_address;
-        *count += usize::from(has_room);
-        has_room
-    }
-
-    fn leave(&mut self, client: IpAddr) {
-        if let Some(count @ 2..) = self.0.remove(&client) {
-            self.0.insert(client, count - 1);
+/// The next connection for which there is room.
+async fn next_socket(listener: &TcpListener, clients: &Arc<Clients>) -> Socket {
+    loop {
+        while clients.has_too_many_sockets() {
+            sleep(CLOSING_PAUSE).await;
+        }
+        match accept(listener, clients.limits).await {
+            Ok((stream, address)) => loop {
+                match clients.enter(address) {
+                    Ok(connection) => return Socket::new(stream, connection),
+                    // To wait for it would hold up every other address.
+                    Err(Full::Address) => break,
+                    Err(Full::Port) => sleep(FULL_PAUSE).await,
+                }
+            },
+            Err(error) => {
+                clients.failed_accepts.report(format_args!("unknown ({error})"));
+                sleep(ERROR_PAUSE).await;
+            }
         }
     }
+}
+
+async fn accept(listener: &TcpListener, limits: Limits) -> io::Result<(TcpStream, IpAddr)> {
+    let (stream, from) = listener.accept().await?;
+    stream.set_nodelay(true)?;
+    // The kernel then drops a client that stops reading, at no cost to those that do not.
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits.stall))?;
+    Ok((stream, cairn_net::client_at(from.ip())))
 }
 
 /// Serves one connection, from its first byte to its last.
 async fn attend(
-    mut socket: TcpStream,
+    mut socket: Socket,
     tls: Option<TlsAcceptor>,
     handler: Arc<impl Handler>,
     limits: Limits,
     mut stopped: Stopped,
 ) {
+    let account = socket.connection().clone();
     let lingers = match tls {
-        None => converse(&mut socket, &*handler, limits, &mut stopped).await,
+        None => converse(&mut socket, &*handler, &account, limits, &mut stopped).await,
         // Boxed, so that a plain connection does not carry the room for this.
         Some(tls) => {
             Box::pin(async {
                 let stream = timeout(limits.stall, tls.accept(&mut socket)).await??;
-                converse(stream, &*handler, limits, &mut stopped).await
+                converse(stream, &*handler, &account, limits, &mut stopped).await
             })
             .await
         }
@@ -179,6 +157,7 @@ async fn attend(
         Ok(true) => {
             // Closing with bytes unread resets the connection, and the client might then never
             // see why its upload was refused.
+            account.admit();
             let _ = timeout(LINGER, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
         }
         Ok(false) => {}
@@ -191,6 +170,7 @@ async fn attend(
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     handler: &impl Handler,
+    account: &Arc<Connection>,
     limits: Limits,
     stopped: &mut Stopped,
 ) -> io::Result<bool> {
@@ -202,7 +182,9 @@ async fn converse(
         // A client that has finished sending still gets its answer, and a commit is never
         // dropped halfway because its client left.
         .half_close(true);
-    let service = service_fn(|request| handler.answer(request).map(Ok::<_, Infallible>));
+    let service = service_fn(|request| {
+        handler.answer(request, account).inspect(|_| account.answered()).map(Ok::<_, Infallible>)
+    });
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         biased;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use cairn_net::Incidents;
 use hyper::StatusCode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 
@@ -19,7 +19,7 @@ type Labels<const N: usize> = [(&'static str, &'static str); N];
 pub struct Metrics {
     /// In the order of [`OPERATIONS`], and then one for requests that named none.
     by_operation: Vec<Series>,
-    pub connections: Gauge,
+    pub failed_authentications: Incidents,
     pub turned_away: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
@@ -44,9 +44,13 @@ impl Metrics {
             }),
             duration: durations.get_or_create_owned(&[("operation", name)]),
         });
+        let failures = Counter::default();
         let metrics = Self {
             by_operation: by_operation.collect(),
-            connections: Gauge::default(),
+            failed_authentications: Incidents::new(
+                "an S3 request had a wrong signature, or a form broke its policy",
+                failures.clone(),
+            ),
             turned_away: Counter::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
@@ -55,7 +59,8 @@ impl Metrics {
         registry.register("requests", "Requests answered", requests);
         let help = "Time from the head of a request to the head of its answer";
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
-        registry.register("connections", "Open connections", metrics.connections.clone());
+        let help = "Requests with a wrong signature, and forms that broke their policy";
+        registry.register("failed_authentications", help, failures);
         let help = "Requests answered SlowDown unread, which are not among the others";
         registry.register("turned_away", help, metrics.turned_away.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());

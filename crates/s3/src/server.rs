@@ -7,26 +7,27 @@ use prometheus_client::registry::Registry;
 
 use crate::door::Door;
 use crate::metrics::Metrics;
-use crate::{Config, Listener};
+use crate::{Clients, Config, Limits, Listener};
 
 /// Serves S3 for one node.
 pub struct Server {
-    config: Config,
     door: Arc<Door>,
-    metrics: Arc<Metrics>,
+    clients: Arc<Clients>,
 }
 
 impl Server {
     /// Prepares to serve through `node`, and adds its metrics to `registry`.
-    pub fn new(node: Arc<Node>, config: Config, registry: &mut Registry) -> Self {
+    pub fn new(node: Arc<Node>, config: &Config, limits: Limits, registry: &mut Registry) -> Self {
         let metrics = Arc::new(Metrics::register(registry));
-        Self { door: Arc::new(Door::new(node, &config, metrics.clone())), config, metrics }
+        Self {
+            door: Arc::new(Door::new(node, config, metrics)),
+            clients: Clients::new("s3", limits, registry),
+        }
     }
 
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        let open = self.metrics.connections.clone();
-        listener.serve(self.door, self.config.limits(), open, stop).await;
+        listener.serve(self.door, self.clients, stop).await;
     }
 }

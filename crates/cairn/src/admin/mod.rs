@@ -8,17 +8,17 @@ mod metrics;
 mod objects;
 mod pulse;
 mod status;
+mod token;
 
 use std::sync::Arc;
 
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::middleware::from_fn_with_state;
+use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use cairn_s3::{Handler, Limits, Listener};
+use cairn_s3::{Clients, Connection, Handler, Limits, Listener};
 use hyper::body::Incoming;
 use tower::ServiceExt;
 
@@ -28,6 +28,7 @@ use self::api::{
 pub use self::metrics::Metrics;
 pub use self::pulse::Pulse;
 use crate::node::Daemon;
+use crate::system;
 
 /// Answers 200 when this node serves requests.
 pub const READY_PATH: &str = "/health/ready";
@@ -36,17 +37,24 @@ pub const WHOLE_PATH: &str = "/health/whole";
 
 /// For consoles, commands and monitors, which are few.
 const MAX_CONNECTIONS: usize = 512;
+/// But never more than one in so many of the process's file descriptors.
+const FILE_SHARE: usize = 16;
+const HEAD_BYTES: u64 = 8 << 20;
 
 type Shared = State<Arc<Daemon>>;
 type Answer<T> = Result<T, (StatusCode, String)>;
 
 /// Serves until the process ends.
 pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metrics: Metrics) {
+    let connections = (system::file_limit() / FILE_SHARE).clamp(2, MAX_CONNECTIONS);
     let limits = Limits {
-        connections: MAX_CONNECTIONS,
-        connections_per_address: MAX_CONNECTIONS / 2,
+        connections,
+        connections_per_address: connections / 2,
+        head_bytes: HEAD_BYTES,
         ..daemon.limits()
     };
+    let clients = Clients::new("admin", limits, &mut metrics.registry());
+    let guard = token::Guard::new(&token, &mut metrics.registry());
     let tickets = objects::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
@@ -55,7 +63,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(pulse::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
-        .layer(from_fn_with_state(Arc::from(format!("Bearer {token}")), guard));
+        .layer(from_fn_with_state(guard, token::check));
     let all = Router::new()
         .route(READY_PATH, get(ready))
         .route(WHOLE_PATH, get(whole))
@@ -68,7 +76,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(guarded)
         .layer(axum::middleware::map_response(console::confine))
         .with_state(daemon);
-    listener.serve(Arc::new(Routes(all)), limits, Default::default(), std::future::pending()).await;
+    listener.serve(Arc::new(Routes(all)), clients, std::future::pending()).await;
 }
 
 struct Routes(Router);
@@ -76,21 +84,15 @@ struct Routes(Router);
 impl Handler for Routes {
     type Body = axum::body::Body;
 
-    async fn answer(&self, request: Request<Incoming>) -> Response {
+    async fn answer(
+        &self,
+        mut request: Request<Incoming>,
+        connection: &Arc<Connection>,
+    ) -> Response {
+        request.extensions_mut().insert(connection.clone());
         let Ok(response) = self.0.clone().oneshot(request).await;
         response
     }
-}
-
-async fn guard(State(expected): State<Arc<str>>, request: Request, next: Next) -> Response {
-    let shown =
-        request.headers().get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
-    if verify_slices_are_equal(shown, expected.as_bytes()).is_err() {
-        let advice = "send the contents of the node's `admin_token_file` as a bearer token\n";
-        return (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], advice)
-            .into_response();
-    }
-    next.run(request).await
 }
 
 fn unavailable(error: anyhow::Error) -> (StatusCode, String) {

@@ -146,7 +146,8 @@ async fn upload(
     let (mut put, mut digest) = (node.put(&bucket, &name.key, size_bytes), Md5::new());
     let mut pieces = body.into_data_stream();
     let stalled = |_| (StatusCode::REQUEST_TIMEOUT, "the upload stopped coming\n".into());
-    while let Some(piece) = timeout(daemon.limits().stall, pieces.next()).await.map_err(stalled)? {
+    let stall = daemon.limits().stall;
+    while let Some(piece) = timeout(stall, pieces.next()).await.map_err(stalled)? {
         let piece = piece.map_err(|error| unavailable(error.into()))?;
         digest.update(&piece);
         put.write(piece).await.map_err(refused)?;

@@ -32,6 +32,9 @@ use crate::system::{self, FolderLock, Port, patiently};
 
 /// A hung disk must not keep the process from ending. Giving up is as safe as a crash.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
+/// So many file descriptors, or half of them if that is less, are kept from the clients of the S3
+/// port: for peers, disks, the registry and the admin port.
+const RESERVED_FILES: usize = 4096;
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -64,7 +67,10 @@ impl Daemon {
 
     /// What the clients of the S3 port may hold. The admin port has the same timeouts.
     pub fn limits(&self) -> Limits {
-        self.config.s3.limits()
+        let limits = self.config.s3.limits(self.config.data_path().transfer_bytes);
+        let files = system::file_limit();
+        let connections = limits.connections.min(files - RESERVED_FILES.min(files / 2));
+        Limits { connections, ..limits }
     }
 
     /// Whether clients should be sent here, or why not.
@@ -165,7 +171,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     let admin_port = patiently(async || Port::bind(listen.admin)?.listen())
         .await
         .with_context(refused("admin", listen.admin))?;
-    let _node_port = patiently(async || {
+    let node_port = patiently(async || {
         let daemon = daemon.clone();
         let handler =
             move |request| OptionFuture::from(daemon.answer(request)).map(Option::flatten);
@@ -175,6 +181,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     .with_context(refused("nodes", listen.nodes))?;
     tokio::spawn(system::keep_returning_memory());
     let metrics = admin::Metrics::new(daemon.clone());
+    node_port.register(&mut metrics.registry());
     daemon.pulse.follow(metrics.clone());
     let admin_port = Listener { socket: admin_port, tls: tls.clone() };
     tokio::spawn(admin::serve(admin_port, daemon.clone(), token, metrics.clone()));
@@ -204,7 +211,13 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
 
     tokio::spawn(listen_to_peers(host.clone()));
 
-    let s3 = cairn_s3::Server::new(host.node().clone(), config.s3.clone(), &mut metrics.registry());
+    let limits = daemon.limits();
+    if limits.connections < config.s3.max_connections as usize {
+        let connections = limits.connections;
+        tracing::warn!(connections, "`ulimit -n` is too low for `s3.max_connections`; raise it");
+    }
+    let s3 =
+        cairn_s3::Server::new(host.node().clone(), &config.s3, limits, &mut metrics.registry());
     tracing::info!(name = config.name, s3 = %listen.s3, admin = %listen.admin, "started");
     let stop = stop.map(|()| {
         tracing::info!("stopping; requests under way may finish");

@@ -28,13 +28,19 @@ class Crowds(BucketTest):
                 with dial(source) as connection:
                     return status_of(request, connection)
 
+            bystander = dial("127.0.0.3")
             crowd = [dial("127.0.0.2") for _ in range(share)]
-            self.assertIsNone(try_from("127.0.0.2"))
             self.assertEqual(try_from("127.0.0.3"), status)
+            self.assertEqual(try_from("127.0.0.2"), status)
+            answers = []
             for connection in crowd:
                 with connection:
-                    self.assertEqual(status_of(request, connection), status)
-            self.wait_for("room", lambda: try_from("127.0.0.2") == status)
+                    answers.append(status_of(request, connection))
+            # Its own oldest made way, and a few more so that the next ones find room at once.
+            closed = 1 + (share - 1) // 64
+            self.assertEqual(answers, [None] * closed + [status] * (share - closed))
+            with bystander:
+                self.assertEqual(status_of(request, bystander), status)
 
     def test_a_head_is_bounded_in_length_and_in_headers(self):
         for url, status, _ in PORTS:

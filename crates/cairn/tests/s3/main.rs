@@ -142,6 +142,25 @@ fn no_client_can_use_a_port_up() {
     run("crowds", &cluster(&settings.map(|setting| ["--set", setting]).concat()));
 }
 
+/// One cluster each, since a node's peak of memory and its log would show what went before.
+#[test]
+fn an_honest_client_is_served_while_the_node_is_attacked() {
+    // Long enough that no attack ends by itself, however busy the machine is.
+    let settings = [
+        "storage.transfer_memory=128MiB",
+        "s3.client_memory_mib=128",
+        "s3.stall_timeout_s=600",
+        "s3.idle_timeout_s=600",
+        "threads=2",
+    ];
+    let settings = settings.map(|setting| ["--set", setting]).concat();
+    let attacks =
+        include_str!("attacks.py").lines().filter_map(|line| line.strip_prefix("    def test_"));
+    for (attack, _) in attacks.filter_map(|rest| rest.split_once('(')) {
+        run(&format!("attacks.Attacks.test_{attack}"), &cluster(&settings));
+    }
+}
+
 #[test]
 fn fuzzing_the_front_door_ends_no_node_and_grows_none() {
     run("fuzz", &cluster(&[]));
@@ -172,7 +191,7 @@ fn the_settings_take_effect() {
         "s3.domain=cairn.test",
         "s3.presigned_v2=false",
         "s3.max_connections=20",
-        "s3.upload_memory_mib=8",
+        "s3.client_memory_mib=8",
         "s3.idle_timeout_s=5",
     ];
     run("settings", &cluster(&settings.map(|setting| ["--set", setting]).concat()));

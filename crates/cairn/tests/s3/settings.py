@@ -7,7 +7,7 @@ import time
 
 from botocore.config import Config
 from support import CLUSTER, MIB, BucketTest, client
-from wire import Answer, Request, Signed
+from wire import Answer, Form, Request, Signed
 
 MAX_CONNECTIONS = 20
 
@@ -34,23 +34,26 @@ class Settings(BucketTest):
         self.assertEqual(get(client(config=Config(signature_version="s3v4"))).send().body, b"value")
 
     def test_uploads_beyond_the_memory_are_told_to_slow_down(self):
-        uploads = [self.begin_upload(number) for number in range(4)]
-        put = Signed("PUT", f"/{self.bucket}/key", b"value")
-        self.assertEqual(put.send().outcome, (503, "SlowDown"))
-        for connection, body in uploads:
-            connection.sendall(body)
-            self.assertEqual(Answer(connection, "PUT").status, 200)
-        self.assertEqual(put.send().status, 200)
+        s3 = client(config=Config(signature_version="s3v4"))
+        form = s3.generate_presigned_post(self.bucket, "key")
+        # A form is held whole.
+        self.assertEqual(Form(form, bytes(8 * MIB)).send().outcome, (503, "SlowDown"))
+        self.assertEqual(self.keys(), [])
+        self.assertEqual(Form(form, bytes(4 * MIB)).send().status, 204)
 
-    def test_a_connection_beyond_the_limit_waits_until_an_idle_one_is_closed(self):
+    def test_a_connection_beyond_the_limit_takes_the_place_of_the_idlest(self):
         self.s3.close()
-        request, began = Signed("GET", "/"), time.monotonic()
+        request = Signed("GET", "/")
         idle = [socket.create_connection(request.address, 120) for _ in range(MAX_CONNECTIONS)]
-        for connection in idle:
-            connection.sendall(request.head()[:20])
         self.assertEqual(request.send().status, 200)
-        self.assertGreaterEqual(time.monotonic() - began, 5)
-        for connection in idle:
+        metrics = Request("GET", CLUSTER["nodes"][0]["admin"] + "/metrics").send().body
+        self.assertRegex(metrics, rb'cairn_s3_evictions_total{resource="connections"} [1-9]')
+        with idle[0] as idlest:
+            self.assertEqual(idlest.recv(1), b"")
+        # The others are closed when their time is up.
+        for connection in idle[1:]:
+            connection.sendall(request.head()[:20])
+        for connection in idle[1:]:
             with connection:
                 self.assertEqual(connection.recv(1), b"")
 

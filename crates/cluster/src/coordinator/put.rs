@@ -12,7 +12,7 @@ use crate::key::{self, Kind, Parsed};
 use crate::message::{Content, Source};
 use crate::{Condition, Error, Instant, Node, ObjectInfo};
 
-/// What a put is charged: a window here, and one more for its copies on their way to the disks.
+/// What a put is charged at most: a window here, and one more for its copies on their way to the disks.
 const WINDOWS_HELD: u64 = 2;
 
 /// An object on its way in. Nothing of it is visible before [`commit`](Self::commit), and dropping
@@ -31,7 +31,8 @@ pub struct Put {
     window_began: Instant,
     /// An object of one window needs none: it travels with its commit.
     feed: Option<Box<Feed>>,
-    _share: Option<Share>,
+    /// For the bytes that have come. Those that are only declared cost nothing.
+    share: Option<Share>,
 }
 
 impl Node {
@@ -79,17 +80,16 @@ impl Node {
 
 impl Put {
     pub(super) fn new(node: &Arc<Node>, key: Result<Key, Error>, size_bytes: u64) -> Self {
-        let share = node.reserve(size_bytes.min(WINDOWS_HELD * node.config.window_bytes));
         Self {
             node: node.clone(),
-            key: share.as_ref().map_err(|error| *error).and(key),
+            key: node.admit_body(size_bytes).and(key),
             size_bytes,
             cut_bytes: 0,
             partial: BytesMut::new(),
             window: Vec::new(),
             window_began: node.now(),
             feed: None,
-            _share: share.ok(),
+            share: None,
         }
     }
 
@@ -107,6 +107,8 @@ impl Put {
             return Err(Error::WrongLength);
         }
         let window_bytes = self.node.config.window_bytes;
+        let come_bytes = self.cut_bytes + (self.partial.len() + bytes.len()) as u64;
+        self.charge_for(come_bytes.min(WINDOWS_HELD * window_bytes))?;
         while let Some(block) = self.cut(&mut bytes) {
             self.cut_bytes += block.bytes().len() as u64;
             self.window.push(block);
@@ -122,6 +124,15 @@ impl Put {
             Some(feed) => Box::pin(feed.catch_up()).await,
             None => Ok(()),
         }
+    }
+
+    fn charge_for(&mut self, held_bytes: u64) -> Result<(), Error> {
+        match &mut self.share {
+            Some(share) if share.amount() == held_bytes => {}
+            Some(share) => share.merge(self.node.charge(held_bytes - share.amount())?),
+            None => self.share = Some(self.node.charge(held_bytes)?),
+        }
+        Ok(())
     }
 
     /// The next whole block, copied only if it does not lie within `bytes`.

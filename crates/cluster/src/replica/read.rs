@@ -58,7 +58,10 @@ impl Visit<'_> {
             Some(contents) => Ok(contents),
             None => match self.too_long_a_wait(&opened, &range, patience) {
                 Some(wait) => return Ok(Reply::Occupied(stat, wait)),
-                None => self.fetch(&opened, first, true).await,
+                None => {
+                    let _share = self.charge_first_window(&first, priority)?;
+                    self.fetch(&opened, first, true).await
+                }
             },
         };
         let mut contents = match contents {
@@ -79,6 +82,18 @@ impl Visit<'_> {
             contents.lease = Some(lease);
         }
         Ok(Reply::Opened(Some(stat), Some(contents)))
+    }
+
+    /// Without this, a crowd that opens long objects all at once would hold a window each before
+    /// any of them was charged.
+    fn charge_first_window(
+        &self,
+        first: &Range<u64>,
+        priority: Priority,
+    ) -> Result<Option<Share>, Refusal> {
+        let bytes = first.end - first.start;
+        let is_charged = bytes > SMALL_LANE_BYTES && priority == Priority::Foreground;
+        is_charged.then(|| self.node.first_windows.take(bytes).ok_or(Refusal::Busy)).transpose()
     }
 
     /// The whole answer, if the cache has it. The store then need not keep anything readable.

@@ -69,7 +69,8 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
     let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
     let (short, long) = (body(0, 100), body(1, 3 * WINDOW));
     stage.put("k", &short).await.unwrap();
-    let _begun = stage.client.put(&stage.bucket, "begun", long.len() as u64);
+    let mut begun = stage.client.put(&stage.bucket, "begun", long.len() as u64);
+    begun.write(long.slice(..2 * WINDOW)).await.unwrap();
 
     (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(200)));
     let end = Instant::now() + RUN / 4;

@@ -291,7 +291,12 @@ async fn an_object_larger_than_a_disk_is_refused_as_such() {
 async fn puts_beyond_the_memory_budget_are_refused_until_others_end() {
     let config = Config { transfer_bytes: WINDOW as u64, ..Stage::config() };
     let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
-    let hog = stage.client.put(&stage.bucket, "hog", WINDOW as u64);
+    let mut hog = stage.client.put(&stage.bucket, "hog", WINDOW as u64);
+    // Bytes that have only been declared hold nothing.
+    stage.put("k", &body(1, 10)).await.unwrap();
+    for _ in 0..2 {
+        hog.write(body(2, WINDOW / 2)).await.unwrap();
+    }
     assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Overloaded));
     drop(hog);
     stage.put("k", &body(1, 10)).await.unwrap();

@@ -34,9 +34,10 @@ pub use self::permit::{Permit, key_in};
 pub use self::post::Success;
 use self::query::Query;
 pub use self::sigv4::Chain;
-use crate::budget::Budget;
+use crate::clients::{Charge, Connection};
 use crate::error::OrS3Error;
 use crate::metadata::StoredHeaders;
+use crate::metrics::Metrics;
 use crate::payload::{Payload, Verifier};
 use crate::{Config, text};
 
@@ -53,7 +54,7 @@ const MAX_XML_BYTES: u64 = 4 << 20;
 pub struct Guard {
     node: Arc<Node>,
     config: Config,
-    budget: Budget,
+    metrics: Arc<Metrics>,
     signing_keys: sigv4::SigningKeys,
 }
 
@@ -117,8 +118,8 @@ impl Submission {
 
 impl Guard {
     /// A guard that looks access keys up through `node`.
-    pub fn new(node: Arc<Node>, config: Config, budget: Budget) -> Self {
-        Self { node, config, budget, signing_keys: sigv4::SigningKeys::default() }
+    pub fn new(node: Arc<Node>, config: Config, metrics: Arc<Metrics>) -> Self {
+        Self { node, config, metrics, signing_keys: sigv4::SigningKeys::default() }
     }
 
     /// Works out what a request is for.
@@ -153,11 +154,15 @@ impl Guard {
         &self,
         mut head: Head,
         body: Incoming,
+        connection: &Arc<Connection>,
     ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
+        let report = |error: &S3Error| self.report(error, connection);
         if let Some(operation) = head.operation.filter(|it| it.input == Input::Form) {
-            return Box::pin(self.admit_form(head, operation, body)).await;
+            return Box::pin(self.admit_form(head, operation, body, connection))
+                .await
+                .inspect_err(report);
         }
-        let (key, chain) = self.authenticate(&mut head).await?;
+        let (key, chain) = self.authenticate(&mut head).await.inspect_err(report)?;
         if head.query.changed || head.host_bucket.is_some() {
             let uri = format!("{}?{}", head.full_path(), head.query.canonical());
             head.parts.uri = uri.parse().map_err(|_| s3_error!(InvalidURI))?;
@@ -182,12 +187,17 @@ impl Guard {
         let application =
             Application { key, need: operation.need, bucket, source: source.as_deref() };
         let permit = application.decide(&self.node).await?;
+        connection.admit_with(application.key.as_ref());
+        if operation.is_copy() {
+            parts.extensions.insert(connection.clone());
+        }
 
         let stored = operation.stores_headers.then(|| StoredHeaders::take(headers)).transpose()?;
         // `s3s` takes any POST of form data for a browser's upload, and holds all of it.
         headers.remove(CONTENT_TYPE);
 
-        let (body, payload) = self.read_body(operation.input, headers, body, chain).await?;
+        let (body, payload) =
+            self.read_body(operation.input, headers, body, chain, connection).await?;
         if matches!(operation.input, Input::Xml | Input::PartList) {
             permit.confirm(&self.node)?;
         }
@@ -195,6 +205,15 @@ impl Guard {
             parts.extensions.insert(Submission::new(stored.unwrap_or_default(), payload));
         }
         Ok((operation, permit, Request::from_parts(parts, body)))
+    }
+
+    /// Counts a refusal, unless it is this node's fault. Only its code is logged, since a message
+    /// may repeat what a stranger sent.
+    fn report(&self, error: &S3Error, connection: &Connection) {
+        if error.status_code().is_some_and(|status| status.is_client_error()) {
+            let code = error.code().as_str();
+            self.metrics.failed_authentications.report(format_args!("{connection} ({code})"));
+        }
     }
 
     /// Checks the signature, if there is one, and removes it. Gives the key that made it.
@@ -262,6 +281,7 @@ impl Guard {
         headers: &mut HeaderMap,
         body: Incoming,
         chain: Option<Chain>,
+        connection: &Arc<Connection>,
     ) -> S3Result<(Body, Option<Payload>)> {
         let stall_timeout = self.config.stall_timeout();
         match input {
@@ -275,7 +295,7 @@ impl Guard {
                     body.size_hint().exact().filter(|_| headers.contains_key(CONTENT_LENGTH));
                 let verifier =
                     Verifier::for_request(headers, length, chain)?.with_checksum(headers)?;
-                let memory = self.budget.reserve_window(verifier.size_bytes())?;
+                let memory = Charge::new(connection);
                 Ok((
                     Body::empty(),
                     Some(Payload::of_request(body, verifier, memory, stall_timeout)),
@@ -289,7 +309,7 @@ impl Guard {
                 if verifier.size_bytes() > MAX_XML_BYTES {
                     return Err(s3_error!(MaxMessageLengthExceeded, "the XML is too long"));
                 }
-                let memory = self.budget.reserve(verifier.size_bytes())?;
+                let memory = Charge::new(connection);
                 let xml =
                     Payload::of_request(body, verifier, memory, stall_timeout).collect().await?;
                 refuse_cdata(&xml)?;

@@ -2,6 +2,7 @@
 //!
 //! What is admitted is turned into a put, and is then held to all that a put is.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cairn_map::AccessKey;
@@ -20,8 +21,9 @@ use super::operation::{PUT, is_extension};
 use super::permit::{self, Application};
 use super::query::Query;
 use super::{Guard, Head, MAX_SKEW_S, MAX_VALIDITY_S, Operation, Permit, Submission, sigv2, sigv4};
+use crate::clients::{Charge, Connection};
 use crate::metadata::{STANDARD_HEADERS, StoredHeaders};
-use crate::payload::form::{Boundary, Fields, Form, Rest};
+use crate::payload::form::{Boundary, Fields, Form, MAX_FIELDS_BYTES, Rest};
 use crate::payload::{self, Payload, Verifier};
 use crate::tags::Tags;
 use crate::text;
@@ -46,6 +48,7 @@ impl Guard {
         head: Head,
         operation: &'static Operation,
         body: Incoming,
+        connection: &Arc<Connection>,
     ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
         let bucket = &head.bucket().to_owned();
         let Head { mut parts, query, .. } = head;
@@ -66,7 +69,7 @@ impl Guard {
             !UNLIMITED.contains(&name.as_str()) && !name.starts_with("x-ignore-")
         });
         if let Some(key) = fields.get_mut("key") {
-            *key = key.replace("${filename}", &filename);
+            *key = with_filename(key, &filename)?;
         }
         if fields.insert("bucket".into(), bucket.into()).is_some_and(|named| named != *bucket) {
             return Err(s3_error!(InvalidArgument, "the form and the URL name different buckets"));
@@ -75,6 +78,7 @@ impl Guard {
         let application =
             Application { key: Some(signer), need: operation.need, bucket, source: None };
         let permit = application.decide(&self.node).await?;
+        connection.admit_with(application.key.as_ref());
 
         let key = fields.remove("key").filter(|key| !key.is_empty());
         let key = key.ok_or_else(|| s3_error!(InvalidArgument, "the form needs a key"))?;
@@ -84,8 +88,11 @@ impl Guard {
         parts.headers = into_headers(fields)?;
         PUT.check(&Query::default(), &parts.headers)?;
         let stored = StoredHeaders::take(&mut parts.headers)?;
-        let payload = self.read_file(rest, &parts.headers).await?;
-        check_size(&policy, payload.size_bytes())?;
+        // What follows the file may be as long as what precedes it. The rest is the file itself.
+        let least_bytes = rest.size_bytes.saturating_sub(MAX_FIELDS_BYTES as u64);
+        check_size(&policy, least_bytes..=rest.size_bytes)?;
+        let payload = self.read_file(rest, &parts.headers, connection).await?;
+        check_size(&policy, payload.size_bytes()..=payload.size_bytes())?;
         parts.extensions.insert(Submission::new(stored, Some(payload)));
         Ok((operation, permit, Request::from_parts(parts, Body::empty())))
     }
@@ -117,21 +124,26 @@ impl Guard {
         Ok((key, policy))
     }
 
-    async fn read_file(&self, rest: Rest, headers: &HeaderMap) -> S3Result<Payload> {
+    async fn read_file(
+        &self,
+        rest: Rest,
+        headers: &HeaderMap,
+        connection: &Arc<Connection>,
+    ) -> S3Result<Payload> {
         let (stall_timeout, rest_bytes) = (self.config.stall_timeout(), rest.size_bytes);
-        let ((source, size_bytes), memory) = if rest_bytes <= MAX_SHORT_BYTES {
-            let (verifier, memory) = (Verifier::new(rest_bytes), self.budget.reserve(rest_bytes)?);
+        let (source, size_bytes) = if rest_bytes <= MAX_SHORT_BYTES {
+            let (verifier, memory) = (Verifier::new(rest_bytes), Charge::new(connection));
             let whole =
                 Payload::new(rest.source, verifier, memory, stall_timeout).collect().await?;
             let file = rest.boundary.file_in(&whole)?;
             let size_bytes = file.len() as u64;
-            ((stream::iter([Ok(file)]).boxed(), size_bytes), self.budget.reserve(rest_bytes)?)
+            (stream::iter([Ok(file)]).boxed(), size_bytes)
         } else {
-            (rest.into_last_file()?, self.budget.reserve_window(rest_bytes)?)
+            rest.into_last_file()?
         };
         let verifier =
             Verifier::for_request(headers, Some(size_bytes), None)?.with_checksum(headers)?;
-        Ok(Payload::new(source, verifier, memory, stall_timeout))
+        Ok(Payload::new(source, verifier, Charge::new(connection), stall_timeout))
     }
 }
 
@@ -144,6 +156,15 @@ impl Success {
         let redirect = places.into_iter().flatten().find(is_url).and_then(|it| it.try_into().ok());
         Self { redirect, status: fields.remove("success_action_status") }
     }
+}
+
+/// The length is checked first, or a form of 20 KiB could ask for a key of 9 MB.
+fn with_filename(key: &str, filename: &str) -> S3Result<String> {
+    const VARIABLE: &str = "${filename}";
+    if key.matches(VARIABLE).count() * filename.len() > MAX_FIELDS_BYTES {
+        return Err(s3_error!(KeyTooLongError));
+    }
+    Ok(key.replace(VARIABLE, filename))
 }
 
 /// Every condition must hold, and every field must have one: the bucket too.
@@ -179,12 +200,13 @@ fn check_fields(policy: &PostPolicy, fields: &Fields) -> S3Result<()> {
     }
 }
 
-fn check_size(policy: &PostPolicy, size_bytes: u64) -> S3Result<()> {
+/// Refuses a file whose size, which is known to lie within `size_bytes`, cannot be allowed.
+fn check_size(policy: &PostPolicy, size_bytes: RangeInclusive<u64>) -> S3Result<()> {
     policy.conditions.iter().try_for_each(|condition| match *condition {
-        Condition::ContentLengthRange { min, .. } if size_bytes < min => {
+        Condition::ContentLengthRange { min, .. } if *size_bytes.end() < min => {
             Err(s3_error!(EntityTooSmall, "the policy demands at least {min} bytes"))
         }
-        Condition::ContentLengthRange { max, .. } if size_bytes > max => {
+        Condition::ContentLengthRange { max, .. } if *size_bytes.start() > max => {
             Err(s3_error!(EntityTooLarge, "the policy allows at most {max} bytes"))
         }
         _ => Ok(()),

@@ -11,6 +11,7 @@ use quick_cache::sync::Cache;
 use s3s::header::{X_AMZ_BUCKET_REGION, X_AMZ_CONTENT_SHA256, X_AMZ_DATE};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
 use time::{Date, Month};
 
 use super::operation::is_extension;
@@ -19,6 +20,9 @@ use super::{MAX_SKEW_S, MAX_VALIDITY_S, wrong_signature};
 use crate::text::{self, hex};
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+
+/// As many as a request may have.
+const MAX_SIGNED_HEADERS: usize = 100;
 
 /// The parameter that makes a URL a presigned one, and the others that go with it.
 pub const SIGNATURE: &str = "X-Amz-Signature";
@@ -130,16 +134,25 @@ impl<'a> Claim<'a> {
             }
             _ => {}
         }
-        // Naming one long header many times would make us hash gigabytes for a stranger.
-        if !self.signed_headers.split(';').is_sorted_by(|a, b| a < b) {
-            return Err(s3_error!(AccessDenied, "list the signed headers in order, once each"));
+        // Each header must be hashed once at most, or a stranger could have us hash gigabytes.
+        // Headers are looked up in any case of letters, so only one spelling is allowed.
+        let signed: SmallVec<[_; 16]> =
+            self.signed_headers.split(';').take(MAX_SIGNED_HEADERS + 1).collect();
+        if signed.len() > MAX_SIGNED_HEADERS
+            || !signed.is_sorted_by(|a, b| a < b)
+            || self.signed_headers.bytes().any(|byte| byte.is_ascii_uppercase())
+        {
+            return Err(s3_error!(
+                AccessDenied,
+                "list the signed headers in lower case, in order, once each"
+            ));
         }
         // The payload's hash has a line of its own in what is signed.
         let needs_signing =
             |name: &&str| is_extension(name) && *name != X_AMZ_CONTENT_SHA256.as_str();
         let present = self.request.headers.keys().map(|name| name.as_str());
         let mut needed = present.filter(needs_signing).chain(["host"]);
-        match needed.find(|name| !self.signed_headers.split(';').any(|signed| signed == *name)) {
+        match needed.find(|name| signed.binary_search(name).is_err()) {
             Some(name) => Err(s3_error!(AccessDenied, "the header {name} must be signed")),
             None => Ok(()),
         }

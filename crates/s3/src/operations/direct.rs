@@ -4,6 +4,7 @@
 //! guard has already refused. Two rare ones come this way too, because `s3s` gets them wrong.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use hyper::StatusCode;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -15,6 +16,7 @@ use s3s::xml::{SerResult, Serializer};
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 
 use super::Operations;
+use crate::clients::Connection;
 use crate::guard::{Operation, Permit};
 use crate::text;
 
@@ -51,13 +53,14 @@ impl Operations {
         operation: &Operation,
         permit: &Permit,
         parts: &Parts,
+        connection: &Arc<Connection>,
     ) -> S3Result<Option<HttpResponse>> {
         let request = || ObjectRequest::new(permit, parts);
         let mut response = HttpResponse::new(Body::empty());
         match operation.name {
             "GetObject" => {
                 (*response.headers_mut(), *response.body_mut()) =
-                    self.get_object(request()?).await?;
+                    self.get_object(request()?, connection).await?;
             }
             "HeadObject" => *response.headers_mut() = self.head_object(request()?).await?,
             "PutObject" => *response.headers_mut() = self.put_object(request()?).await?,

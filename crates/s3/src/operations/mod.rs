@@ -24,7 +24,6 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::Config;
-use crate::budget::Budget;
 use crate::guard::{Permit, Submission};
 use crate::metrics::Metrics;
 
@@ -35,7 +34,6 @@ type Answer<T> = S3Result<S3Response<T>>;
 pub struct Operations {
     pub node: Arc<Node>,
     pub config: Config,
-    pub budget: Budget,
     pub metrics: Arc<Metrics>,
 }
 

@@ -1,5 +1,7 @@
 //! Gets and heads.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cairn_cluster::{Body, ByteRange, Object, Read};
 use cairn_map::Bucket;
@@ -18,6 +20,7 @@ use super::direct::ObjectRequest;
 use super::uploads::part_number;
 use super::{Operations, allows_stale};
 use crate::checksum::Checksum;
+use crate::clients::{Charge, Connection};
 use crate::error::{OrS3Error, unlisted};
 use crate::metadata::{ObjectRecord, Record, STANDARD_HEADERS};
 use crate::parts::Part;
@@ -26,6 +29,9 @@ use crate::text;
 /// What S3 gives an object that was put without a content type.
 const DEFAULT_CONTENT_TYPE: HeaderValue = HeaderValue::from_static("binary/octet-stream");
 
+/// The most that a get holds: the window being sent, and two that are read ahead.
+const HELD_BYTES: u64 = 3 << 20;
+
 /// It takes two, unless the object is replaced between them by one with other parts.
 const MAX_PART_OPENINGS: usize = 8;
 
@@ -33,10 +39,11 @@ impl Operations {
     pub(super) async fn get_object(
         &self,
         request: ObjectRequest<'_>,
+        connection: &Arc<Connection>,
     ) -> S3Result<(HeaderMap, s3s::Body)> {
         if let Some(number) = request.parameter("partNumber") {
             let (headers, object) = Box::pin(self.read_part(&request, &number)).await?;
-            return Ok((headers, self.send(object).await?));
+            return Ok((headers, self.send(object, connection).await?));
         }
         let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
         let bucket = permit.bucket();
@@ -46,7 +53,7 @@ impl Operations {
             range = None;
             object = self.open(bucket, &key, ByteRange::ALL, headers).await?;
         }
-        Ok((describe(&object, range, headers, uri)?, self.send(object).await?))
+        Ok((describe(&object, range, headers, uri)?, self.send(object, connection).await?))
     }
 
     pub(super) async fn head_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
@@ -116,9 +123,11 @@ impl Operations {
         self.node.get(bucket, key, Read { range, possibly_stale }).await.or_s3_error()
     }
 
-    async fn send(&self, object: Object) -> S3Result<s3s::Body> {
+    async fn send(&self, object: Object, connection: &Arc<Connection>) -> S3Result<s3s::Body> {
         let Object { range, mut body, .. } = object;
         let size_bytes = range.end - range.start;
+        // Before the first piece is taken, since that starts the reading ahead.
+        let charge = Charge::for_answer(connection, size_bytes.min(HELD_BYTES))?;
         // Waiting for this lets a failure be an error with a reason, rather than a broken connection.
         let first = body.next().await.or_s3_error()?.unwrap_or_default();
         let sent_bytes = &self.metrics.sent_bytes;
@@ -129,7 +138,10 @@ impl Operations {
         let sent_bytes = sent_bytes.clone();
         let frames = stream::iter([Ok(first)]).chain(pieces(body)).map_ok(move |piece| {
             sent_bytes.inc_by(piece.len() as u64);
-            Frame::data(piece)
+            Frame::data(match &charge {
+                Some(charge) => charge.clone().attach(piece),
+                None => piece,
+            })
         });
         Ok(s3s::Body::http_body_unsync(StreamBody::new(frames)))
     }

@@ -15,6 +15,7 @@ use super::direct::ObjectRequest;
 use super::uploads::{Upload, part_number};
 use super::{Answer, Operations, permit, read, submission};
 use crate::checksum::{self, Algorithm, Checksum, checksum_fields};
+use crate::clients::Charge;
 use crate::error::OrS3Error;
 use crate::guard::Permit;
 use crate::metadata::{Annex, ObjectRecord, PartRecord, Record, StoredHeaders};
@@ -97,7 +98,7 @@ impl Operations {
             self.open_with_tags(bucket, key, ByteRange::ALL, &request.headers).await?
         };
         let source = ObjectRecord::decode(&object.metadata)?;
-        let mut payload = self.copy_of(object, &request.headers)?;
+        let mut payload = self.copy_of(object, &request)?;
         if let Some(algorithm) = algorithm.or(source.checksum.map(|it| it.algorithm)) {
             payload.compute(algorithm)?;
         }
@@ -130,7 +131,7 @@ impl Operations {
         let wanted = range.map_or(ByteRange::ALL, |(first, last)| ByteRange::Between(first, last));
         let object = self.open(permit.source(), key, wanted, &request.headers).await?;
         let size_bytes = object.info.size_bytes;
-        let mut payload = self.copy_of(object, &request.headers)?;
+        let mut payload = self.copy_of(object, &request)?;
         if range.is_some_and(|(_, last)| last >= size_bytes) {
             return Err(s3_error!(InvalidRange, "the source has {size_bytes} bytes"));
         }
@@ -145,8 +146,9 @@ impl Operations {
         }))
     }
 
-    /// What was opened of a copy's source, if that meets the conditions in `headers`.
-    fn copy_of(&self, object: Object, headers: &HeaderMap) -> S3Result<Payload> {
+    /// What was opened of a copy's source, if that meets the conditions of `request`.
+    fn copy_of<T>(&self, object: Object, request: &S3Request<T>) -> S3Result<Payload> {
+        let S3Request { headers, extensions, .. } = request;
         if conditions::ON_SOURCE.judge(headers, &object.info.attributes) != Verdict::Met {
             return Err(s3_error!(PreconditionFailed, "the source does not meet the conditions"));
         }
@@ -154,7 +156,7 @@ impl Operations {
         Ok(Payload::new(
             read::pieces(object.body).boxed(),
             Verifier::new(size_bytes),
-            self.budget.reserve_window(size_bytes)?,
+            Charge::new(extensions.get().expect("the guard passes a copy's connection on")),
             self.config.stall_timeout(),
         ))
     }

@@ -13,7 +13,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use super::Source;
 
 /// S3's limit on what precedes the file.
-const MAX_FIELDS_BYTES: usize = 20 * 1024;
+pub const MAX_FIELDS_BYTES: usize = 20 * 1024;
 
 /// What follows the boundary after the last field.
 const ENDING: &[u8] = b"--\r\n";

@@ -5,6 +5,7 @@ pub mod form;
 mod hashing;
 mod verifier;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -17,8 +18,8 @@ use tokio::time::{Instant, timeout_at};
 
 use self::hashing::Hashing;
 pub use self::verifier::{Digests, Verifier};
-use crate::budget::Reservation;
 use crate::checksum::Algorithm;
+use crate::clients::Charge;
 
 /// A body up to this long is hashed where it is read. MD5 takes 2 µs a KiB, so a longer one would
 /// hold up the other requests on that thread for more than a quarter of a millisecond.
@@ -30,6 +31,17 @@ const BATCH_TIME: Duration = Duration::from_secs(1);
 
 /// Less than this is no progress, or a byte now and then would hold an upload open for ever.
 const PROGRESS_BYTES: usize = 1024;
+
+/// What a streamed body is charged at most: it is only ever held a window or two at a time.
+const HELD_BYTES: u64 = 2 << 20;
+
+/// The room for the first batch. After that it doubles, so a body has at most twice the room that
+/// it has filled, and batches still end where the coordinator's blocks do.
+const FIRST_BATCH_BYTES: usize = cairn_store::BLOCK_BYTES;
+
+/// A body is charged for so many times what has come, up to the most that it will hold. A crowd for
+/// which there is no room is then refused early, before each has grown and thrown away its buffers.
+const CHARGED_PER_BYTE: u64 = 4;
 
 const FINISHED: &str = "a payload is not used once it is finished";
 
@@ -46,7 +58,9 @@ pub struct Payload {
     /// `None` once it is finished.
     verifier: Option<Box<Verifier>>,
     hashing: Option<Hashing>,
-    _memory: Reservation,
+    /// For the batches so far, up to `most_held_bytes`. Bytes that are only declared cost nothing.
+    memory: Charge,
+    most_held_bytes: u64,
 }
 
 /// Bytes as they come.
@@ -68,7 +82,7 @@ impl Payload {
     pub fn new(
         source: Source,
         verifier: Box<Verifier>,
-        memory: Reservation,
+        memory: Charge,
         stall_timeout: Duration,
     ) -> Self {
         Self {
@@ -79,9 +93,10 @@ impl Payload {
             copied_bytes: 0,
             size_bytes: verifier.size_bytes(),
             stall_timeout,
+            most_held_bytes: verifier.size_bytes().min(HELD_BYTES),
             verifier: Some(verifier),
             hashing: None,
-            _memory: memory,
+            memory,
         }
     }
 
@@ -89,7 +104,7 @@ impl Payload {
     pub fn of_request(
         body: Incoming,
         verifier: Box<Verifier>,
-        memory: Reservation,
+        memory: Charge,
         stall_timeout: Duration,
     ) -> Self {
         Self::new(source_of(body), verifier, memory, stall_timeout)
@@ -137,13 +152,15 @@ impl Payload {
         self.verifier.take().expect(FINISHED).finish()
     }
 
-    /// All of a short body, checked.
+    /// All of a short body, checked. It stays charged for as long as it is kept.
     pub async fn collect(mut self) -> S3Result<Bytes> {
-        let mut whole = Vec::with_capacity(self.size_bytes as usize);
+        self.most_held_bytes = self.size_bytes;
+        let mut whole = Vec::new();
         while let Some(pieces) = self.next().await? {
             pieces.iter().for_each(|piece| whole.extend_from_slice(piece));
         }
-        self.finish().map(|_| whole.into())
+        self.finish()?;
+        Ok(Arc::new(self.memory).attach(whole.into()))
     }
 
     /// Copies what comes, since a piece keeps alive all of the buffer that it was read into, however
@@ -153,7 +170,7 @@ impl Payload {
         let (mut progressed, mut progress_bytes) = (began, 0);
         while !self.is_read && progressed < began + BATCH_TIME {
             if !self.piece.is_empty() {
-                if self.copy_piece() {
+                if self.copy_piece()? {
                     break;
                 }
                 continue;
@@ -170,10 +187,14 @@ impl Payload {
     }
 
     /// Moves as much of the piece as fits into the batch, and says whether that is now full.
-    fn copy_piece(&mut self) -> bool {
+    fn copy_piece(&mut self) -> S3Result<bool> {
         if self.batch.capacity() == 0 {
             let expected_bytes = self.size_bytes.saturating_sub(self.copied_bytes) as usize;
-            let room_bytes = expected_bytes.max(self.piece.len()).min(BATCH_BYTES);
+            let most_bytes = (self.copied_bytes as usize).clamp(FIRST_BATCH_BYTES, BATCH_BYTES);
+            let room_bytes = expected_bytes.max(self.piece.len()).min(most_bytes);
+            let charged_bytes =
+                (self.copied_bytes * CHARGED_PER_BYTE).max(self.copied_bytes + room_bytes as u64);
+            self.memory.grow_to(charged_bytes.min(self.most_held_bytes))?;
             self.batch = BytesMut::with_capacity(room_bytes);
         }
         let bytes = self.piece.len().min(self.batch.capacity() - self.batch.len());
@@ -181,6 +202,6 @@ impl Payload {
         self.piece =
             if bytes < self.piece.len() { self.piece.slice(bytes..) } else { Bytes::new() };
         self.copied_bytes += bytes as u64;
-        self.batch.len() == self.batch.capacity()
+        Ok(self.batch.len() == self.batch.capacity())
     }
 }
