@@ -26,6 +26,7 @@ pub(super) enum Purpose {
     Append,
     Commit,
     Pull,
+    Search,
 }
 
 impl Purpose {

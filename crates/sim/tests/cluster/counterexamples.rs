@@ -30,7 +30,7 @@ fn a_delete_that_waits_out_the_floor_does_not_let_the_value_return() {
 
 #[test]
 fn an_old_disk_does_not_pass_for_current_after_more_writes_and_a_restart() {
-    holds_thanks_to(Rule::OldDisks, async |stage| {
+    holds_thanks_to(Rule::CompleteRounds, async |stage| {
         let (_rounds, before_w) = (stage.hold_rounds(C), stage.snapshot(A));
         stage.put_without(C).await?;
         stage.let_reports_pass().await;
@@ -91,7 +91,7 @@ fn an_old_disk_does_not_revive_a_value_whose_tombstone_was_dropped() {
 
 #[test]
 fn a_newcomer_does_not_take_its_seat_on_the_word_of_an_old_disk() {
-    holds_thanks_to(Rule::OldDisks, async |stage| {
+    holds_thanks_to(Rule::CompleteRounds, async |stage| {
         stage.add_newcomer().await?;
         let (_rounds, before_w) = (stage.hold_rounds(A), stage.snapshot(B));
         stage.put_without(A).await?;
@@ -157,7 +157,7 @@ fn a_put_does_not_rely_on_a_behind_record_that_a_round_has_cleared() {
 
 #[test]
 fn the_delayed_record_of_a_round_does_not_vouch_for_a_disk_that_reopened_old() {
-    holds_thanks_to(Rule::OldDisks, async |stage| {
+    holds_thanks_to(Rule::CompleteRounds, async |stage| {
         let (_rounds, before_w) = (stage.hold_rounds(C), stage.snapshot(A));
         stage.put_without(C).await?;
         let record = stage.hold_change(A, "FinishRound");

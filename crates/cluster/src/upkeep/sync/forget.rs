@@ -87,6 +87,7 @@ impl Host {
         let done = entry.leftover.iter().filter(|id| !hand_over.unfinished.contains(id));
         let partitions: Vec<_> = done.collect();
         if !partitions.is_empty() {
+            disk.replica.unfinished.leave(partitions.iter().copied());
             let stamp = disk.vouch(&self.node).await.ok()?;
             let (disk, opened_at, began) = (disk.id(), disk.opened_at, map.epoch());
             self.ensure(Change::Forgot { disk, opened_at, stamp, began, partitions }).await.ok()?;
