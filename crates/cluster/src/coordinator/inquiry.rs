@@ -179,22 +179,17 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    /// A member that regains its vote begins no epoch, so no answer would tell of it. Only looking
-    /// again ends the wait for another that is silent.
+    /// No answer need tell of a member that has opened again, or regained its vote. Only looking at
+    /// the map ends the wait for one that is silent.
     fn alarm(&self) -> Instant {
-        let Calls { node, route, .. } = &self.calls;
-        match route.disks.iter().all(|member| member.votes) {
-            true => self.deadline,
-            false => {
-                self.deadline.min(node.now() + node.config.behind_after.max(node.config.min_hedge))
-            }
-        }
+        let node = &self.calls.node;
+        self.deadline.min(node.now() + node.config.behind_after.max(node.config.min_hedge))
     }
 
     fn check_votes(&self) -> Result<(), Refusal> {
         let voters = |route: &Route| route.disks.iter().filter(|member| member.votes).count();
         let latest = self.calls.node.route(self.key)?;
-        match voters(&latest) > voters(&self.calls.route)
+        match (voters(&latest) > voters(&self.calls.route) || latest.epoch > self.calls.route.epoch)
             && self.tally.least(&self.calls.route).is_none()
         {
             true => Err(Refusal::Stale(latest.map_epoch())),

@@ -71,7 +71,7 @@ fn a_loss_after_a_rebuild_that_only_the_lost_registry_knew_of_gives_errors_and_n
         stage.probe().await;
         Ok(())
     });
-    assert!(counters.get("excused: the registry forgot a rebuild before the next loss") > 0);
+    assert!(counters.get("an operator had to accept survivors") > 0);
 }
 
 /// As when one of two rebuilds is held up until the registry has been lost a second time.
