@@ -60,6 +60,7 @@ impl From<io::Error> for Cause {
 pub fn outcome(result: &Result<(), Failure>) -> Outcome {
     match result {
         Ok(()) => Outcome::Acknowledged,
+        Err(Failure { sent: true, cause: Cause::Status { .. } }) => Outcome::Failed,
         Err(Failure { sent: true, .. }) => Outcome::Unknown,
         Err(Failure { sent: false, .. }) => Outcome::Refused,
     }

@@ -127,7 +127,11 @@ impl Record {
         send: impl Fn() -> Result<(), String>,
     ) -> Result<(), String> {
         let (start, result) = (self.now(), send());
-        let outcome = if result.is_ok() { Outcome::Acknowledged } else { Outcome::Unknown };
+        let outcome = match &result {
+            Ok(()) => Outcome::Acknowledged,
+            Err(error) if error.contains("<Code>") => Outcome::Failed,
+            Err(_) => Outcome::Unknown,
+        };
         self.note(node, key, start, action(outcome));
         result
     }

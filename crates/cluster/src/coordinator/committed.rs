@@ -52,6 +52,8 @@ impl Node {
     pub(super) fn knows_committed(&self, route: &Route, key: &[u8], version: Version) -> bool {
         version.born < route.floor.0
             || self.committed.contains(key, version)
-            || ![Rule::WriteBack, Rule::ReadsNeedEverySeat].iter().all(|&it| self.peek_map().obeys(it))
+            || ![Rule::WriteBack, Rule::ReadsNeedEverySeat]
+                .iter()
+                .all(|&it| self.peek_map().obeys(it))
     }
 }

@@ -61,9 +61,12 @@ pub(super) async fn rebuild_registry(world: &World) {
 fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
     for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
         let slot = Machine::slot(&path);
-        if state.to_string().contains("is unreadable); replace it")
-            && machine.drives()[slot].contents().autopsy().opened.is_err()
-        {
+        let is_unreadable = state.to_string().contains("is unreadable); replace it")
+            && machine.drives()[slot].contents().autopsy().opened.is_err();
+        // Its id was given out twice, since all who knew of the first time have forgotten it.
+        let is_disowned =
+            state.to_string().contains("put it back") && world.registry.restorations() > 0;
+        if is_unreadable || is_disowned {
             tracing::info!(path = "an operator had to replace a drive");
             world.roll_back(machine.id, slot, Image::default());
             machine.start();

@@ -116,7 +116,10 @@ fn a_behind_record_that_comes_after_a_promotion_acknowledges_nothing() {
         writer.pause();
         let before = stage.holders(KEY);
         stage.wipe_a_and_b();
-        until("C has new peers", || stage.map().losses(PARTITION) == 0 && stage.holders(KEY) != before).await?;
+        until("C has new peers", || {
+            stage.map().losses(PARTITION) == 0 && stage.holders(KEY) != before
+        })
+        .await?;
         stage.until_whole().await?;
         stage.probe().await;
         record.release();

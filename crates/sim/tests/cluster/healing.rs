@@ -150,7 +150,8 @@ fn a_disk_that_goes_back_while_the_registry_is_lost_is_still_found_to_be_old() {
         stage.bring_back(A, image);
         until("it runs", || stage.machine(A).host().is_some()).await?;
         stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
-        until("that is on record", || stage.map().seated(disk).rolled_back.contains(PARTITION)).await
+        until("that is on record", || stage.map().seated(disk).rolled_back.contains(PARTITION))
+            .await
     });
     assert!(counters.get("old-disk") > 0);
 }

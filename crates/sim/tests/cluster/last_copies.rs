@@ -3,10 +3,10 @@
 use cairn_cluster::{Error, ListQuery, Operation};
 use cairn_disk::Faults;
 use cairn_map::{NodeId, Presence, Rule};
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Crash, Value, Workload, ms, until, until_nothing};
-use cairn_sim::Violation;
 
 use crate::stage::*;
 
@@ -181,7 +181,9 @@ fn disks_that_fail_for_longer_than_the_rebuild_timeout_are_not_lost() {
             for drive in &drives {
                 drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
             }
-            assert!(stage.client(WRITER).hanging_up_after(ms(1000)).put("another", 10).await.is_err());
+            assert!(
+                stage.client(WRITER).hanging_up_after(ms(1000)).put("another", 10).await.is_err()
+            );
             sleep(ms(10_000)).await;
             assert!(stage.map().disks().all(|disk| disk.presence == Presence::GivenUp));
             drives.iter().for_each(|drive| drive.disk().set_faults(Faults::default()));
@@ -202,7 +204,8 @@ fn a_survivor_that_only_crashed_answers_for_every_key_with_no_operator() {
         stage.wipe_a_and_b();
         stage.machine(C).start();
         until_it_reads(&stage, value).await?;
-        let listing = stage.client(READER).list(ListQuery { limit: 10, ..ListQuery::default() }).await;
+        let listing =
+            stage.client(READER).list(ListQuery { limit: 10, ..ListQuery::default() }).await;
         assert_eq!(listing.map(|page| page.entries.len()), Ok(1));
         Ok(())
     });
@@ -226,13 +229,18 @@ fn a_missed_write_puts_only_its_own_partition_in_doubt_and_each_is_accepted_by_i
             }
             stage.wipe_a_and_b();
             drop((rounds, cut));
-            let is_rebuilt = || stage.map().disks().all(|it| !it.is_lost() || it.partitions.is_empty());
-            until("both are in doubt", || is_rebuilt() && stage.map().doubted().count() == 2).await?;
+            let is_rebuilt =
+                || stage.map().disks().all(|it| !it.is_lost() || it.partitions.is_empty());
+            until("both are in doubt", || is_rebuilt() && stage.map().doubted().count() == 2)
+                .await?;
 
             stage.order(Operation::AcceptSurvivor(partition(KEY))).await?;
             for name in &names {
                 let error = stage.client(READER).get(name).await.err();
-                assert_eq!(error, (partition(name) == partition(second)).then_some(Error::PossiblyStale));
+                assert_eq!(
+                    error,
+                    (partition(name) == partition(second)).then_some(Error::PossiblyStale)
+                );
             }
             Ok(())
         },
@@ -250,7 +258,11 @@ fn a_bucket_that_is_younger_than_a_doubt_can_be_listed() {
         let listed = stage.machine(READER).perform(async |host| {
             let node = host.node();
             node.create_bucket("later", 0, Default::default()).await?;
-            node.list(&*node.bucket("later").await?, &ListQuery { limit: 1, ..ListQuery::default() }).await
+            node.list(
+                &*node.bucket("later").await?,
+                &ListQuery { limit: 1, ..ListQuery::default() },
+            )
+            .await
         });
         assert_eq!(listed.await.map(|it| it.map(|page| page.entries.len())), Some(Ok(0)));
         Ok(())

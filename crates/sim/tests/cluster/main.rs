@@ -7,6 +7,7 @@ mod catching_up;
 mod clocks;
 mod commands;
 mod counterexamples;
+mod excuses;
 mod failed_puts;
 mod growth;
 mod healing;

@@ -5,7 +5,7 @@ use cairn_map::Change;
 use cairn_map::registry::State;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Value, ms, until};
+use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
 
 use crate::stage::*;
 
@@ -203,4 +203,35 @@ fn a_put_that_one_member_silently_loses_and_rots_at_the_other_is_not_taken_for_o
             Ok(())
         });
     }
+}
+
+/// The get is waiting for the member that it asked first, which then answers with a newer object.
+#[test]
+fn a_get_that_waits_for_the_third_member_keeps_the_bytes_that_it_chose() {
+    for slow in [A, B, C] {
+        let patient = |layout: &mut Layout| layout.config.behind_after = ms(2000);
+        holds_with(patient, async move |stage| {
+            let calls = stage.hold(READER, [slow], "");
+            let get = stage.client(READER).get(KEY);
+            sleep(ms(100)).await;
+            stage.put().await?;
+            calls.release();
+            assert!(matches!(get.await, Ok(Some(_))));
+            Ok(())
+        });
+    }
+}
+
+/// Its own hand-over waits for the seat of the disk that it has displaced.
+#[test]
+fn a_lost_disk_that_takes_the_place_of_its_successor_has_that_recorded_as_lost() {
+    holds(async |stage| {
+        let (image, first) = (stage.snapshot(A), stage.disk(A).id);
+        stage.wipe(A);
+        until("it is replaced", || !stage.holders(KEY).contains(&first)).await?;
+        stage.until_whole().await?;
+        let (second, _away) = (stage.disk(A).id, stage.isolate(B));
+        stage.bring_back(A, image);
+        until("it is lost", || stage.map().disk(second).is_none_or(|it| it.is_lost())).await
+    });
 }

@@ -112,7 +112,10 @@ fn a_running_node_that_finds_a_later_report_of_its_own_gives_up_its_vote() {
         report.disks[0].flush_count += 1000;
         let unreported = stage.cut(A, [REGISTRY]);
         sleep(ms(100)).await;
-        stage.registry.execute(Call::Report { node: A, body: Some(report.encode()) }).expect("it is up");
+        stage
+            .registry
+            .execute(Call::Report { node: A, body: Some(report.encode()) })
+            .expect("it is up");
         drop(unreported);
         until("it is on record", || stage.disk(A).rolled_back.contains(PARTITION)).await
     });

@@ -56,7 +56,9 @@ pub fn holds_with(
 }
 
 /// With production's settings, in which nothing is formatted unasked.
-pub fn holds_in_production(scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) -> Counters {
+pub fn holds_in_production(
+    scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static,
+) -> Counters {
     play(|layout| layout.formats_unasked = false, scene).expect_no_violation()
 }
 

@@ -1,0 +1,103 @@
+//! The oracle itself: each excuse is granted where its limit applies, and withheld just short of it.
+
+use cairn_cluster::Operation;
+use cairn_map::{NodeId, Rule};
+use cairn_sim::Counters;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Excuse, ms, until};
+
+use crate::stage::*;
+
+fn needed(counters: &Counters) -> Vec<Excuse> {
+    Excuse::ALL.into_iter().filter(|excuse| counters.get(excuse.counter()) > 0).collect()
+}
+
+/// A put is acknowledged, and `nodes` then lose power and come back without it.
+async fn undo_a_put(stage: &Stage, nodes: &[NodeId], is_on_record: bool) -> Played {
+    stage.let_reports_pass().await;
+    let images: Vec<_> = nodes.iter().map(|&node| (node, stage.snapshot(node))).collect();
+    let folders = || nodes.iter().map(|&node| stage.machine(node));
+    folders().for_each(|machine| machine.folder().set_failing(!is_on_record));
+    stage.put().await?;
+    if is_on_record {
+        stage.let_reports_pass().await;
+    }
+    images.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+    folders().for_each(|machine| machine.folder().set_failing(false));
+    Ok(())
+}
+
+#[test]
+fn a_put_that_every_disk_loses_unrecorded_may_be_forgotten() {
+    let counters = holds_uncached(async |stage| {
+        undo_a_put(&stage, &[A, B, C], false).await?;
+        stage.probe().await;
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
+}
+
+#[test]
+fn a_put_that_every_disk_loses_on_record_may_not_be_forgotten_until_an_operator_says_so() {
+    let scene = async |stage: Stage| {
+        undo_a_put(&stage, &[A, B, C], true).await?;
+        stage.probe().await;
+        Ok(())
+    };
+    holds_thanks_to(Rule::OldDisks, scene);
+    assert_eq!(needed(&holds(scene)), [Excuse::GivenUp, Excuse::SurvivorBehind]);
+}
+
+#[test]
+fn two_nodes_that_go_back_unrecorded_while_the_third_is_away_are_counted_apart() {
+    let counters = holds_uncached(async |stage| {
+        let _no_rounds = [A, B].map(|node| stage.cut(C, [node]));
+        undo_a_put(&stage, &[A, B], false).await?;
+        let _away = stage.isolate(C);
+        stage.probe().await;
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::TurnedBack]);
+}
+
+#[test]
+fn one_node_that_goes_back_unrecorded_is_no_excuse() {
+    holds_thanks_to(Rule::UnsyncedDoNotVote, async |stage| {
+        let _behind = (stage.hold_rounds(C), stage.cut(WRITER, [C]));
+        stage.put().await?;
+        undo_a_put(&stage, &[A], false).await?;
+        let _away = stage.isolate(B);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn the_last_copies_may_be_given_up_with_their_dead_nodes() {
+    let counters = holds_uncached(async |stage| {
+        let _rounds = stage.hold_rounds(C);
+        stage.put_without(C).await?;
+        [A, B].into_iter().for_each(|node| stage.machine(node).die());
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id, stage.disk(B).id])).await?;
+        stage.probe().await;
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::GivenUp, Excuse::SurvivorBehind]);
+}
+
+#[test]
+fn an_object_that_rots_on_every_disk_may_give_errors() {
+    let counters = holds_uncached(async |stage| {
+        for machine in [A, B, C].map(|node| stage.machine(node)) {
+            let drive = &machine.drives()[0];
+            let copy = || drive.contents().autopsy().stat(&stage.store_key(KEY))?.object;
+            until("it has the object", || copy().is_some()).await?;
+            // Until a later commit vouches for it, rot would look like a torn write.
+            sleep(ms(1500)).await;
+            let position = copy().expect("it stays").position;
+            drive.disk().flip_bit(position + 50);
+        }
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::NoIntactCopy]);
+}
