@@ -255,7 +255,8 @@ fn a_bucket_that_is_younger_than_a_doubt_can_be_listed() {
         stage.wipe_a_and_b();
         drop(rounds);
         until_in_doubt(&stage).await?;
-        let listed = stage.machine(READER).perform(async |host| {
+        let reader = stage.machine(READER);
+        let listed = reader.perform(async |host| {
             let node = host.node();
             node.create_bucket("later", 0, Default::default()).await?;
             node.list(
