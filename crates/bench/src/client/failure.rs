@@ -60,7 +60,10 @@ impl From<io::Error> for Cause {
 pub fn outcome(result: &Result<(), Failure>) -> Outcome {
     match result {
         Ok(()) => Outcome::Acknowledged,
-        Err(Failure { sent: true, cause: Cause::Status { .. } }) => Outcome::Failed,
+        // An error without a code may be a proxy's, which has merely stopped waiting.
+        Err(failure) if failure.sent && failure.code().is_some_and(|code| !code.is_empty()) => {
+            Outcome::Failed
+        }
         Err(Failure { sent: true, .. }) => Outcome::Unknown,
         Err(Failure { sent: false, .. }) => Outcome::Refused,
     }

@@ -4,7 +4,7 @@ use cairn_cluster::Operation;
 use cairn_map::{NodeId, Rule};
 use cairn_sim::Counters;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Excuse, ms, until};
+use cairn_sim::cluster::{Crash, Excuse, ms, until};
 
 use crate::stage::*;
 
@@ -62,11 +62,12 @@ fn two_nodes_that_go_back_unrecorded_while_the_third_is_away_are_counted_apart()
 
 #[test]
 fn one_node_that_goes_back_unrecorded_is_no_excuse() {
-    holds_thanks_to(Rule::UnsyncedDoNotVote, async |stage| {
-        let _behind = (stage.hold_rounds(C), stage.cut(WRITER, [C]));
+    holds_thanks_to(Rule::CompleteRounds, async |stage| {
+        stage.machine(C).crash(Crash::Process);
         stage.put().await?;
         undo_a_put(&stage, &[A], false).await?;
         let _away = stage.isolate(B);
+        stage.machine(C).start();
         stage.probe().await;
         Ok(())
     });
