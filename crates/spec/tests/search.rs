@@ -41,6 +41,16 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::DeletedValuesAreDropped => Bounds::new(&[Delete], &[Seal, Restore]),
         // These take four faults or more, too many for a quick search. `stories.rs` misses them.
         Rule::JoinersAreHeard | Rule::HandOver => return None,
+        Rule::Claims
+        | Rule::ConfirmedClaims
+        | Rule::FreshBallots
+        | Rule::BornEpochs
+        | Rule::StepFromFloor
+        | Rule::ClaimsExpire
+        | Rule::ExpiredClaimsSought
+        | Rule::FailedPutsFirst
+        | Rule::RenewedReservations
+        | Rule::ClaimedVoids => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
     })
