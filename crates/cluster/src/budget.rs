@@ -1,7 +1,12 @@
 //! A bound on something that requests hold while they run.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+#[cfg(not(test))]
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+#[cfg(test)]
+use cairn_interleave::AtomicU64;
 
 /// Refuses rather than queues: a client told early to slow down loses less than one kept waiting.
 #[derive(Debug)]
@@ -48,5 +53,26 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.used.fetch_sub(self.amount, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_interleave::{explore, switch, thread};
+
+    use super::*;
+
+    #[test]
+    fn the_last_share_goes_to_one_thread_and_all_come_back_in_any_interleaving() {
+        explore(1_000, || {
+            let (budget, alone) = (Budget::new(1), parking_lot::Mutex::new(()));
+            let request = || {
+                let Some(_share) = budget.take(5) else { return };
+                let _alone = alone.try_lock().expect("nobody else has a share");
+                switch();
+            };
+            thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(request))));
+            assert_eq!(budget.used(), 0);
+        });
     }
 }

@@ -68,6 +68,18 @@ impl AtomicU64 {
         switch();
         self.0.store(value, ordering);
     }
+
+    /// Adds to it, and gives what it was.
+    pub fn fetch_add(&self, value: u64, ordering: Ordering) -> u64 {
+        switch();
+        self.0.fetch_add(value, ordering)
+    }
+
+    /// Subtracts from it, and gives what it was.
+    pub fn fetch_sub(&self, value: u64, ordering: Ordering) -> u64 {
+        switch();
+        self.0.fetch_sub(value, ordering)
+    }
 }
 
 #[cfg(test)]

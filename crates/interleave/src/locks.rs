@@ -136,6 +136,12 @@ impl RwLock<()> {
         (self.plain.read(), gate)
     }
 
+    /// Waits to have it alone.
+    pub fn write(&self) -> impl Sized {
+        let gate = self.gate.as_ref().map(|gate| gate.write().expect(POISONED));
+        (self.plain.write(), gate)
+    }
+
     /// Takes it alone if it is free.
     pub fn try_write(&self) -> Option<impl Sized> {
         let gate = self.gate.as_ref().map(|gate| gate.try_write()).transpose().ok()?;

@@ -6,7 +6,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+#[cfg(test)]
+use cairn_interleave::Mutex;
 use nix::sys::socket::{setsockopt, sockopt};
+#[cfg(not(test))]
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpSocket;
@@ -187,9 +190,7 @@ impl Caller {
                     if !sent.is_empty() {
                         tokio::task::yield_now().await;
                     }
-                    if let State::Open(queue) = &mut *self.state.lock() {
-                        mem::swap(queue, &mut batch);
-                    }
+                    self.take_queued(&mut batch);
                     for (message, waiter) in batch.drain(..) {
                         call.0 += 1;
                         sent.insert(call, waiter);
@@ -212,6 +213,13 @@ impl Caller {
                     result?;
                 }
             }
+        }
+    }
+
+    /// Moves the whole queue into the empty `batch`, so that the next call notifies again.
+    fn take_queued(&self, batch: &mut Vec<(Message, Waiter)>) {
+        if let State::Open(queue) = &mut *self.state.lock() {
+            mem::swap(queue, batch);
         }
     }
 
@@ -269,4 +277,48 @@ fn deliver(frame: Frame, sent: &mut FxHashMap<CallId, Waiter>) -> io::Result<()>
     };
     sent.remove(&frame.call).ok_or_else(|| violation("a reply to no call"))?.finish(outcome);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_interleave::{block_on, explore, thread};
+
+    use super::*;
+    use crate::{Credentials, Secret};
+
+    const CALLS: usize = 3;
+
+    /// Makes calls from several threads, while `task` stands in for that of the connection.
+    fn race(task: fn(&Caller)) {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (tls, runtime) =
+            (Credentials::new(&Secret::generate(), &[]).client, runtime.handle().clone());
+        let dialer = Dialer { tls, source: None, timing: Timing::default(), runtime };
+        let caller = Arc::new(Caller::new(([127, 0, 0, 1], 1).into(), Arc::new(dialer)));
+        *caller.state.lock() = State::Open(Vec::new());
+        thread::scope(|scope| {
+            (0..CALLS)
+                .for_each(|_| drop(scope.spawn(|| block_on(caller.call(Message::default())))));
+            task(&caller);
+        });
+    }
+
+    #[test]
+    fn every_call_wakes_the_connection_or_is_taken_with_another_in_any_interleaving() {
+        explore(300, || {
+            race(|caller| {
+                let (mut batch, mut taken) = (Vec::new(), 0);
+                while taken < CALLS {
+                    block_on(caller.queued.notified());
+                    caller.take_queued(&mut batch);
+                    taken += batch.drain(..).count();
+                }
+            });
+        });
+    }
+
+    #[test]
+    fn no_call_is_left_waiting_by_a_failed_dial_in_any_interleaving() {
+        explore(300, || race(|caller| caller.mark_down(&silence())));
+    }
 }

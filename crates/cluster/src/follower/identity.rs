@@ -23,13 +23,8 @@ impl Follower {
 
     /// Done when this node can follow the map no further.
     pub async fn estrangement(&self) -> Estranged {
-        loop {
-            let advanced = self.advanced.notified();
-            if self.log.lock().is_estranged {
-                return Estranged;
-            }
-            advanced.await;
-        }
+        self.current.until(|_| self.log.lock().is_estranged).await;
+        Estranged
     }
 
     /// Whether `rebuilt` knows this node as its present map does. One that an operator has had

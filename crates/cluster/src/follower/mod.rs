@@ -1,5 +1,6 @@
 //! This node's copy of the map: following the registry, and proposing changes to it.
 
+mod current;
 mod divergence;
 mod identity;
 mod propose;
@@ -10,12 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use arc_swap::{ArcSwap, Guard};
+use arc_swap::Guard;
 use cairn_map::registry::{Entry, Error, Position, Snapshot, Tail};
 use cairn_map::{Change, Epoch, Map, NodeId, Undecodable};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
+use self::current::Current;
 use self::divergence::descends;
 use crate::Env;
 use crate::backoff::Backoff;
@@ -33,9 +34,8 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 pub(crate) struct Follower {
     env: Env,
     /// Apart from `log`, so that a request never waits while a delta is applied.
-    current: ArcSwap<Map>,
+    current: Current<Map>,
     log: Mutex<Log>,
-    advanced: Notify,
     /// Held during a read of the registry. Has the number of the last one, and how it went.
     last_read: tokio::sync::Mutex<(u64, Result<(), Error>)>,
     reads_begun: AtomicU64,
@@ -69,7 +69,7 @@ impl Follower {
         let vow = vow.filter(|&vow| !descends(&map, head, vow));
         Ok(Arc::new(Self {
             env,
-            current: ArcSwap::from_pointee(map),
+            current: Current::new(map),
             log: Mutex::new(Log {
                 head,
                 vow,
@@ -78,7 +78,6 @@ impl Follower {
                 own_id: None,
                 is_estranged: false,
             }),
-            advanced: Notify::new(),
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
             problem: Mutex::new(None),
@@ -94,11 +93,11 @@ impl Follower {
     }
 
     pub fn map(&self) -> Arc<Map> {
-        self.current.load_full()
+        self.current.get()
     }
 
     pub fn peek(&self) -> Guard<Arc<Map>> {
-        self.current.load()
+        self.current.peek()
     }
 
     /// The map and its place in the registry's log.
@@ -119,15 +118,8 @@ impl Follower {
     }
 
     /// The first map from now on, this one included, that is as wanted.
-    pub async fn until(&self, mut wanted: impl FnMut(&Map) -> bool) -> Arc<Map> {
-        loop {
-            let advanced = self.advanced.notified();
-            let map = self.map();
-            if wanted(&map) {
-                return map;
-            }
-            advanced.await;
-        }
+    pub async fn until(&self, wanted: impl FnMut(&Map) -> bool) -> Arc<Map> {
+        self.current.until(wanted).await
     }
 
     /// A map later than `epoch`.
@@ -197,7 +189,7 @@ impl Follower {
         }
         if head.lineage != log.head.lineage && !self.is_known_to(&log, &map) {
             log.is_estranged = true;
-            self.advanced.notify_waiters();
+            self.current.wake();
             return true;
         }
         if jump.is_some() {
@@ -208,9 +200,8 @@ impl Follower {
         log.recent.drain(..surplus);
         log.vow = None;
         if std::mem::replace(&mut log.head, head) != head {
-            self.current.store(Arc::new(map));
+            self.current.replace(map);
             self.note_delta();
-            self.advanced.notify_waiters();
         }
         true
     }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod copy;
+mod fence;
 mod leases;
 mod locks;
 mod loss;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use cairn_map::{DiskId, Epoch, Landmark, Map, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Sight, Stat, Version};
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use self::leases::Leases;
 pub(crate) use self::pace::Way;
@@ -36,8 +37,7 @@ pub struct Replica {
     pub disk: DiskId,
     /// Its contents.
     pub store: Handle,
-    /// Held shared from checking a request against the map until the store has it.
-    fence: RwLock<()>,
+    fence: fence::Fence,
     noted_flush_count: Mutex<u64>,
     pub(crate) pace: pace::Pace,
     backlog: backlog::Backlog,
@@ -58,7 +58,7 @@ impl Replica {
         Self {
             disk,
             store,
-            fence: RwLock::new(()),
+            fence: fence::Fence::new(),
             noted_flush_count: Mutex::new(0),
             pace: pace::Pace::default(),
             backlog: backlog::Backlog::new(config),
@@ -75,7 +75,7 @@ impl Replica {
 
     /// Done when every write admitted under a map older than the node's present one is durable.
     pub async fn drain(&self) -> Result<(), cairn_store::Error> {
-        drop(self.fence.write());
+        self.fence.wait_for_admitted();
         self.store.flush().await
     }
 }
@@ -175,7 +175,7 @@ impl Visit<'_> {
     async fn admit<T>(&self, key: &[u8], submit: impl FnOnce(&Route) -> T) -> Result<T, Refusal> {
         loop {
             let standing = {
-                let _fence = self.replica.fence.read();
+                let _fence = self.replica.fence.enter();
                 match self.check(key)? {
                     Standing::Level(route) => return Ok(submit(&route)),
                     standing => standing,
