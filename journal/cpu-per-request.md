@@ -43,7 +43,7 @@ comes back late. Often the waiter is the task of a connection, and then every ca
 | **Both, and requests left with whoever holds the lock** | 62,516, 66,474 | 4,925, 5,212 | 3.2 to 3.5, 7.7 to 8.2 |
 
 The last was kept for its tails, since its rate is within the noise. The simulator has one thread and never finds a store in use, so
-`store/tests/contention.rs` does that with real ones.
+`store/tests/contention.rs` does that with real ones. [Later](threads-that-share-memory.md) the kept versions and the left requests were removed.
 
 ## Fewer packets
 

@@ -1,0 +1,42 @@
+# What the store's oracle excused
+
+**The problem.** A review read the oracle, and found that it accepted `Full` for any put, let one rotten bit excuse damage to any key, let flaky reads excuse the loss
+of acknowledged batches, and never asked for a version alone. Five waits had no `Edge`, so nothing showed that they were needed.
+
+## Knowing the truth
+
+**Room.** Comparing with the store's own `used_bytes` would only show that it agrees with itself. The oracle adds up what keys hold, what is in flight and what is open,
+each rounded up. A store that refuses at 95% of its capacity is caught within the first ten seeds.
+
+**Damage.** I considered asking the store where each object lies. That trusts what is being tested, and has no answer for a move or an upload under way. Instead the rig
+keeps what the store meant to write, and each word of an object says which it is. A fault is traced by the words within 23 bytes of it, and a block too short for a
+word by its bytes. A hit on a dead copy of a live object counts too, so this errs towards excusing. A sweep that condemns the neighbours of a bad sector is caught by seed 21.
+
+One thing cannot be traced: the empty metadata of a link is a bare checksum. Rather than excuse those, runs with rot or bad reads give every link some metadata.
+
+## What it found
+
+**Recovery dropped acknowledged batches after bad reads**, in 2 of the first 10,441 runs (seeds 789 and 845, with a fifth of all reads going wrong). It read a batch three
+times, and then took it for torn. More attempts would only make that rarer, and do nothing against a spell of errors. Now a batch is bad only if three reads running *agree*,
+and a sector unreadable only if another can be read meanwhile. Otherwise the opening fails, having changed nothing.
+
+**Reclamation destroyed intact objects after four failed reads.** It moved the chunk as zeros, and reset the extent. The oracle allows an object to be damaged by four bad
+reads, so it did not object; I saw it while writing that allowance, and a scripted test confirmed it. A disk whose reads failed for some minutes would have lost all that was swept
+meanwhile. Each failed read is now followed by one elsewhere, and the store stops if three of those fail. The control read comes *between* the attempts: after the last one
+only, a spell that ended just then would still cost the chunk. Four independent errors on one chunk, with good reads between, still count as a bad sector.
+
+Its one false alarm, seed 10052, was rot in a batch that is written in two parts.
+
+## The five waits
+
+Random scenarios catch the lack of `BatchBeforeSweep` and `MergeBeforeUse` at seed 3. `VouchBeforeReset` and `TailBeforeReset` need a delete in the last batch, a checkpoint
+that takes a new extent just then, a power cut before its root, and rot in that batch: one variant in 32 of a scripted story. `AbandonedMergeBeforeRoot` has
+[a story too](threads-that-share-memory.md#the-other-three-planted-bugs).
+
+## Two things that held
+
+A bit flipped in each byte of a last commit in turn (a put, an overwrite, a delete, an empty batch; every seventh byte of a put of several batches) cost at most that commit,
+and any loss showed in the flush count, also after a second restart.
+
+A snapshot restored under a running store gave no wrong answer and no false absence in 600 runs. The store does not notice, though. At the next opening 103 of those disks
+were refused, 246 had a lower flush count, and 251 opened at their count, with every version right or unknown.
