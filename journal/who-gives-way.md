@@ -55,3 +55,17 @@ The memory figures here are of the test's 600 attackers against a budget of 128 
 
 With default settings a node now carries 360 long puts or 300 long gets at once, where it took 512 or 341: the old charges were too low, and a part is now kept for small puts.
 A small get adds a few unshared writes, a lock that nobody else takes and a reading of the clock. A small put has two atomic additions where it had a semaphore. This was not timed.
+
+`cairn bench` from one address, with 200 clients of `archive` and then 4,000 of `thumbnails`, caused no eviction and no shortage.
+
+## What it does not stop
+
+An attacker who keeps opening gets of a long object, up to 500 a second, and reads none, is a flood as well as a hoard. We tried that twice from another address and twice from the honest client's own,
+with the same key, on a node of two threads and a very busy machine. Each time the honest client put and got 30 objects of each size.
+
+| Honest requests refused with `SlowDown`, of 60 | 1,000 bytes | 100 KiB | 4 MiB |
+|---|--:|--:|--:|
+| Attacker at another address | 0, 0 | 0, 0 | 5, 43 |
+| Attacker at the same address | 1, 0 | 10, 4 | 15, 13 |
+
+In the run with 43 the node was overloaded, and [admission control](../docs/overload.md) refuses long bodies first without asking whose they are. Making that fair is still to do.
