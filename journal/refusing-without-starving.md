@@ -196,4 +196,5 @@ never crowded. `a_crowd_that_gathers_slowly_is_turned_away_from_slow_disks` play
 The estimate now stops at 200 ms, which is more than a peer's distance costs; the test of distant peers goes up to 150. We considered learning only from shorter lines, or only from lines that are not
 growing. Neither can help, since a disk that commits in batches makes a line of any length wait about the same, just as distance does.
 
-Not mended: with four clusters on two cores commits took 10 s, and in one run none of the crowd's last 1,000 puts was acknowledged, which the scenario counts as a failure.
+Not mended: with four clusters on two cores commits took 10 s. In three of eight runs so starved (those four, and four more with a core each; all before the change), none of the crowd's last
+1,000 puts was acknowledged, which the scenario counts as a failure. After the change the scenario was run once, on the whole machine, and held.
