@@ -78,10 +78,15 @@ impl Map {
         if !partition.seats.into_iter().all(is_heard) {
             return None;
         }
-        if current == 0 && partition.seats.into_iter().filter(|&it| has_lost(it)).count() > 1 {
-            return partition.seat_of(disk).map(|_| Grade::Doubtful);
-        }
         let joiner = partition.moving.map(|it| it.to);
+        if current == 0 && partition.seats.into_iter().filter(|&it| has_lost(it)).count() > 1 {
+            // An operator may accept it at once, so it must have all that is left. Former joiners
+            // are waited for then, as they hand over.
+            return partition
+                .seat_of(disk)
+                .filter(|_| joiner.is_none_or(is_heard))
+                .map(|_| Grade::Doubtful);
+        }
         let mut joiners = partition.former_joiners.iter().copied().chain(joiner);
         (joiners.all(is_heard) || !self.obeys(Rule::JoinersAreHeard)).then_some(complete)
     }

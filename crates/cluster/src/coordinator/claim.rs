@@ -126,8 +126,9 @@ impl<'a> Proposer<'a> {
     /// Has `claim` chosen and carried out, and gives the version that it wrote. After an error it
     /// may have happened, or may yet.
     pub async fn propose(mut self, claim: Claim) -> Result<Option<Version>, Error> {
-        let (id, version) =
-            (self.node.env.runtime.random(), claim.write.as_ref().map(|it| it.version));
+        let id = self.node.env.runtime.random();
+        // Whoever commits it may stamp it later than this, but not earlier.
+        let version = claim.write.as_ref().map(|write| self.stamped(write.version));
         let mut claim = claim;
         while !self.carry_out(id, &claim).await? {
             self.node.counters.note(Event::Outbid);
@@ -136,7 +137,7 @@ impl<'a> Proposer<'a> {
         let concluded = self.conclude(&claim).await;
         match version {
             // The object is there whatever happens now, and the sweep ends its upload.
-            Some(version) => Ok(Some(self.stamped(version))),
+            Some(version) => Ok(Some(version)),
             None => concluded.map(|()| None),
         }
     }

@@ -137,13 +137,15 @@ impl Map {
     }
 
     pub(super) fn lose_disk(&mut self, id: DiskId, loss: Loss) -> Applied {
-        let partitions = self.live_disk(id)?.partitions.clone();
-        let now = self.epoch;
-        let disk = self.disk_mut(id);
-        disk.presence = Presence::Lost(loss);
-        disk.fenced_at = now;
-        for partition in partitions.iter() {
-            self.mourn(partition, id);
+        let disk = self.disk(id).ok_or(Refusal::NoSuchDisk(id))?;
+        let (partitions, was_lost, now) = (disk.partitions.clone(), disk.is_lost(), self.epoch);
+        // A node may die after it has lost its disks, and an operator must still be able to say so.
+        let is_news = loss == Loss::Declared && disk.presence != Presence::Lost(loss);
+        require(!was_lost || is_news, Refusal::Lost(id))?;
+        self.disk_mut(id).presence = Presence::Lost(loss);
+        if !was_lost {
+            self.disk_mut(id).fenced_at = now;
+            partitions.iter().for_each(|partition| self.mourn(partition, id));
         }
         let node = self.seated(id).node;
         if loss == Loss::Declared && self.disks_of(node).all(Disk::is_lost) {

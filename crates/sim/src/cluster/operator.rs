@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cairn_cluster::{DiskState, Operation, OperationError};
 use cairn_disk::Image;
+use cairn_map::{Loss, Presence};
 use futures::future::join_all;
 
 use super::machinery::executor;
@@ -97,7 +98,8 @@ pub(super) async fn write_off_the_dead(world: &World) {
     for machine in world.machines().iter().filter(|machine| machine.is_dead()) {
         let map = world.map();
         let Some(node) = machine.id_in(&map) else { continue };
-        let disks: Vec<_> = map.disks_of(node).filter(|it| !it.is_lost()).map(|it| it.id).collect();
+        let disks = map.disks_of(node).filter(|it| it.presence != Presence::Lost(Loss::Declared));
+        let disks: Vec<_> = disks.map(|disk| disk.id).collect();
         let operation = match map.disks_of(node).next() {
             None => Operation::ForgetNode(node),
             Some(_) if disks.is_empty() => continue,

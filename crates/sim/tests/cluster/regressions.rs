@@ -211,11 +211,12 @@ fn a_get_that_waits_for_the_third_member_keeps_the_bytes_that_it_chose() {
     for slow in [A, B, C] {
         let patient = |layout: &mut Layout| layout.config.behind_after = ms(2000);
         holds_with(patient, async move |stage| {
-            let calls = stage.hold(READER, [slow], "");
+            let (open, _vote) =
+                (stage.hold(READER, [slow], "Open"), stage.hold(READER, [slow], "Stat"));
             let get = stage.client(READER).get(KEY);
             sleep(ms(100)).await;
             stage.put().await?;
-            calls.release();
+            open.release();
             assert!(matches!(get.await, Ok(Some(_))));
             Ok(())
         });
@@ -233,5 +234,36 @@ fn a_lost_disk_that_takes_the_place_of_its_successor_has_that_recorded_as_lost()
         let (second, _away) = (stage.disk(A).id, stage.isolate(B));
         stage.bring_back(A, image);
         until("it is lost", || stage.map().disk(second).is_none_or(|it| it.is_lost())).await
+    });
+}
+
+#[test]
+fn a_node_that_dies_after_its_disk_was_lost_can_be_written_off() {
+    holds_in_production(async |stage| {
+        let disks = [A, B].map(|node| stage.disk(node).id);
+        stage.wipe_a_and_b();
+        until("both are lost", || stage.map().losses(PARTITION) == 2).await?;
+        [A, B].into_iter().for_each(|node| stage.machine(node).die());
+        stage.order(Operation::DeclareLost(disks.into())).await
+    });
+}
+
+#[test]
+fn a_joining_disk_is_heard_before_members_that_all_went_back_can_be_accepted() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        let _no_round = stage.hold(D, [A, B, C], "Probe");
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("the move begins", || stage.holders(KEY).len() == 4).await?;
+        stage.let_reports_pass().await;
+        let images = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        stage.client(WRITER).put(KEY, 200).await.expect("all four flush it");
+        stage.let_reports_pass().await;
+        images.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+        until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        stage.probe().await;
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(200)));
+        Ok(())
     });
 }
