@@ -174,7 +174,7 @@ pub(crate) fn tagged_by(tags: &[u8]) -> Option<(Key, Tagged)> {
 }
 
 /// `key`, but of another kind.
-pub(crate) fn as_kind(key: &[u8], kind: Kind) -> Key {
+pub fn as_kind(key: &[u8], kind: Kind) -> Key {
     let mut key = key.to_vec();
     key[HEAD_BYTES - 1] = kind as u8;
     key.into()

@@ -56,6 +56,7 @@ struct Contents {
     amnesia: bool,
     /// When it was restored, each time.
     restorations: Vec<Duration>,
+    foundings: Vec<Duration>,
 }
 
 impl Contents {
@@ -81,6 +82,7 @@ impl SimRegistry {
             has_jumped: false,
             has_forked: false,
             restorations,
+            foundings: Vec::new(),
         };
         Self(Arc::new(Shared { network, contents: contents.into(), changed: Notify::new() }))
     }
@@ -155,9 +157,10 @@ impl SimRegistry {
         self.0.contents.lock().restorations.len()
     }
 
-    /// Whether that happened between two times.
-    pub fn was_restored(&self, from: Duration, until: Duration) -> bool {
-        self.0.contents.lock().restorations.iter().any(|at| (from..=until).contains(at))
+    /// Whether, between two times, it was restored, or rebuilt from the nodes because of that.
+    pub fn was_lost(&self, from: Duration, until: Duration) -> bool {
+        let Contents { restorations, foundings, .. } = &*self.0.contents.lock();
+        restorations.iter().chain(foundings.iter().skip(1)).any(|at| (from..=until).contains(at))
     }
 
     /// The flush counts that any node has left with it.
@@ -196,6 +199,7 @@ impl SimRegistry {
         let (map, changes) = match (call, &answer) {
             (Call::Found { .. }, _) => {
                 (contents.amnesia, contents.has_jumped) = (false, true);
+                contents.foundings.push(executor::now());
                 (replay(&contents.state), Vec::new())
             }
             // A node that knows better ends a restored log like this.

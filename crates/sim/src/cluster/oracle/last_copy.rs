@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::key::{Kind, Parsed};
+use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_map::{DiskId, Map};
 use cairn_store::{Key, OpenError, Stat};
 
@@ -115,6 +115,10 @@ impl Destruction<'_> {
     /// Whether a member had it intact at some time since this disk ceased to be one. It cannot
     /// know of a fault that struck the member after that.
     fn was_handed_over(&self, maps: &[(Duration, Arc<Map>)]) -> bool {
+        // A member whose newer version is damaged keeps this one beside it.
+        let keys = [self.key.clone(), key::as_kind(self.key, Kind::Salvage)];
+        let holds =
+            |it: &Arc<Contents>| keys.iter().any(|key| it.autopsy().holds(key, self.entry.version));
         let mut until = self.at;
         for (since, map) in maps.iter().rev() {
             let members = self.world.members_for(map, self.key);
@@ -122,7 +126,6 @@ impl Destruction<'_> {
             let since = if is_member { until } else { *since };
             for member in members.into_iter().filter(|member| member.id != self.disk) {
                 let states = self.world.drive(member).between(since, until);
-                let holds = |it: &Arc<Contents>| it.autopsy().holds(self.key, self.entry.version);
                 if states.iter().rev().any(holds) {
                     return true;
                 }

@@ -114,7 +114,7 @@ impl<'a> Limits<'a> {
             let has_fallen = flushed.disk.is_some_and(|(it, count)| it == disk && count > kept);
             let is_known =
                 |counts: &[_]| counts.iter().any(|&(it, count)| it == disk && count > kept);
-            let registry_is_lost = self.world.registry.was_restored(start.at, now);
+            let registry_is_lost = self.world.registry.was_lost(start.at, now);
             (has_fallen || !flushed.shows(write.version))
                 && !is_known(&start.in_folder)
                 && (registry_is_lost || !is_known(&start.in_registry))
@@ -128,7 +128,7 @@ impl<'a> Limits<'a> {
         let is_lost = |it: &Timeline| {
             it.machine.folder().was_replaced(write.began, now) || self.is_given_up(it, now)
         };
-        self.world.registry.was_restored(write.began, now) && flushers.all(is_lost)
+        self.world.registry.was_lost(write.began, now) && flushers.all(is_lost)
     }
 
     /// Whether an operator has said that a drive is gone for good, while it was out of reach.
