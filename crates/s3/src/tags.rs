@@ -18,7 +18,7 @@ const MAX_KEY_UNITS: usize = 128;
 const MAX_VALUE_UNITS: usize = 256;
 
 /// Keys and values that obey the rules.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Tags(BTreeMap<String, String>);
 
 impl Record for Tags {}

@@ -75,6 +75,7 @@ fn install_packages() -> Result<()> {
         &show_boto3,
         &|| run(Command::new(Client::AwsCli.upgrade()?.join("aws")).arg("--version")),
         &|| Client::Playwright.programs().map(drop),
+        &|| Client::DeltaLake.programs().map(drop),
         &|| Client::S3cmd.programs().map(drop),
         &|| sdk::javascript().map(drop),
     ])

@@ -8,6 +8,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod conditional;
 mod damage;
 mod disks;
 mod firewall;

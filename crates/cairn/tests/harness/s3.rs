@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cairn::Manifest;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
-use ureq::http::Response;
+use ureq::http::{Method, Request, Response};
 use ureq::{Agent, Body};
 
 const SIGNED_FOR: Duration = Duration::from_secs(600);
@@ -54,10 +54,35 @@ impl S3 {
         }
     }
 
+    /// A request with headers of the caller's, which are signed. The answer is left as it came.
+    pub fn send(
+        &self,
+        method: Method,
+        key: &str,
+        headers: &[(&str, &str)],
+        bytes: &[u8],
+    ) -> Result<Response<Body>, ureq::Error> {
+        let (bucket, credentials) = (&self.bucket, Some(&self.credentials));
+        let url = match method {
+            Method::GET => signed(bucket.get_object(credentials, key), headers),
+            Method::PUT => signed(bucket.put_object(credentials, key), headers),
+            Method::DELETE => signed(bucket.delete_object(credentials, key), headers),
+            _ => unimplemented!("{method}"),
+        };
+        let request = Request::builder().method(method).uri(url);
+        let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
+        self.agent.run(request.body(bytes).unwrap())
+    }
+
     pub fn delete(&self, key: &str) -> Result<(), String> {
         let url = self.bucket.delete_object(Some(&self.credentials), key).sign(SIGNED_FOR);
         body(self.agent.delete(url.as_str()).call()).map(drop)
     }
+}
+
+fn signed<'a>(mut action: impl S3Action<'a>, headers: &[(&'a str, &'a str)]) -> String {
+    headers.iter().for_each(|&(name, value)| action.headers_mut().insert(name, value));
+    action.sign(SIGNED_FOR).into()
 }
 
 /// The body of a success, or what came instead.

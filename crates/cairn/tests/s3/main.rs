@@ -60,6 +60,21 @@ fn boto3_can_upload_in_parts() {
 }
 
 #[test]
+fn writes_honour_their_conditions() {
+    run("conditions", &cluster(&[]));
+}
+
+#[test]
+fn a_copy_onto_itself_undoes_no_other_write() {
+    run("races.CopyOntoItself", &cluster(&[]));
+}
+
+#[test]
+fn an_upload_ends_only_once() {
+    run("races.EndingAnUpload", &cluster(&[]));
+}
+
+#[test]
 fn objects_can_be_tagged() {
     run("tags", &cluster(&[]));
 }
@@ -111,6 +126,12 @@ fn rclone_and_restic_work() {
 fn s3cmd_works() {
     let path = ("PATH", Client::S3cmd.programs().unwrap().into());
     run_with("other_clients.S3cmd", &cluster(&[]), &[path]);
+}
+
+#[test]
+fn delta_lake_takes_appends_from_concurrent_writers() {
+    let path = ("PATH", Client::DeltaLake.programs().unwrap().into());
+    run_with("other_clients.DeltaLake", &cluster(&[]), &[path]);
 }
 
 #[test]

@@ -1,9 +1,10 @@
-"""rclone, restic, s3cmd and two more SDKs, told only where the cluster is and who they are."""
+"""rclone, restic, s3cmd, Delta Lake and two SDKs, told only where the cluster is and who we are."""
 
 import json
 import os
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support import CLUSTER, ENDPOINTS, MIB, BucketTest
@@ -132,6 +133,21 @@ class S3cmd(FolderTest):
         self.assertIn("File size: 5000", self.s3cmd("info", f"{url}/moved"))
         self.s3cmd("rb", "--recursive", "--force", url)
         self.assertNotIn(url, self.s3cmd("ls"))
+
+
+class DeltaLake(ProgramTest):
+    def delta(self, node, *arguments):
+        url, where = f"s3://{self.bucket}/table", {"AWS_ENDPOINT_URL": ENDPOINTS[node % 3]}
+        command = ["python", "with_deltalake.py", url, *arguments]
+        return self.call(*command, AWS_ALLOW_HTTP="true", **where)
+
+    def test_every_append_is_in_the_table_once(self):
+        writers, appends = range(6), 10
+        self.delta(0, "create")
+        with ThreadPoolExecutor(len(writers)) as pool:
+            list(pool.map(lambda it: self.delta(it, "append", it * appends, appends), writers))
+        rows = list(range(len(writers) * appends))
+        self.assertEqual(json.loads(self.delta(1, "read")), {"version": len(rows), "rows": rows})
 
 
 class JavaScript(ProgramTest):

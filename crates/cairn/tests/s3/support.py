@@ -5,9 +5,11 @@ import contextlib
 import hashlib
 import json
 import os
+import threading
 import time
 import unittest
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import boto3
 from botocore.config import Config
@@ -32,8 +34,25 @@ def client(endpoint=ENDPOINTS[0], **settings):
     return boto3.client("s3", endpoint_url=endpoint, **identity | settings)
 
 
-def client_without_retries():
-    return client(config=Config(retries={"total_max_attempts": 1}))
+def client_without_retries(endpoint=ENDPOINTS[0]):
+    return client(endpoint, config=Config(retries={"total_max_attempts": 1}))
+
+
+def at_once(calls):
+    """Starts them together, and gives the code of each one's error, or None."""
+    calls = list(calls)
+    start = threading.Barrier(len(calls))
+
+    def code_of(call):
+        start.wait()
+        try:
+            call()
+        except ClientError as error:
+            return error.response["Error"]["Code"]
+        return None
+
+    with ThreadPoolExecutor(len(calls)) as pool:
+        return list(pool.map(code_of, calls))
 
 
 def b64(digest):
@@ -72,6 +91,13 @@ class BucketTest(unittest.TestCase):
 
     def put(self, key, body=b"value", **options):
         return self.s3.put_object(**self.at(key), Body=body, **options)
+
+    def upload_one_part(self, key, body):
+        """The arguments that name the upload, and those that list its part."""
+        upload = self.at(key)
+        upload["UploadId"] = self.s3.create_multipart_upload(**upload)["UploadId"]
+        tag = self.s3.upload_part(**upload, PartNumber=1, Body=body)["ETag"]
+        return upload, {"MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": tag}]}}
 
     def read(self, key, **options):
         return self.second.get_object(**self.at(key), **options)["Body"].read()

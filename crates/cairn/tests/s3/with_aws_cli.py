@@ -81,7 +81,7 @@ class AwsCli(unittest.TestCase):
         put = ["put-object", "--key", "a/1", "--body", self.file("in", b"0123456789")]
         tag = self.api(*put, "--content-type", "a/b", "--metadata", "by=cli")["ETag"]
         self.assertEqual(tag, etag(b"0123456789"))
-        self.api(*put, "--if-none-match", "*", fails_with="NotImplemented")
+        self.api(*put, "--if-none-match", "*", fails_with="PreconditionFailed")
         self.api("copy-object", "--key", "b", "--copy-source", f"{self.bucket}/a/1")
         head = self.api("head-object", "--key", "b")
         self.assertEqual((head["ContentType"], head["Metadata"]), ("a/b", {"by": "cli"}))

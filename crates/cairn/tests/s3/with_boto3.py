@@ -214,7 +214,7 @@ class Objects(BucketTest):
         objects = [
             {"Key": "a"},
             {"Key": "absent"},
-            {"Key": "kept", "ETag": etag(b"value")},
+            {"Key": "kept", "VersionId": "1"},
             {"Key": "k" * 1025},
         ]
         answer = self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": objects})
@@ -440,8 +440,7 @@ class NotBuilt(BucketTest):
         }
         copy = key | {"CopySource": key, "MetadataDirective": "REPLACE"}
         for call, options in [
-            (s3.put_object, new | {"IfNoneMatch": "*"}),
-            (s3.put_object, new | {"IfMatch": tag}),
+            (s3.put_object, new | {"IfNoneMatch": etag(b"other")}),
             (s3.put_object, new | {"ServerSideEncryption": "AES256"}),
             (s3.put_object, new | {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32}),
             (s3.put_object, new | {"ACL": "public-read"}),
@@ -452,14 +451,14 @@ class NotBuilt(BucketTest):
             (s3.put_object, new | {"WebsiteRedirectLocation": "/elsewhere"}),
             (s3.put_object, new | {"ExpectedBucketOwner": "123456789012"}),
             (s3.put_object, new | {"ChecksumAlgorithm": "SHA512"}),
-            (s3.copy_object, copy | {"IfNoneMatch": "*"}),
+            (s3.copy_object, copy | {"IfNoneMatch": etag(b"other")}),
             (s3.copy_object, copy | {"CopySource": key | {"VersionId": "1"}}),
             (
                 s3.complete_multipart_upload,
-                upload | {"MultipartUpload": {"Parts": [part]}, "IfNoneMatch": "*"},
+                upload | {"MultipartUpload": {"Parts": [part]}, "IfNoneMatch": tag},
             ),
             (s3.create_multipart_upload, key | {"ServerSideEncryption": "AES256"}),
-            (s3.delete_object, key | {"IfMatch": etag(b"other")}),
+            (s3.abort_multipart_upload, upload | {"IfMatchInitiatedTime": "2000-01-01"}),
             (s3.delete_object, key | {"VersionId": "1"}),
             (s3.get_object, key | {"VersionId": "1"}),
             (s3.get_object, key | {"Range": "bytes=0-1,3-4"}),

@@ -102,7 +102,7 @@ const READ: Operation = Operation {
 pub const PUT: Operation = Operation {
     input: Input::Payload,
     stores_headers: true,
-    headers: &["x-amz-tagging"],
+    headers: &["if-match", "if-none-match", "x-amz-tagging"],
     ..on(Target::Object, "PUT", "PutObject", WRITER)
 };
 
@@ -167,6 +167,8 @@ pub static OPERATIONS: [Operation; 32] = {
             stores_headers: true,
             // No object has annotations, so whatever is asked for them holds.
             headers: &[
+                "if-match",
+                "if-none-match",
                 "x-amz-checksum-algorithm",
                 "x-amz-metadata-directive",
                 "x-amz-object-annotation-directive",
@@ -180,7 +182,10 @@ pub static OPERATIONS: [Operation; 32] = {
             selectors: &["uploadId"],
             ..on(Object, "DELETE", "AbortMultipartUpload", WRITER)
         },
-        on(Object, "DELETE", "DeleteObject", WRITER),
+        Operation {
+            headers: &["if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"],
+            ..on(Object, "DELETE", "DeleteObject", WRITER)
+        },
         Operation {
             stores_headers: true,
             selectors: &["uploads"],
@@ -190,7 +195,7 @@ pub static OPERATIONS: [Operation; 32] = {
         Operation {
             input: Input::PartList,
             selectors: &["uploadId"],
-            headers: &["x-amz-checksum-type", "x-amz-mp-object-size"],
+            headers: &["if-match", "if-none-match", "x-amz-checksum-type", "x-amz-mp-object-size"],
             ..on(Object, "POST", "CompleteMultipartUpload", WRITER)
         },
         Operation {

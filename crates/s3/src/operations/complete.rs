@@ -9,6 +9,7 @@ use s3s::dto::{
 use s3s::header::X_AMZ_CHECKSUM_TYPE;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
+use super::precondition::Precondition;
 use super::uploads::{Upload, part_number};
 use super::{Answer, Operations};
 use crate::checksum::{self, Checksum, Scheme, checksum_fields};
@@ -40,8 +41,11 @@ impl Operations {
         let parts = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
         let manifest = Manifest::read(parts, input.mpu_object_size, &request.headers)?;
         let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
-        let (info, checksum) = match self.assemble(&upload, &manifest).await {
-            Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
+        let precondition = Precondition::in_headers(&request.headers)?;
+        let (info, checksum) = match self.assemble(&upload, &manifest, &precondition).await {
+            Err(error) if may_have_ended(&error) => {
+                // If it has ended, that is the reason to give, and not the part that went with it.
+                let error = upload.record().await.err().unwrap_or(error);
                 self.assembled_before(&upload, &manifest).await?.ok_or(error)?
             }
             outcome => outcome?,
@@ -68,6 +72,7 @@ impl Operations {
         &self,
         upload: &Upload<'_>,
         manifest: &Manifest,
+        precondition: &Precondition,
     ) -> S3Result<(ObjectInfo, Option<Checksum>)> {
         let (begun, Annex { tags, .. }) = upload.record().await?;
         let scheme = manifest.scheme(begun.scheme)?;
@@ -83,9 +88,14 @@ impl Operations {
         let metadata = |sizes| {
             record.encode_with_annex(&Annex { tags, layout: Layout::new(sizes, checksums) })
         };
-        let (bucket, etag) = (&upload.bucket, manifest.etag());
-        let info = self.node.complete_upload(bucket, upload.key, upload.id, &parts, etag, metadata);
-        Ok((info.await.or_s3_error()?, record.checksum))
+        let (Upload { bucket, key, id, .. }, etag) = (upload, manifest.etag());
+        let info = match precondition.condition() {
+            None => self.node.complete_upload(bucket, key, *id, &parts, etag, metadata).await,
+            Some(it) => {
+                self.node.complete_upload_if(bucket, key, *id, &parts, etag, metadata, &it).await
+            }
+        };
+        Ok((info.or_s3_error()?, record.checksum))
     }
 
     /// A client that lost the answer asks again, and must not be told that its upload is gone.
@@ -183,6 +193,12 @@ impl ListedPart {
             .filter_map(|(algorithm, text)| Some(Checksum::parse(algorithm, text.as_ref()?)));
         Ok(Self { number, etag, checksums: checksums.collect::<S3Result<_>>()? })
     }
+}
+
+/// Whether an abort, or another try at the same completion, could have caused this.
+fn may_have_ended(error: &S3Error) -> bool {
+    use S3ErrorCode::{InvalidPart, NoSuchUpload, PreconditionFailed};
+    matches!(error.code(), NoSuchUpload | InvalidPart | PreconditionFailed)
 }
 
 fn invalid_part(number: u16) -> S3Error {

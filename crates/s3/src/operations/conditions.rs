@@ -74,12 +74,14 @@ pub fn range_stands(headers: &HeaderMap, object: &Attributes) -> bool {
     })
 }
 
-fn lists(tags: &str, object: &Attributes, normalize: impl Fn(&str) -> &str) -> bool {
+/// Whether a list of ETags has the object's, or `*`.
+pub fn lists(tags: &str, object: &Attributes, normalize: impl Fn(&str) -> &str) -> bool {
     let etag = text::etag(object);
     let mut tags = tags.split(',').map(|tag| normalize(tag.trim()));
     tags.any(|tag| tag == "*" || tag.trim_matches('"') == etag.value())
 }
 
-fn parse_date(text: &str) -> Option<SystemTime> {
+/// A date as HTTP writes it.
+pub fn parse_date(text: &str) -> Option<SystemTime> {
     httpdate::parse_http_date(text).ok()
 }

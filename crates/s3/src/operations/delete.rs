@@ -6,6 +6,7 @@ use s3s::dto::{DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Error, Ob
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::direct::ObjectRequest;
+use super::precondition::Precondition;
 use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
 use crate::text;
@@ -17,7 +18,8 @@ const DELETES_IN_FLIGHT: usize = 128;
 
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<()> {
-        self.node.delete(request.permit.bucket(), &request.key).await.map(drop).or_s3_error()
+        let precondition = Precondition::in_headers(&request.parts.headers)?;
+        self.delete(request.permit.bucket(), &request.key, &precondition).await
     }
 
     pub(super) async fn delete_objects(
@@ -54,14 +56,24 @@ impl Operations {
     }
 
     async fn delete_listed(&self, bucket: &Bucket, object: &ObjectIdentifier) -> S3Result<()> {
-        let ObjectIdentifier { key, version_id, e_tag: None, last_modified_time: None, size: None } =
-            object
-        else {
-            return Err(s3_error!(NotImplemented, "conditional deletes are not implemented"));
-        };
-        if version_id.as_ref().is_some_and(|version| version != text::NULL_VERSION) {
+        if object.version_id.as_ref().is_some_and(|version| version != text::NULL_VERSION) {
             return Err(s3_error!(NotImplemented, "versions are not implemented"));
         }
-        self.node.delete(bucket, key).await.map(drop).or_s3_error()
+        self.delete(bucket, &object.key, &Precondition::of_listed(object)).await
+    }
+
+    async fn delete(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        precondition: &Precondition,
+    ) -> S3Result<()> {
+        let deleted = match precondition.condition() {
+            None => self.node.delete(bucket, key).await.map(drop),
+            Some(condition) => {
+                Box::pin(self.node.delete_if(bucket, key, &condition)).await.map(drop)
+            }
+        };
+        deleted.or_s3_error()
     }
 }

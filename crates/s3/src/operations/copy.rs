@@ -1,0 +1,191 @@
+//! Copies, to objects and to parts.
+
+use std::mem;
+
+use cairn_cluster::{ByteRange, Error, Object, ObjectInfo};
+use futures::StreamExt;
+use s3s::dto::*;
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+
+use super::conditions::{self, Verdict};
+use super::precondition::Precondition;
+use super::write::{Described, Stored};
+use super::{Answer, Operations, permit, read, submission};
+use crate::checksum::{self, Algorithm, checksum_fields};
+use crate::clients::Charge;
+use crate::error::from_cluster;
+use crate::metadata::{ObjectRecord, Record, StoredHeaders};
+use crate::payload::{Payload, Verifier};
+use crate::tags::Tags;
+use crate::text;
+
+/// A copy onto itself starts again each time that another write of its key comes first.
+const MAX_TRIES_ONTO_ITSELF: usize = 32;
+
+/// A CopyObject request, once it has been understood.
+struct CopyRequest<'a> {
+    request: &'a S3Request<CopyObjectInput>,
+    source_key: &'a str,
+    precondition: Precondition,
+    /// These three take the place of the source's.
+    headers: Option<StoredHeaders>,
+    tags: Option<Tags>,
+    algorithm: Option<Algorithm>,
+}
+
+impl Operations {
+    pub(super) async fn copy_object(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> Answer<CopyObjectOutput> {
+        let S3Request { input, headers, extensions, .. } = &request;
+        let replaces_headers = replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))?;
+        let replaces_tags = replaces(input.tagging_directive.as_ref().map(|it| it.as_str()))?;
+        let algorithm = input.checksum_algorithm.as_ref().map(|it| Algorithm::named(it.as_str()));
+        let (source_bucket, source_key) = locate(&input.copy_source)?;
+        let sent = mem::take(&mut submission(extensions).open().headers);
+        let copy = CopyRequest {
+            request: &request,
+            source_key,
+            precondition: Precondition::in_headers(headers)?,
+            headers: replaces_headers.then_some(sent),
+            tags: replaces_tags.then(|| Tags::in_headers(headers)).transpose()?,
+            algorithm: algorithm.transpose()?,
+        };
+        let stored = if (source_bucket, source_key) != (&input.bucket, &input.key) {
+            self.copy_elsewhere(&copy).await?
+        } else if replaces_headers || copy.algorithm.is_some() {
+            self.copy_onto_itself(&copy).await?
+        } else {
+            return Err(s3_error!(InvalidRequest, "a copy onto itself must replace the metadata"));
+        };
+
+        let (e_tag, last_modified) = (stored.etag(), stored.modified());
+        let mut result = CopyObjectResult { e_tag, last_modified, ..Default::default() };
+        checksum::fill(checksum_fields!(result), stored.checksum.as_ref());
+        Ok(S3Response::new(CopyObjectOutput {
+            copy_object_result: Some(result),
+            ..Default::default()
+        }))
+    }
+
+    async fn copy_elsewhere(&self, copy: &CopyRequest<'_>) -> S3Result<Stored> {
+        let (permit, condition) = (permit(&copy.request.extensions), copy.precondition.condition());
+        let (_, mut payload, described) = self.open_source(copy).await?;
+        let put = self.begin_put(permit, &copy.request.input.key, &payload)?;
+        self.store_object(permit, put, &mut payload, described, condition.as_deref()).await
+    }
+
+    /// It may replace only the version that it read, or it would undo a write that came between.
+    async fn copy_onto_itself(&self, copy: &CopyRequest<'_>) -> S3Result<Stored> {
+        let permit = permit(&copy.request.extensions);
+        for _ in 0..MAX_TRIES_ONTO_ITSELF {
+            let (source, mut payload, described) = self.open_source(copy).await?;
+            if !copy.precondition.holds(Some(&source)) {
+                return Err(from_cluster(Error::ConditionFailed { exists: true }));
+            }
+            let put = self.begin_put(permit, copy.source_key, &payload)?;
+            let is_source = |now: Option<&ObjectInfo>| {
+                now.is_some_and(|now| now.version.is_same_write(source.version))
+            };
+            match self.store_object(permit, put, &mut payload, described, Some(&is_source)).await {
+                Err(error) if came_second(&error) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(s3_error!(SlowDown, "the object keeps changing; try again"))
+    }
+
+    /// The source, its bytes, and what the copy is to have beside them.
+    async fn open_source(
+        &self,
+        copy: &CopyRequest<'_>,
+    ) -> S3Result<(ObjectInfo, Payload, Described)> {
+        let S3Request { headers, extensions, .. } = copy.request;
+        let (bucket, key) = (permit(extensions).source(), copy.source_key);
+        let (object, tags) = match &copy.tags {
+            Some(tags) => (self.open(bucket, key, ByteRange::ALL, headers).await?, tags.clone()),
+            None => self.open_with_tags(bucket, key, ByteRange::ALL, headers).await?,
+        };
+        let (info, record) = (object.info, ObjectRecord::decode(&object.metadata)?);
+        let mut payload = self.copy_of(object, copy.request)?;
+        if let Some(algorithm) = copy.algorithm.or(record.checksum.map(|it| it.algorithm)) {
+            payload.compute(algorithm)?;
+        }
+        let headers = copy.headers.clone().unwrap_or(record.headers);
+        Ok((info, payload, Described { headers, tags }))
+    }
+
+    pub(super) async fn upload_part_copy(
+        &self,
+        request: S3Request<UploadPartCopyInput>,
+    ) -> Answer<UploadPartCopyOutput> {
+        let input = &request.input;
+        let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
+        let range = match input.copy_source_range.as_deref().map(Range::parse) {
+            None => None,
+            Some(Ok(Range::Int { first, last: Some(last) })) => Some((first, last)),
+            Some(_) => return Err(s3_error!(InvalidArgument, "write the range like bytes=0-99")),
+        };
+        let permit = permit(&request.extensions);
+        let (_, key) = locate(&input.copy_source)?;
+        let wanted = range.map_or(ByteRange::ALL, |(first, last)| ByteRange::Between(first, last));
+        let object = self.open(permit.source(), key, wanted, &request.headers).await?;
+        let size_bytes = object.info.size_bytes;
+        let mut payload = self.copy_of(object, &request)?;
+        if range.is_some_and(|(_, last)| last >= size_bytes) {
+            return Err(s3_error!(InvalidRange, "the source has {size_bytes} bytes"));
+        }
+        let stored = self.store_part(permit, &upload, input.part_number, &mut payload).await?;
+
+        let (e_tag, last_modified) = (stored.etag(), stored.modified());
+        let mut result = CopyPartResult { e_tag, last_modified, ..Default::default() };
+        checksum::fill(checksum_fields!(result), stored.checksum.as_ref());
+        Ok(S3Response::new(UploadPartCopyOutput {
+            copy_part_result: Some(result),
+            ..Default::default()
+        }))
+    }
+
+    /// What was opened of a copy's source, if that meets the conditions of `request`.
+    fn copy_of<T>(&self, object: Object, request: &S3Request<T>) -> S3Result<Payload> {
+        let S3Request { headers, extensions, .. } = request;
+        if conditions::ON_SOURCE.judge(headers, &object.info.attributes) != Verdict::Met {
+            return Err(s3_error!(PreconditionFailed, "the source does not meet the conditions"));
+        }
+        let size_bytes = object.range.end - object.range.start;
+        Ok(Payload::new(
+            read::pieces(object.body).boxed(),
+            Verifier::new(size_bytes),
+            Charge::new(extensions.get().expect("the guard passes a copy's connection on")),
+            self.config.stall_timeout(),
+        ))
+    }
+}
+
+/// Whether a conditional write did nothing because of another write of its key.
+fn came_second(error: &S3Error) -> bool {
+    use S3ErrorCode::{ConditionalRequestConflict, NoSuchKey, PreconditionFailed};
+    matches!(error.code(), PreconditionFailed | NoSuchKey | ConditionalRequestConflict)
+}
+
+/// Whether a copy's directive asks for what was sent, rather than for what the source has.
+fn replaces(directive: Option<&str>) -> S3Result<bool> {
+    match directive {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(_) => Err(s3_error!(InvalidArgument, "a directive is COPY or REPLACE")),
+    }
+}
+
+/// The bucket and key of a copy's source.
+fn locate(source: &CopySource) -> S3Result<(&str, &str)> {
+    match source {
+        CopySource::Bucket { bucket, key, version_id }
+            if matches!(version_id.as_deref(), None | Some(text::NULL_VERSION)) =>
+        {
+            Ok((bucket, key))
+        }
+        _ => Err(s3_error!(NotImplemented, "versions and access points are not implemented")),
+    }
+}

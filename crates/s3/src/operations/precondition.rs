@@ -1,0 +1,84 @@
+//! The conditions on a write. The cluster judges them at the instant at which it takes effect.
+
+use std::time::SystemTime;
+
+use cairn_cluster::{Condition, ObjectInfo};
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, IF_MATCH, IF_NONE_MATCH};
+use s3s::dto::{ETag, ObjectIdentifier};
+use s3s::header::{X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, X_AMZ_IF_MATCH_SIZE};
+use s3s::{S3Result, s3_error};
+use time::OffsetDateTime;
+
+use super::conditions::{lists, parse_date};
+use crate::text;
+
+/// What a client demands of the object that its write replaces or deletes.
+#[derive(Default, PartialEq)]
+pub struct Precondition {
+    is_absent: bool,
+    /// As in `If-Match`: a list of them, or `*`.
+    etags: Option<String>,
+    size_bytes: Option<i128>,
+    modified: Option<SystemTime>,
+}
+
+impl Precondition {
+    /// The guard has refused those of the headers that the operation does not take.
+    pub fn in_headers(headers: &HeaderMap) -> S3Result<Self> {
+        let is_absent = match sole(headers, IF_NONE_MATCH, Some)? {
+            None => false,
+            Some("*") => true,
+            Some(_) => {
+                return Err(s3_error!(NotImplemented, "a write takes only * for If-None-Match"));
+            }
+        };
+        Ok(Self {
+            is_absent,
+            etags: sole(headers, IF_MATCH, |etags| Some(etags.into()))?,
+            size_bytes: sole(headers, X_AMZ_IF_MATCH_SIZE, |size| size.parse().ok())?,
+            modified: sole(headers, X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, parse_date)?,
+        })
+    }
+
+    /// That of one key in a batch of deletes.
+    pub fn of_listed(object: &ObjectIdentifier) -> Self {
+        let etags = object.e_tag.as_ref().map(|etag| match etag {
+            ETag::Strong(value) => value.clone(),
+            ETag::Weak(value) => format!("W/\"{value}\""),
+        });
+        let modified = object.last_modified_time.clone().map(OffsetDateTime::from);
+        let (size_bytes, modified) = (object.size.map(Into::into), modified.map(Into::into));
+        Self { is_absent: false, etags, size_bytes, modified }
+    }
+
+    /// `None` if nothing is demanded: such a write is a plain one, which costs less.
+    pub fn condition(&self) -> Option<Box<Condition<'_>>> {
+        (*self != Self::default()).then(|| Box::new(|it: Option<&ObjectInfo>| self.holds(it)) as _)
+    }
+
+    /// As in S3, a size or a time alone does not demand that there is an object.
+    pub fn holds(&self, object: Option<&ObjectInfo>) -> bool {
+        let Some(ObjectInfo { size_bytes, attributes, .. }) = object else {
+            return self.etags.is_none();
+        };
+        !self.is_absent
+            && self.etags.as_ref().is_none_or(|etags| lists(etags, attributes, |etag| etag))
+            && self.size_bytes.is_none_or(|demanded| demanded == i128::from(*size_bytes))
+            && self.modified.is_none_or(|time| time == text::whole_seconds(attributes.modified_ms))
+    }
+}
+
+/// A header that may be missing. One that cannot be read is refused, as to pass it over would make
+/// the write unconditional.
+fn sole<'a, T>(
+    headers: &'a HeaderMap,
+    name: HeaderName,
+    parse: impl FnOnce(&'a str) -> Option<T>,
+) -> S3Result<Option<T>> {
+    let mut values = headers.get_all(&name).iter();
+    let Some(value) = values.next() else { return Ok(None) };
+    let text = value.to_str().ok().filter(|text| !text.is_empty() && values.next().is_none());
+    let parsed = text.and_then(parse).map(Some);
+    parsed.ok_or_else(|| s3_error!(InvalidArgument, "send {name} once, and well formed"))
+}
