@@ -5,7 +5,7 @@
 //! upload   bucket (8) | depth (1) | 1 | name | 0 | upload id (16)
 //! part     bucket (8) | depth (1) | 2 | name | 0 | upload id (16) | number (2)
 //! salvage  bucket (8) | depth (1) | 3 | name
-//! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's time (8) and version (32)
+//! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's tags id (4) and version (32)
 //! claim    bucket (8) | depth (1) | 5 | name
 //! local    zeros  (8) | anything
 //! ```
@@ -14,11 +14,12 @@
 //! partition, which lets partitions split with no key rewritten. It does carry its bucket's
 //! grouping depth, so that its partition follows from its bytes even once the bucket is gone.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use cairn_map::{Bucket, BucketId, Epoch, Map, PartitionId};
-use cairn_store::{Key, Version};
+use cairn_store::{Attributes, Key, Version};
 
 use crate::{Error, MAX_KEY_BYTES, ObjectInfo, UploadId};
 
@@ -26,7 +27,7 @@ use crate::{Error, MAX_KEY_BYTES, ObjectInfo, UploadId};
 pub(crate) const HEAD_BYTES: usize = 10;
 const UPLOAD_TAIL_BYTES: usize = 17;
 const PART_TAIL_BYTES: usize = UPLOAD_TAIL_BYTES + 2;
-const TAGS_TAIL_BYTES: usize = 41;
+const TAGS_TAIL_BYTES: usize = 37;
 
 /// What a key holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,14 +49,21 @@ pub enum Kind {
 /// Which of a key's objects some tags were set on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Tagged {
-    pub modified_ms: u64,
+    /// It stays the same when the object is written again and is to keep its tags.
+    pub id: NonZeroU32,
     pub version: Version,
 }
 
 impl Tagged {
     pub fn of(object: &ObjectInfo) -> Self {
         let version = Version { born: 0, ..object.version };
-        Self { modified_ms: object.attributes.modified_ms, version }
+        let Attributes { tags_id, modified_ms, .. } = object.attributes;
+        Self { id: tags_id.unwrap_or(Self::id_from(modified_ms)), version }
+    }
+
+    /// An id from the low bits of a time or a random number.
+    pub fn id_from(number: u64) -> NonZeroU32 {
+        NonZeroU32::new(number as u32).unwrap_or(NonZeroU32::MAX)
     }
 }
 
@@ -156,9 +164,10 @@ pub(crate) fn object_of(upload: &[u8]) -> Key {
 }
 
 /// Where the tags are kept of one of the objects that `object` has held.
-pub(crate) fn tags(object: &[u8], Tagged { modified_ms, version }: Tagged) -> Key {
+pub(crate) fn tags(object: &[u8], Tagged { id, version }: Tagged) -> Key {
     let mut key = [object, &[0]].concat();
-    for field in [modified_ms, version.epoch, version.counter, version.writer, version.step] {
+    key.put_u32(id.get());
+    for field in [version.epoch, version.counter, version.writer, version.step] {
         key.put_u64(field);
     }
     as_kind(&key, Kind::Tags)
@@ -168,9 +177,10 @@ pub(crate) fn tags(object: &[u8], Tagged { modified_ms, version }: Tagged) -> Ke
 pub(crate) fn tagged_by(tags: &[u8]) -> Option<(Key, Tagged)> {
     let (object, tail) = tags.split_last_chunk::<TAGS_TAIL_BYTES>()?;
     let mut fields = &tail[1..];
-    let [modified_ms, epoch, counter, writer, step] = std::array::from_fn(|_| fields.get_u64());
+    let id = NonZeroU32::new(fields.get_u32())?;
+    let [epoch, counter, writer, step] = std::array::from_fn(|_| fields.get_u64());
     let version = Version { epoch, counter, writer, step, born: 0 };
-    Some((as_kind(object, Kind::Object), Tagged { modified_ms, version }))
+    Some((as_kind(object, Kind::Object), Tagged { id, version }))
 }
 
 /// `key`, but of another kind.

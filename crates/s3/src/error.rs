@@ -17,16 +17,16 @@ pub fn from_cluster(error: Error) -> S3Error {
         Error::NoSuchBucket => (S3ErrorCode::NoSuchBucket, None),
         Error::BucketExists => (S3ErrorCode::BucketAlreadyOwnedByYou, None),
         Error::BucketNotEmpty => (S3ErrorCode::BucketNotEmpty, None),
-        Error::NoSuchKey => (S3ErrorCode::NoSuchKey, None),
+        Error::NoSuchKey | Error::ConditionFailed { exists: false } => {
+            (S3ErrorCode::NoSuchKey, None)
+        }
         Error::NoSuchUpload => (S3ErrorCode::NoSuchUpload, None),
         Error::InvalidPart(_) => (S3ErrorCode::InvalidPart, None),
         Error::InvalidPartOrder => (S3ErrorCode::InvalidPartOrder, None),
         Error::PartTooSmall(_) => (S3ErrorCode::EntityTooSmall, None),
         Error::WrongLength => (S3ErrorCode::IncompleteBody, None),
-        Error::ConditionFailed { .. } => (S3ErrorCode::PreconditionFailed, None),
-        Error::Conflict => {
-            (S3ErrorCode::Custom("ConditionalRequestConflict".into()), Some(StatusCode::CONFLICT))
-        }
+        Error::ConditionFailed { exists: true } => (S3ErrorCode::PreconditionFailed, None),
+        Error::Conflict => (S3ErrorCode::ConditionalRequestConflict, None),
         Error::KeyTooLong => (S3ErrorCode::KeyTooLongError, None),
         Error::TooLarge => (S3ErrorCode::EntityTooLarge, None),
         Error::Overloaded => (S3ErrorCode::SlowDown, None),

@@ -1,5 +1,6 @@
 //! What a store is asked, and what it answers.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ pub struct Attributes {
     pub parts: u16,
     /// When it was written, in milliseconds since 1970. Never used for ordering.
     pub modified_ms: u64,
+    /// Names the tags that are kept apart from it. Without one, its time names them.
+    pub tags_id: Option<NonZeroU32>,
 }
 
 /// What the index knows of a key.

@@ -90,9 +90,11 @@ impl Serialize for Entry {
                 Stored::WithMetadata(version, object, metadata.clone())
             }
             (Some(Object { attributes, damage: None, .. }), &[chunk])
-                if version.step_and_born.is_none() && attributes.parts == 0 =>
+                if version.step_and_born.is_none()
+                    && attributes.parts == 0
+                    && attributes.tags_id.is_none() =>
             {
-                let Attributes { etag, modified_ms, parts: _ } = *attributes;
+                let Attributes { etag, modified_ms, parts: _, tags_id: _ } = *attributes;
                 Stored::Plain { order: version.order, etag, modified_ms, chunk }
             }
             (Some(object), _) => Stored::Object(version, object),
@@ -110,7 +112,7 @@ impl From<Stored<Object>> for Entry {
                 (version, Some(Object { metadata: Some(metadata), ..object }))
             }
             Stored::Plain { order, etag, modified_ms, chunk } => {
-                let attributes = Attributes { etag, parts: 0, modified_ms };
+                let attributes = Attributes { etag, parts: 0, modified_ms, tags_id: None };
                 let object =
                     Object { attributes, damage: None, chunks: [chunk].into(), metadata: None };
                 (StoredVersion { order, step_and_born: None }, Some(object))

@@ -90,7 +90,7 @@ impl Node {
             Some(condition) => self.version_if(&proposer, condition).await?,
             None => self.choose_version(&key, Author::Claim).await?,
         };
-        let (size_bytes, attributes) = (sizes.iter().sum(), self.attributes(etag, count));
+        let (size_bytes, attributes) = (sizes.iter().sum(), self.attributes_of_claim(etag, count));
         let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
         let claim =
             Claim { write, ends: Some(id), body: Source::Parts(upload, versions), size_bytes };

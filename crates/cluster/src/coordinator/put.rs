@@ -1,5 +1,6 @@
 //! Taking a client's bytes, and deleting.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -8,7 +9,7 @@ use cairn_store::{Attributes, BLOCK_BYTES, Block, Key, Version};
 
 use super::feed::Feed;
 use crate::budget::Share;
-use crate::key::{self, Kind, Parsed};
+use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, Source};
 use crate::{Condition, Error, Instant, Node, ObjectInfo};
 
@@ -33,6 +34,8 @@ pub struct Put {
     feed: Option<Box<Feed>>,
     /// For the bytes that have come. Those that are only declared cost nothing.
     share: Option<Share>,
+    /// That of the object whose tags it keeps.
+    tags_id: Option<NonZeroU32>,
 }
 
 impl Node {
@@ -52,8 +55,15 @@ impl Node {
     }
 
     /// Those of an object that is written now.
-    pub(super) fn attributes(&self, etag: [u8; 16], parts: u16) -> Attributes {
-        Attributes { etag, parts, modified_ms: self.env.runtime.wall_ms() }
+    fn attributes(&self, etag: [u8; 16], parts: u16) -> Attributes {
+        Attributes { etag, parts, modified_ms: self.env.runtime.wall_ms(), tags_id: None }
+    }
+
+    /// The same for one that may be a step above the object that it replaces. It must not be given
+    /// that one's tags, even if both have the same time.
+    pub(super) fn attributes_of_claim(&self, etag: [u8; 16], parts: u16) -> Attributes {
+        let tags_id = Some(Tagged::id_from(self.env.runtime.random()));
+        Attributes { tags_id, ..self.attributes(etag, parts) }
     }
 
     /// Makes `body` the key's value.
@@ -90,6 +100,7 @@ impl Put {
             window_began: node.now(),
             feed: None,
             share: None,
+            tags_id: None,
         }
     }
 
@@ -178,6 +189,12 @@ impl Put {
         Ok((key, body))
     }
 
+    /// Has [`commit_if`](Self::commit_if) keep the tags of `replaced`, including any that are set
+    /// on it from now on. The condition must be that the key still has that very object.
+    pub fn keep_tags_of(&mut self, replaced: &ObjectInfo) {
+        self.tags_id = Some(Tagged::of(replaced).id);
+    }
+
     /// Like [`commit`](Self::commit), but only if `condition` holds of the object that it replaces.
     pub async fn commit_if(
         mut self,
@@ -187,7 +204,8 @@ impl Put {
     ) -> Result<ObjectInfo, Error> {
         let (key, body) = self.finish().await?;
         let Self { node, size_bytes, .. } = &self;
-        let attributes = node.attributes(etag, 0);
+        let mut attributes = node.attributes_of_claim(etag, 0);
+        attributes.tags_id = self.tags_id.or(attributes.tags_id);
         let write = node.write_if(&key, Some((attributes, metadata)), body, *size_bytes, condition);
         Ok(ObjectInfo { version: write.await?, size_bytes: *size_bytes, attributes })
     }

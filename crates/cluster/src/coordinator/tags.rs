@@ -3,6 +3,9 @@
 //! Tags that are set after the put are a register of their own, whose key names the object's
 //! version. So setting them never writes the object: it cannot undo a put or a delete, and if it
 //! comes late it lands where nobody looks. A sweep removes those whose object has gone.
+//!
+//! A copy onto itself that keeps the tags also keeps their id, and so goes on reading those of the
+//! versions before it. Copying their values would undo a change that was made while it ran.
 
 use std::sync::Arc;
 
@@ -47,7 +50,7 @@ impl Node {
             }
             // What replaced it was put during this call, and at that moment had no other tags.
             object = self.get(bucket, name, read).await?;
-            if !is_restored(&object.info) {
+            if !may_inherit(&object.info) {
                 return Ok((object, None));
             }
         }
@@ -59,7 +62,7 @@ impl Node {
         object: &ObjectInfo,
     ) -> Result<Option<Bytes>, Error> {
         let mut register = key::tags(key, Tagged::of(object));
-        if is_restored(object) {
+        if may_inherit(object) {
             let first =
                 key::tags(key, Tagged { version: Default::default(), ..Tagged::of(object) });
             let found = self.enumerate_beside(key, first..key::successor(&register), usize::MAX);
@@ -94,13 +97,13 @@ impl Node {
     }
 }
 
-/// Whether it was written again above a stray, and so has another version than it was put with.
-/// Only its time then tells which tags are its own.
-fn is_restored(object: &ObjectInfo) -> bool {
+/// Whether it may have been copied onto itself, or written again above a stray. It then has another
+/// version than it was put with, and its own tags are the latest that have its id.
+fn may_inherit(object: &ObjectInfo) -> bool {
     object.version.step > 0
 }
 
 fn owns(object: &ObjectInfo, tagged: Tagged) -> bool {
     let own = Tagged::of(object);
-    own == tagged || (is_restored(object) && own.modified_ms == tagged.modified_ms)
+    own == tagged || (may_inherit(object) && own.id == tagged.id)
 }

@@ -27,6 +27,15 @@ impl Stage {
         late.unwrap();
     }
 
+    async fn replace(&self, keeps_tags: bool) {
+        let old = self.client.get(&self.bucket, "k", ByteRange::Nothing.into()).await.unwrap().info;
+        let mut put = self.client.put(&self.bucket, "k", 0);
+        if keeps_tags {
+            put.keep_tags_of(&old);
+        }
+        put.commit_if([0; 16], Bytes::new(), &|now| now == Some(&old)).await.unwrap();
+    }
+
     async fn await_sweeps(&self) {
         sleep(Stage::config().sweep_every * 2).await;
     }
@@ -97,4 +106,22 @@ async fn a_value_that_is_restored_above_a_stray_keeps_its_tags() {
     assert_eq!(stage.tags().await, Ok(Some("kept".into())));
     stage.set_tags("changed").await.unwrap();
     assert_eq!(stage.tags().await, Ok(Some("changed".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tags_that_come_late_follow_an_object_that_is_copied_onto_itself() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.set_tags("early").await.unwrap();
+    stage.set_tags_late(stage.replace(true)).await;
+    stage.replace(true).await;
+    stage.await_sweeps().await;
+    assert_eq!(stage.tags().await, Ok(Some("late".into())));
+    stage.set_tags("new").await.unwrap();
+    assert_eq!(stage.tags().await, Ok(Some("new".into())));
+
+    stage.replace(false).await;
+    assert_eq!(stage.tags().await, Ok(None));
+    stage.await_sweeps().await;
+    assert_eq!(stage.objects_on(1).await, 1);
 }

@@ -84,7 +84,10 @@ impl Operations {
             if !copy.precondition.holds(Some(&source)) {
                 return Err(from_cluster(Error::ConditionFailed { exists: true }));
             }
-            let put = self.begin_put(permit, copy.source_key, &payload)?;
+            let mut put = self.begin_put(permit, copy.source_key, &payload)?;
+            if copy.tags.is_none() {
+                put.keep_tags_of(&source);
+            }
             let is_source = |now: Option<&ObjectInfo>| {
                 now.is_some_and(|now| now.version.is_same_write(source.version))
             };
