@@ -5,8 +5,8 @@ The target: `archive` at 142 operations a second a disk, with p99 under 50 ms to
 This page has the first design, which met it with no slack. [Choosing a disk](choosing-a-disk.md) goes on from there, and has the
 present figures.
 
-**How it was measured.** Unless it says otherwise, every figure is from `crates/sim/examples/hard_disks`: the shipped store and
-cluster, with default settings, at the `hdd` profile's prices, in simulated time. That leaves out the S3 front door and all
+**How it was measured.** Unless it says otherwise, every figure is from the `hard-disks` command: the shipped store and
+cluster, with default settings, at the flat prices that the `hdd` profile [then had](a-drives-mechanics.md), in simulated time. That leaves out the S3 front door and all
 computing, and sends the 0.01% of very large objects as plain puts. Caches hold 2% of the live bytes, each object counted once.
 Latencies are written get/put, p99, in ms.
 

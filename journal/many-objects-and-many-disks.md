@@ -50,7 +50,7 @@ These are the first measurements; [later work](rebuilding-on-hard-disks.md) went
 13.6 TB in four hours is 944 MB/s. **That was not shown.** I scaled down to 150 nodes of *one* hard disk of 4 GiB, a fifth full, with default
 settings and so about 160 partitions on each, and killed one:
 
-    cargo run --release --example hard_disks -- --nodes 150 --disks 1 --workload archive --objects 200000 \
+    cargo run --release --bin hard-disks -- --no-scrub --nodes 150 --disks 1 --workload archive --objects 200000 \
         --rebuild-after-seconds 1 --kill-in 2 --phase 35x5 --phase 35x5
 
 | Objects | Load | Rebuilt | Rate | p99 of first byte and put, ms |

@@ -6,7 +6,7 @@ it ran at about 450 MB/s, and 13.6 TB in four hours needs 944.
 Unless it says otherwise, a figure is from simulated time: 12 disks, 30% full and slightly aged, of which one is killed. A rate is the bytes
 copied from the first move until the cluster is whole, so **110 MB/s is the target**. The three figures are seeds 1, 2 and 3.
 
-    cargo run --release --example hard_disks -- --nodes 12 --disks 1 --workload archive --objects 23000 --age-percent 20 \
+    cargo run --release --bin hard-disks -- --no-scrub --nodes 12 --disks 1 --workload archive --objects 23000 --age-percent 20 \
         --rebuild-after-seconds 1 --kill-in 2 --phase 71x10 --phase 71x4 --phase 71x8 --phase 71x10
 
 ## Step by step

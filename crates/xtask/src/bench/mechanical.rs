@@ -160,7 +160,10 @@ impl Setting {
         ))?;
         let deadline = Instant::now() + Duration::from_secs(120);
         while !cluster.is_whole(0)? {
-            ensure!(Instant::now() < deadline, "the cluster is not whole after ageing");
+            ensure!(
+                Instant::now() < deadline,
+                "not whole after ageing; a small disk may have filled up"
+            );
             sleep(Duration::from_millis(200));
         }
         let mb = churn.figure("/megabytes_written_per_second") * seconds as f64;

@@ -18,10 +18,11 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use tokio::sync::RwLock;
 
 use crate::report::Latencies;
 
-const FILL_ATTEMPTS: u32 = 100;
+const FILL_ATTEMPTS: u32 = 20;
 const MOST_CLIENTS: usize = 2000;
 /// Sizes are drawn afresh while fewer than this are spare.
 const SPARE_SIZES: usize = 256;
@@ -44,6 +45,8 @@ pub struct Load {
     /// Keys that have lost their rank, and are yet to be deleted.
     displaced: RefCell<VecDeque<u64>>,
     serial: Cell<u64>,
+    /// Held for writing by a put that keeps failing, so that it has the disks to itself.
+    right_of_way: RwLock<()>,
     latencies: RefCell<Latencies>,
 }
 
@@ -61,9 +64,21 @@ pub fn first_sizes(workload: &Workload, bytes: Option<u64>, random: &mut Random)
 
 impl Load {
     pub fn new(world: Rc<World>, workload: &Workload, doors: u32) -> Self {
-        let (ranks, sizes, spare_sizes, displaced, serial, latencies) = Default::default();
+        let (ranks, sizes, spare_sizes, displaced, serial, right_of_way, latencies) =
+            Default::default();
         let sampler = workload.sampler();
-        Self { world, sampler, doors, ranks, sizes, spare_sizes, displaced, serial, latencies }
+        Self {
+            world,
+            sampler,
+            doors,
+            ranks,
+            sizes,
+            spare_sizes,
+            displaced,
+            serial,
+            right_of_way,
+            latencies,
+        }
     }
 
     pub async fn fill(&self, sizes: Vec<u64>) {
@@ -212,14 +227,22 @@ impl Load {
         }
     }
 
+    /// A disk that is short of room serves small puts first, so at full speed a large one can starve.
     async fn put_patiently(&self, key: u64, size_bytes: u64) {
-        for _ in 0..FILL_ATTEMPTS {
-            if self.put(key, size_bytes).await {
-                return;
+        let succeeds = async || {
+            for _ in 0..FILL_ATTEMPTS {
+                if self.put(key, size_bytes).await {
+                    return true;
+                }
+                executor::sleep(Duration::from_secs(1)).await;
             }
-            executor::sleep(Duration::from_secs(1)).await;
+            false
+        };
+        drop(self.right_of_way.read().await);
+        if !succeeds().await {
+            let _alone = self.right_of_way.write().await;
+            assert!(succeeds().await, "the objects do not fit");
         }
-        panic!("the objects do not fit");
     }
 
     async fn put(&self, key: u64, size_bytes: u64) -> bool {
