@@ -40,3 +40,21 @@ and any loss showed in the flush count, also after a second restart.
 
 A snapshot restored under a running store gave no wrong answer and no false absence in 600 runs. The store does not notice, though. At the next opening 103 of those disks
 were refused, 246 had a lower flush count, and 251 opened at their count, with every version right or unknown.
+
+## The campaign
+
+With both fixes, 94,327 seeds from 1,000,000 on gave 1,692,396 crashes and no violation. Nor did 29,922 more, all given rot or bad reads.
+
+| Allowed, with its cause seen | Runs of the 94,327 | Of the 29,922 |
+|---|--:|--:|
+| An object too large | 37,787 | 11,931 |
+| A part that may have gone | 34,599 | 11,300 |
+| A full disk | 28,328 | 9,072 |
+| A damaged object | 5,108 | 8,995 |
+| A stop after failed requests | 3,281 | 50 |
+| A second opening | 1,931 | 68 |
+| A lost tail | 409 | 1,020 |
+| A lost disk | 43 | 143 |
+| A lost part of the index | 22 | 69 |
+
+The last is the loosest that is left: it asks that both copies were hit, but not that the leaf is the one of the key in question.
