@@ -8,7 +8,7 @@ No check of ours could have seen that, as they all shared the flat prices. Those
 a full disk seeks further, that a flush pays for all that the drive has cached, and that every commit waits for the platter to come round. The benchmarks
 also used 4 GiB disks, whose extents and reserves are not those of 16 TB, and none ran scrub.
 
-This page is about the instruments, and the baseline that they give. The store was not changed. Latencies are p99 of get/put, in ms.
+This page is about the instruments, and the baseline that they give. The store was not tuned. Latencies are p99 of get/put, in ms.
 
 ## The model against platter
 
@@ -117,4 +117,7 @@ What went wrong on the way:
   disks age at full speed large puts are the ones that fail. In simulated time new objects now take the sizes of deleted ones. Through S3 they do not, so that report gives the live share.
 - **Disks of 2 GiB are too small for 85% through S3.** In two runs of four the cluster was not whole after ageing. In the one that was looked into, a disk had filled up,
   fallen behind, and had no room to catch up. The default is 4 GiB.
+- **With mechanics, a nearly empty hard disk is taken for flash.** One of the audit's scenarios waits until the disks are known to seek, and they no longer were. The likely cause is that its
+  reads lie so close together that the drive answers many from its buffer. There is now a setting, `storage.rotational`, which the profiles imply. Judging by timing is as fallible as it was,
+  and `platter` and `hard-disks` still rely on it.
 - **While 128 GiB disks aged at full speed, one put failed a hundred times in a row**, as others went on. The benchmark now holds the others back for it. The store was left as it is.

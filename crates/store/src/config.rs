@@ -213,6 +213,8 @@ pub struct Config {
     pub window_bytes: u64,
     /// How many index entries background work visits before it lets others in.
     pub slice_entries: usize,
+    /// The device is known to be a hard disk. Otherwise the store judges that by timing its reads.
+    pub rotational: bool,
     /// How reclamation chooses.
     pub policy: Policy,
     /// Commits as a store without chained batches must: chunks, flush, the record of them, flush,
@@ -232,6 +234,7 @@ impl Default for Config {
             batch_bytes: 2 * MIB,
             window_bytes: 16 << 20,
             slice_entries: 1024,
+            rotational: false,
             policy: Policy::default(),
             barriers: false,
             omit: None,

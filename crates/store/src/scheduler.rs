@@ -225,6 +225,11 @@ impl<A, R> Scheduler<A, R> {
         self.elevator.now
     }
 
+    /// Says, before any request, whether the device is known to be a hard disk.
+    pub fn set_rotational(&mut self, rotational: bool) {
+        self.elevator.set_rotational(rotational);
+    }
+
     /// Whether the device behaves like a hard disk.
     pub fn seeks(&self) -> bool {
         self.elevator.seeks()

@@ -67,6 +67,7 @@ pub struct Storage {
     pub transfer_memory: Option<ByteSize>,
     pub file_size: Option<ByteSize>,
     pub extent_size: Option<ByteSize>,
+    pub rotational: bool,
     pub format_unasked: bool,
     pub interface: Interface,
     pub profile: Profile,
@@ -222,7 +223,9 @@ impl Storage {
     /// second read once it no longer fits, so by default they may have a good part of the machine's.
     pub fn store(&self, disks: usize) -> cairn_store::Config {
         let index_cache_bytes = system::memory_bytes() / INDEX_MEMORY_SHARE / disks as u64;
-        let mut config = cairn_store::Config { index_cache_bytes, ..Default::default() };
+        let rotational = self.rotational || self.profile != Profile::Native;
+        let mut config =
+            cairn_store::Config { index_cache_bytes, rotational, ..Default::default() };
         set(&mut config.index_cache_bytes, self.index_cache_size.map(|size| size.0));
         config
     }

@@ -206,7 +206,7 @@ fn config() -> impl Strategy<Value = Config> {
             slice_entries: slice,
             policy,
             barriers,
-            omit: None,
+            ..Config::default()
         },
     )
 }

@@ -135,6 +135,10 @@ pub struct Elevator {
 }
 
 impl Elevator {
+    pub fn set_rotational(&mut self, rotational: bool) {
+        self.gauge.rotational = rotational;
+    }
+
     pub fn seeks(&self) -> bool {
         self.gauge.seeks()
     }

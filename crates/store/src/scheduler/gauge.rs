@@ -31,6 +31,9 @@ pub struct Gauge {
     /// The evidence that it seeks.
     count: i32,
     seeks: bool,
+    /// It has been told that the device seeks. Reads that lie close together cannot show that, as
+    /// the drive answers many of them from its buffer.
+    pub rotational: bool,
     /// What slow reads have lately taken beyond their transfer.
     seek_time: Duration,
     /// What the requests in flight should take in all, from `working_since` on.
@@ -46,6 +49,7 @@ impl Default for Gauge {
             working_since,
             count: COUNT_TO_BEGIN - 4,
             seeks,
+            rotational: false,
             seek_time: 4 * SHORTEST_SEEK,
             due_in,
         }
@@ -54,7 +58,7 @@ impl Default for Gauge {
 
 impl Gauge {
     pub fn seeks(&self) -> bool {
-        self.seeks
+        self.rotational || self.seeks
     }
 
     pub fn is_idle(&self) -> bool {

@@ -134,6 +134,7 @@ impl Store {
         let Recovered { opened, geometry, extents, runs, memtable, tally, .. } = recovered;
         let config = config.fitted_to(&geometry);
         let mut scheduler = Scheduler::new(config.window_bytes, config.omit);
+        scheduler.set_rotational(config.rotational);
 
         // What recovery read may be only in a cache that the last process left behind.
         let inherited = scheduler.inherited();

@@ -102,6 +102,19 @@ fn a_slow_spell_does_not_make_flash_a_hard_disk() {
 }
 
 #[test]
+fn reads_from_the_drives_buffer_hide_a_hard_disk_unless_it_is_declared() {
+    for rotational in [false, true] {
+        let mut bench = Bench::seeking();
+        bench.elevator.set_rotational(rotational);
+        for nth in 0..100 {
+            bench.read(nth * SECTOR, Priority::Foreground);
+            bench.serve();
+        }
+        assert_eq!(bench.elevator.seeks(), rotational);
+    }
+}
+
+#[test]
 fn a_first_byte_overtakes_everything_and_housekeeping_nothing() {
     let mut bench = Bench::seeking();
     let lazy = bench.write(10 * MIB, Priority::Background);
