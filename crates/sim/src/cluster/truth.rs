@@ -56,6 +56,18 @@ impl World {
         led_to_it.map(|it| (it.at, it.map.clone())).collect()
     }
 
+    /// Whether, at `time`, `disk` had gone on writing after a fault had struck it under its running
+    /// node. That node can then read what no autopsy finds.
+    pub(super) fn writes_on_after_harm(&self, disk: &Disk, time: Duration) -> bool {
+        let start = self.machine_of(disk).starts().into_iter().rfind(|start| start.at <= time);
+        match &self.drive(disk).between(start.map_or(time, |start| start.at), time)[..] {
+            [first, between @ .., last] if !last.by_fault => {
+                last.lies > first.lies || between.iter().any(|it| it.by_fault)
+            }
+            _ => false,
+        }
+    }
+
     /// Every command that an operator has given.
     pub(super) fn orders(&self) -> Ref<'_, Vec<Order>> {
         self.orders.borrow()

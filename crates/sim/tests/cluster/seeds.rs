@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use cairn_map::Rule;
 use cairn_sim::cluster::{
-    simulate, simulate_fork, simulate_swarm, simulate_swarm_without, simulate_without,
+    Excuse, simulate, simulate_fork, simulate_swarm, simulate_swarm_without, simulate_without,
 };
 use cairn_sim::{Campaign, Counters, Run, Simulation};
 
@@ -62,17 +62,23 @@ const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782, 180332452078584];
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
-    let counters = Campaign::new(0, 600).run(simulate).expect_no_violation();
+    const RUNS: u64 = 600;
+    let counters = Campaign::new(0, RUNS).run(simulate).expect_no_violation();
     let rare_paths = [
+        "acknowledged aborts",
         "acknowledged multipart uploads",
-        "acknowledgements checked against the disks",
+        "acknowledged parts",
+        "acknowledgements checked against the drives",
         "an operator had to accept survivors",
         "behind_waits",
+        "buckets removed",
         "crashes with requests in order",
+        "destroyed entries checked",
         "disk-failed",
         "entry-forgotten",
         "fetched_parts",
         "handed_over",
+        "marks checked",
         "occupied_disks",
         "old-disk",
         "proposal-relayed",
@@ -81,13 +87,15 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "round-doubtful",
         "sealed_commits",
         "short-index-pass",
+        "tags read",
         "write_backs",
     ];
     for path in rare_paths {
         assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
     }
-    let (checked, excused) = (counters.get("reads checked"), counters.get("reads excused"));
-    assert!(excused * 10 < checked, "the limits excuse too much:\n{counters}");
+    let limits = [Excuse::LostWithoutRecord, Excuse::GivenUp, Excuse::TurnedBack];
+    let excused: u64 = limits.map(|limit| counters.get(limit.counter())).iter().sum();
+    assert!(excused * 10 < RUNS, "the limits excuse too much:\n{counters}");
 }
 
 #[test]

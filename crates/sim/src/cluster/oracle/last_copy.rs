@@ -3,11 +3,12 @@
 //! Nobody tells this check when that happens. It compares the states that each drive went through,
 //! and finds the very flush with which an entry disappeared.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::key::{self, Kind, Parsed};
-use cairn_map::{DiskId, Map};
+use cairn_map::{Disk, DiskId, Map};
 use cairn_store::{Key, OpenError, Stat};
 
 use super::copies::Copies;
@@ -22,6 +23,8 @@ const MOST_WAYPOINTS: usize = 128;
 struct Destruction<'a> {
     world: &'a World,
     machine: &'a Machine,
+    /// Every state of the drive.
+    past: &'a [Arc<Contents>],
     disk: DiskId,
     at: Duration,
     key: &'a Key,
@@ -36,7 +39,7 @@ pub fn check_destructions(world: &World) -> Result<(), Violation> {
     let waypoints: Vec<_> = pasts.iter().map(|(_, past)| waypoints(past, &faults)).collect();
     for ((machine, past), waypoints) in pasts.iter().zip(waypoints) {
         for pair in waypoints.windows(2) {
-            search(world, machine, &past[pair[0]..=pair[1]])?;
+            search(world, machine, past, (pair[0], pair[1]))?;
         }
     }
     Ok(())
@@ -57,16 +60,21 @@ fn waypoints(past: &[Arc<Contents>], faults: &[Duration]) -> Vec<usize> {
     waypoints
 }
 
-/// Halves `states` for as long as something is missing from the last that the first had.
-fn search(world: &World, machine: &Machine, states: &[Arc<Contents>]) -> Result<(), Violation> {
-    let (last, middle) = (&states[states.len() - 1], states.len() / 2);
-    let (before, after) = (states[0].autopsy(), last.autopsy());
+/// Halves a stretch of `past` for as long as something is missing at its end that it began with.
+fn search(
+    world: &World,
+    machine: &Machine,
+    past: &[Arc<Contents>],
+    (from, to): (usize, usize),
+) -> Result<(), Violation> {
+    let (last, middle) = (&past[to], from.midpoint(to));
+    let (before, after) = (past[from].autopsy(), last.autopsy());
     let is_missing =
         |(key, entry): &(&Key, &Stat)| is_clients(key) && !after.shows(key, entry.version);
     let mut missing = before.entries.iter().filter(is_missing).peekable();
-    if states.len() > 2 && missing.peek().is_some() {
-        search(world, machine, &states[..=middle])?;
-        return search(world, machine, &states[middle..]);
+    if middle > from && missing.peek().is_some() {
+        search(world, machine, past, (from, middle))?;
+        return search(world, machine, past, (middle, to));
     }
     let Some(disk) = world.disk_in(&before) else { return Ok(()) };
     if last.by_fault || !is_deliberate(&before, &after) {
@@ -75,7 +83,7 @@ fn search(world: &World, machine: &Machine, states: &[Arc<Contents>]) -> Result<
     for (key, &entry) in missing.filter(|(key, entry)| before.holds(key, entry.version)) {
         trace::count("destroyed entries checked");
         let at = last.since;
-        if !(Destruction { world, machine, disk, at, key, entry }).is_harmless() {
+        if !(Destruction { world, machine, past, disk, at, key, entry }).is_harmless() {
             return Err(Violation(format!(
                 "at {at:.6?}: {disk} destroyed {entry:?} of {key:?}, which the members lack"
             )));
@@ -110,32 +118,55 @@ impl Destruction<'_> {
                 Some(_) => self.was_handed_over(&maps) || self.was_deleted(),
                 None => !self.uncovers_a_value(map) || self.was_handed_over(&maps),
             }
+            || self.failed_for_good(map)
     }
 
-    /// Whether a member had it intact at some time since this disk ceased to be one. It cannot
-    /// know of a fault that struck the member after that.
+    /// Whether a member had it intact at some time since this disk left the partition, or came by
+    /// the entry if that was later. It cannot know of a fault that struck the member after that.
     fn was_handed_over(&self, maps: &[(Duration, Arc<Map>)]) -> bool {
+        let arrival = LazyCell::new(|| {
+            let before = self.past.iter().rev().skip_while(|it| it.since >= self.at);
+            let with_it = before.take_while(|it| it.autopsy().shows(self.key, self.entry.version));
+            with_it.last().map_or(self.at, |it| it.since)
+        });
+        let mut until = self.at;
+        for (since, map) in maps.iter().rev() {
+            let members = self.world.members_for(map, self.key);
+            let had_it = |since| {
+                let mut others = members.iter().filter(|member| member.id != self.disk);
+                others.any(|member| self.was_held(member, since, until))
+            };
+            let disks = self.world.disks_for(map, self.key);
+            let is_in = disks.iter().any(|it| it.id == self.disk && !it.is_lost());
+            if had_it(until) || (!is_in && had_it((*since).max(*arrival).min(until))) {
+                return true;
+            } else if is_in || *since <= *arrival {
+                break;
+            }
+            until = *since;
+        }
+        false
+    }
+
+    /// Whether `member` had it intact at some time between two.
+    fn was_held(&self, member: &Disk, since: Duration, until: Duration) -> bool {
         // A member whose newer version is damaged keeps this one beside it.
         let keys = [self.key.clone(), key::as_kind(self.key, Kind::Salvage)];
         let holds =
             |it: &Arc<Contents>| keys.iter().any(|key| it.autopsy().holds(key, self.entry.version));
-        let mut until = self.at;
-        for (since, map) in maps.iter().rev() {
-            let members = self.world.members_for(map, self.key);
-            let is_member = members.iter().any(|member| member.id == self.disk);
-            let since = if is_member { until } else { *since };
-            for member in members.into_iter().filter(|member| member.id != self.disk) {
-                let states = self.world.drive(member).between(since, until);
-                if states.iter().rev().any(holds) {
-                    return true;
-                }
-            }
-            if is_member {
-                break;
-            }
-            until = since;
+        if self.world.drive(member).between(since, until).iter().rev().any(holds) {
+            return true;
         }
-        false
+        let is_hidden = self.world.writes_on_after_harm(member, until);
+        is_hidden.then(|| trace::count("hand-overs that rot kept from being checked")).is_some()
+    }
+
+    /// Whether it was a write that failed on its way to a second drive, long enough ago to be below
+    /// the floor. Nobody has seen it, and if it came back now it could undo a conditional write.
+    fn failed_for_good(&self, map: &Map) -> bool {
+        let partition = key::partition(map, self.key).and_then(|id| map.partition(id));
+        partition.is_some_and(|it| self.entry.version.born < it.floor.0)
+            && Copies::of(self.world, self.key).highest_on_two(self.at) < Some(self.entry.version)
     }
 
     /// Whether a later tombstone had replaced it on two drives. They may have dropped that since.
