@@ -40,7 +40,10 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             format!("No longer draining {target}.")
         }
         Command::GiveUp(target) => {
-            host.operate(Operation::GiveUp(live(target)?)).await?;
+            // Nobody waits for a disk that is lost, so there the command is already carried out.
+            let mut awaited = disks(&map, target, |_| true)?;
+            awaited.retain(|&disk| !map.seated(disk).is_lost());
+            host.operate(Operation::GiveUp(awaited)).await?;
             format!("No longer waiting for {target}.")
         }
         Command::DeclareLost(target) => {

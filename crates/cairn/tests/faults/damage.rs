@@ -82,7 +82,7 @@ fn a_disk_that_lacks_only_its_last_few_writes_is_known_to_be_old() {
 
         firewall::cut_off_instead(B);
         rig.start_nodes(&[A]);
-        rig.cluster.wait_for_complaint(C, WHOLE_PATH, "came back old");
+        rig.cluster.wait_for_complaint(C, WHOLE_PATH, "lost writes that it had flushed");
         rig.cluster.wait_for_complaint(C, WHOLE_PATH, "away too long");
         rig.attempt(C, Probe::Get, FEW);
     });

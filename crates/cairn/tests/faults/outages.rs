@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use cairn::WHOLE_PATH;
 use cairn_bench::Probe;
 
 use crate::firewall;
@@ -120,9 +121,12 @@ fn every_acknowledged_write_survives_a_sigkill_of_all_nodes() {
 }
 
 /// All lose power, and A stays away.
-fn the_others_serve_without_a(mut rig: Rig) {
+fn lose_power_and_a(rig: &mut Rig) {
     rig.kill(&[A, B, C]);
     rig.start_nodes(&[B, C]);
+}
+
+fn the_others_serve_without_a(mut rig: Rig) {
     rig.expect_soon(B, Probe::Get, FEW);
     rig.add_load(&load_plan(2));
     for node in [B, C] {
@@ -142,6 +146,7 @@ fn all_lose_power_and_one_never_returns_and_the_others_serve_without_waiting_for
         rig.stop_loads();
         rig.expect(A, Probe::Put, 2);
         rig.wait_until_whole();
+        lose_power_and_a(&mut rig);
         the_others_serve_without_a(rig);
     });
 }
@@ -149,11 +154,17 @@ fn all_lose_power_and_one_never_returns_and_the_others_serve_without_waiting_for
 #[test]
 fn all_lose_power_and_one_never_returns_and_another_had_missed_writes() {
     isolated(|| {
-        let rig = Rig::start(&["--set", "cluster.rebuild_after=10s"]);
+        let mut rig = Rig::start(&["--set", "cluster.rebuild_after=10s"]);
         rig.pause(C);
         rig.expect_progress(&[A, B]);
         rig.expect(A, Probe::Put, 2);
         rig.expect(B, Probe::Delete, 3);
+        lose_power_and_a(&mut rig);
+        // B may have lost its last flush unnoticed, and only A could tell. No timeout changes that.
+        rig.cluster.wait_for_complaint(B, WHOLE_PATH, "away too long");
+        rig.cluster.wait_for_complaint(B, WHOLE_PATH, "declare it lost");
+        assert!(rig.attempt(B, Probe::Get, FEW) > 0);
+        rig.cluster.admin(&["declare-lost", "n1", "--yes"]).expect("its disks are in the map");
         the_others_serve_without_a(rig);
     });
 }

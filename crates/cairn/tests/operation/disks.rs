@@ -57,7 +57,7 @@ fn one_failed_disk_does_not_take_its_node_down_and_is_replaced_online() {
 }
 
 #[test]
-fn outside_dev_a_failed_disk_stays_out_until_it_is_replaced_each_time() {
+fn outside_dev_a_disk_that_failed_and_works_again_rejoins_unerased_each_time() {
     let etcd = EtcdCluster::start();
     let mut cluster = Cluster::set_up(&etcd, 3);
     let config = fs::read_to_string(cluster.config_path(0)).unwrap();
@@ -67,14 +67,17 @@ fn outside_dev_a_failed_disk_stays_out_until_it_is_replaced_each_time() {
     (0..3).for_each(|node| cluster.wait_until_ready(node));
     let load = Load::start(&cluster, &[0, 1, 2]);
     let disk = &cluster.manifest.nodes[0].disks[0];
+    let id = || {
+        let status = cluster.wait_for_status("a status", |_| true);
+        let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
+        disks.rfind(|it| it.path == *disk).and_then(|it| it.id).expect("it was formatted")
+    };
+    let first_id = id();
     for _ in 0..2 {
         fail_and_wait_for_the_rebuild(&cluster, disk);
         Control::default().apply_to(disk).unwrap();
-        cluster.wait_for_status("it to be read again, and refused", |status| {
-            says(status, disk, "is no longer in the cluster") || says(status, disk, "is lost")
-        });
-        cluster.admin(&["replace", "n1", disk.to_str().unwrap(), "--yes"]).unwrap();
         wait_until_in_service(&cluster, disk);
+        assert_eq!(id(), first_id);
     }
     assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
 }

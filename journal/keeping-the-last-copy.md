@@ -1,0 +1,64 @@
+# Keeping the last copy
+
+## The problem
+
+A review of commit 8f6f3dc attacked real processes from outside. It made Cairn format disks that held the only copies of acknowledged objects, with no
+operator involved: 3 to 8% of all objects in one case, and all 1,500 after a restore from backup. One flipped bit in the last commit of two disks turned 2,000
+of 2,000 keys into errors. Ten minutes of a full file system lost intact disks for good. A timeout let a disk that had gone back merge with one that was behind.
+
+These were not separate bugs. The design had three habits:
+
+- **It treated a disk that lacks anything as a disk that has nothing.** An old disk was lost, and then erased.
+- **It erased on the word of the map.** "Two members vote" stood in for "two members have this object".
+- **It let a timer stand in for knowledge.** A member that had been away for ten minutes counted as if it had no data.
+
+The simulator passed throughout, because its oracle excused exactly these outcomes. [Its own entry](README.md) says how.
+
+## What was chosen
+
+**An old disk stays a member.** It gets a third mark, *rolled back*, loses its vote, and catches up in an ordinary round. Nothing is formatted.
+
+**One question decides what a round proves:** did a disk take part that must have every write? That replaced four grades (promoted, merged, caught up,
+synced), the `promoted` flag and the separate `voteless` set. A lone survivor needs no special step any more: new disks take the empty seats and have a round with it.
+
+**Every seat flushes, or is on record.** Receipts are gone. That is what makes a survivor that merely crashed as good as one that did not.
+
+**Forgetting is preceded by a hand-over,** key by key, both for a partition that a disk has left and for a lost disk. The same look-ups find the deleted
+values of a disk that went back past a floor.
+
+## Options that were weighed
+
+| Question | Option | Outcome |
+|---|---|---|
+| When may a disk be erased? | Stricter marks, as before | No. The review's case of a cancelled move has no mark that could show it. |
+| | Look each key up at the members | Chosen. After an ordinary move every look-up succeeds, in batches of a page. |
+| A disk that went back past a floor | Erase it, as it may hold deleted values | No. If all three came from one backup, that erases everything. |
+| | Hide its keys until it has checked them against a settled member; lower the floor if there is none | Chosen. |
+| How does a get know that a version is on every seat? | Always ask the third | Costs a vote for every get. |
+| | Trust the floor only | Covers nothing younger than about twenty minutes. |
+| | The floor, and a table of fingerprints in each node | Chosen. [What it costs](what-safety-costs.md). |
+| Two members crashed, the third away | Wait for the third, always | No. After a site's power cut, every partition of a machine that stays down would be unavailable. |
+| | Merge, if neither is behind | Chosen. See below. |
+
+## What went wrong on the way
+
+- **I expected the rule about old disks to be needed for one old disk.** It is not, any more. Three scenes that used to fail without it now pass, because
+  a single unnoticed roll-back is survived by the rule about rounds alone. They now leave out that rule instead.
+- **Marking a whole disk as behind was harmful where a peer was already down.** No write there can do without the disk, so the mark is needless, and it
+  makes a crash of the last peer wait for the dead one. An outage now marks only the partitions whose other members are well.
+- **No longer losing a failed disk stalled its rebuild,** in 8 of 12 seeds of the scene with a full disk. I blamed the new marks, and the trace showed none. The
+  planner estimates the size of a partition from each disk's last report, divided by its seats. A given-up disk keeps its report while it loses its seats,
+  so the estimate grew until nothing seemed to fit. Lost disks had been left out of the sum, and given-up ones are now too.
+- **A get returned the wrong bytes in the first version,** found by the simulator within 1,000 seeds. While it waited for the third member, a late answer with a
+  newer version replaced the bytes that it had chosen.
+- **Handing over a failed put can undo a conditional write,** which sorts next to the version that it replaced. The hand-over now passes over those.
+
+## What cannot be had
+
+Two members come back from a power cut without a write that they had flushed, and with no record of it in their folders or the registry. The third, which
+has the write, is away. To the cluster this is the same state as a power cut one second earlier, in which it must serve. So either this case can give a wrong
+answer, or every power cut with one machine missing needs an operator. Cairn serves. Each of the two nodes is then exactly as it was at a moment after its last
+report, which is the third limit, and the simulator counts such runs apart. One such node alone never gives a wrong answer.
+
+The price of the rule about timers is real too. If one member is behind, another crashes and the third stays away, the partition gives errors until an
+operator declares the third lost. It used to serve after ten minutes, and could be wrong.
