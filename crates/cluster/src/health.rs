@@ -4,7 +4,7 @@
 //! about whom to ask first and how long to wait, which is why racy updates do no harm.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use cairn_map::DiskId;
@@ -65,6 +65,15 @@ impl Health {
         }
     }
 
+    /// Whether `disk` has said so, and has not taken it back since.
+    pub fn is_nearly_full(&self, disk: DiskId) -> bool {
+        self.of(disk, Cost::Stream).nearly_full.load(Relaxed)
+    }
+
+    pub fn set_nearly_full(&self, disk: DiskId, nearly_full: bool) {
+        self.of(disk, Cost::Stream).nearly_full.store(nearly_full, Relaxed);
+    }
+
     /// The time within which `disk` nearly always answers.
     pub fn usual_limit(&self, disk: DiskId, cost: Cost) -> Duration {
         let gauge = self.of(disk, cost);
@@ -82,6 +91,8 @@ pub(crate) struct Gauge {
     answers: AtomicU32,
     mean_us: AtomicU32,
     deviation_us: AtomicU32,
+    /// Kept only for writes.
+    nearly_full: AtomicBool,
 }
 
 impl Gauge {

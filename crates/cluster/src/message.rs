@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::follower::Verdicts;
+use crate::replica::Room;
 use crate::upkeep::{Answer, Question};
 use crate::{ByteRange, Frame, Lane};
 
@@ -105,6 +106,8 @@ pub(crate) enum Op {
     Read { lease: LeaseId, range: Range<u64> },
     /// How long the first window of a get would wait. Gives [`Reply::Queue`].
     Queue,
+    /// Whether a put of this size would fit. Gives [`Reply::Room`].
+    Room { size_bytes: u64 },
     /// The next bytes of a streamed put, the first of which begin it. Gives [`Reply::Done`].
     Append {
         lease: LeaseId,
@@ -217,6 +220,9 @@ pub(crate) type Response = Result<Reply, Refusal>;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
+    /// The same as `Done`, from a disk that should be asked for room before each put.
+    DoneNearlyFull,
+    Room(Room),
     Stat(Option<Stat>),
     /// The highest version that had been written or reserved before the call.
     Reserved(Version),

@@ -282,6 +282,16 @@ impl Handle {
         self.0.published.flush_count.load(Relaxed)
     }
 
+    /// Only [`Stats::capacity_bytes`], which costs nothing.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.0.published.capacity_bytes.load(Relaxed)
+    }
+
+    /// How much of that is not used, which costs nothing either.
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity_bytes().saturating_sub(self.0.published.used_bytes.load(Relaxed))
+    }
+
     /// Only [`Stats::queued_bytes`], which costs nothing.
     pub fn queued_bytes(&self) -> u64 {
         self.0.published.queued_bytes.load(Relaxed)

@@ -17,6 +17,8 @@ pub struct Published {
     pub seeks: AtomicBool,
     pub flush_count: AtomicU64,
     pub queued_bytes: AtomicU64,
+    pub capacity_bytes: AtomicU64,
+    pub used_bytes: AtomicU64,
 }
 
 impl Published {
@@ -24,8 +26,12 @@ impl Published {
         if self.seeks.load(Relaxed) != store.seeks() {
             self.seeks.store(store.seeks(), Relaxed);
         }
-        let counts =
-            [(&self.flush_count, store.flush_count()), (&self.queued_bytes, store.queued_bytes())];
+        let counts = [
+            (&self.flush_count, store.flush_count()),
+            (&self.queued_bytes, store.queued_bytes()),
+            (&self.capacity_bytes, store.capacity_bytes()),
+            (&self.used_bytes, store.used_bytes()),
+        ];
         // Even writing what is there already would take the line from every other core's cache.
         for (copy, count) in counts.into_iter().filter(|(copy, count)| copy.load(Relaxed) != *count)
         {

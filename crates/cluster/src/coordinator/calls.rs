@@ -158,6 +158,7 @@ impl Calls {
         }
         let Flight { seat, purpose, mut answer, sent, .. } = self.flights.remove(done?);
         let response = Pin::new(&mut answer).take_output()?;
+        let response = self.node.heed_warning(self.route.disks[seat].disk, response);
         let presence = self.gauge(seat, Cost::Memory);
         match (&response, purpose.cost()) {
             (Err(Refusal::Unreachable), _) => presence.failed(self.node.now()),

@@ -138,13 +138,22 @@ impl Node {
     }
 
     /// Starts over whenever the epoch changes, so that all the answers are from one.
-    pub(super) async fn inquire(self: &Arc<Self>, key: &Key, goal: Goal) -> Result<Finding, Error> {
+    pub(super) async fn inquire(
+        self: &Arc<Self>,
+        key: &Key,
+        mut goal: Goal,
+    ) -> Result<Finding, Error> {
         let access = if matches!(goal, Goal::Bound(_)) { Access::Write } else { Access::Read };
         let mut attempts = Attempts::new(self, self.config.quorum_timeout);
+        let mut lacks_room = false;
         loop {
             let route = attempts.route(key, access).await?;
             let place = self.admission.inquiries.join(self.now());
-            let outcome = Inquiry::new(self, route, key, goal, attempts.deadline).run().await;
+            let outcome = {
+                let mut inquiry = Inquiry::new(self, route, key, goal, attempts.deadline);
+                inquiry.avoids_write_back = lacks_room;
+                inquiry.run().await
+            };
             match outcome {
                 Ok(finding) => {
                     place.served(self.now());
@@ -155,6 +164,15 @@ impl Node {
                         Some((id, closing)) => Box::pin(self.reopen_bucket(id, closing)).await?,
                         None => return Ok(finding),
                     }
+                }
+                // A write-back found no room. The members may yet allow an older version.
+                Err(Refusal::Full) => {
+                    drop(place);
+                    lacks_room = true;
+                    if let Goal::Contents { cached, .. } = &mut goal {
+                        *cached = None;
+                    }
+                    attempts.recover(Refusal::Unreachable).await?;
                 }
                 Err(refusal) => {
                     drop(place);

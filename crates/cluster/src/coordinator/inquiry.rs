@@ -81,6 +81,9 @@ pub(super) struct Inquiry<'a> {
     verdict: Verdict,
     /// The newest contents that have come.
     opened: Option<(Stat, Seat, Contents)>,
+    /// Whether to ask every member, and take nothing newer than the votes demand. That costs more
+    /// calls, but needs a write-back only where there is no other way.
+    pub avoids_write_back: bool,
 }
 
 impl<'a> Inquiry<'a> {
@@ -108,6 +111,7 @@ impl<'a> Inquiry<'a> {
             tally: Tally::default(),
             verdict: Verdict::default(),
             opened: None,
+            avoids_write_back: false,
         }
     }
 
@@ -116,6 +120,11 @@ impl<'a> Inquiry<'a> {
             (self.goal, self.order.first())
         {
             self.open(first, range, Some(ABOUT_FREE), true);
+        }
+        while self.avoids_write_back
+            && let Some(seat) = { self.unasked().next() }
+        {
+            self.vote(seat);
         }
         loop {
             if let Some(holding) = self.advance() {
@@ -203,6 +212,10 @@ impl<'a> Inquiry<'a> {
             self.seek_votes();
             return None;
         };
+        if self.avoids_write_back {
+            let too_new = self.opened.take_if(|(stat, ..)| Some(stat.version) > version(&least));
+            self.discard(too_new);
+        }
         let choice = match self.goal {
             Goal::Bound(_) => return Some(least),
             Goal::Stat => least,

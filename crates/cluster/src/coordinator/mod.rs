@@ -22,6 +22,7 @@ mod lock;
 mod multipart;
 mod put;
 mod reserve;
+mod room;
 mod survey;
 mod tags;
 mod tally;

@@ -168,6 +168,7 @@ impl Put {
         let feed = match &mut self.feed {
             Some(feed) => feed,
             unset => {
+                Box::pin(self.node.require_room(key, self.size_bytes)).await?;
                 unset.insert(Box::new(Box::pin(Feed::new(&self.node, key, self.size_bytes)).await?))
             }
         };
@@ -184,7 +185,10 @@ impl Put {
         }
         let body = match &mut self.feed {
             Some(feed) => Source::Streamed(Box::pin(feed.finish()).await?),
-            None => Source::Inline(std::mem::take(&mut self.window)),
+            None => {
+                self.node.require_room(&key, self.size_bytes).await?;
+                Source::Inline(std::mem::take(&mut self.window))
+            }
         };
         Ok((key, body))
     }

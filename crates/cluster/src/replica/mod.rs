@@ -10,6 +10,7 @@ mod pace;
 mod read;
 mod repair;
 mod reservations;
+mod room;
 mod salvage;
 mod scan;
 mod sweep;
@@ -25,6 +26,7 @@ use parking_lot::Mutex;
 
 use self::leases::Leases;
 pub(crate) use self::pace::Way;
+pub(crate) use self::room::Room;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::route::Route;
@@ -142,6 +144,7 @@ impl Visit<'_> {
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => Box::pin(self.read(lease, range)).await?,
             Op::Queue => Reply::Queue(replica.store.read_wait(0).map(|wait| wait.queued)),
+            Op::Room { size_bytes } => self.room_for(size_bytes)?,
             Op::Append { lease, size_bytes, offset, home, blocks } => {
                 Box::pin(self.append(lease, size_bytes, offset, home, blocks)).await?
             }
@@ -150,9 +153,8 @@ impl Visit<'_> {
                 replica.uploads.release(lease);
                 Reply::Done
             }
-            Op::Commit { key, version, content } => {
-                self.vouching(Box::pin(self.commit(key, version, content))).await?
-            }
+            Op::Commit { key, version, content } => self
+                .with_warning(self.vouching(Box::pin(self.commit(key, version, content))).await?),
             Op::Pull { key, version, from } => {
                 self.vouching(Box::pin(self.pull(key, version, from))).await?
             }

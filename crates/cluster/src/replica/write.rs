@@ -84,7 +84,10 @@ impl Visit<'_> {
         let appended = async {
             let mut upload = match progress.upload.take() {
                 Some(upload) if offset == progress.received_bytes => upload,
-                None if offset == 0 => self.replica.store.upload(size_bytes).await?,
+                None if offset == 0 => {
+                    self.require_room(size_bytes)?;
+                    self.replica.store.upload(size_bytes).await?
+                }
                 _ => return Err(Refusal::Missing),
             };
             let received_bytes = offset + length(&blocks);
@@ -120,6 +123,13 @@ impl Visit<'_> {
                     && self.replica.store.queued_bytes() > self.node.config.disk_queue_bytes
                 {
                     return Err(Refusal::Busy);
+                }
+                // A commit that is sent again needs no more room.
+                if !blocks.is_empty()
+                    && let Err(refusal) = self.require_room(length(&blocks))
+                    && !self.replica.store.has_accepted(&key, version)
+                {
+                    return Err(refusal);
                 }
                 return self.write(&key, version, |store| Some(store.put(header, blocks))).await;
             }

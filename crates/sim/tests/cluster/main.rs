@@ -9,6 +9,7 @@ mod commands;
 mod counterexamples;
 mod excuses;
 mod failed_puts;
+mod full_disks;
 mod growth;
 mod healing;
 mod last_copies;

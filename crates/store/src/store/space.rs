@@ -66,13 +66,13 @@ pub enum Loan {
 }
 
 impl Store {
-    pub(super) fn capacity_bytes(&self) -> u64 {
+    pub fn capacity_bytes(&self) -> u64 {
         let geometry = &self.medium.geometry;
         let extents = geometry.extents() - RESERVED_EXTENTS - self.slack_extents();
         u64::from(extents) * u64::from(geometry.packed_bytes()) / 100 * 99
     }
 
-    pub(super) fn used_bytes(&self) -> u64 {
+    pub fn used_bytes(&self) -> u64 {
         let chunks = self.medium.extents.live_bytes + self.medium.extents.held_bytes;
         chunks + self.holds.reserved_bytes + INDEX_WEIGHT * self.index.tally.bytes
     }

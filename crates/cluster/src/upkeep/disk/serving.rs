@@ -29,7 +29,7 @@ pub(in crate::upkeep) struct ServingDisk {
     pub turned_back: Notify,
     /// For each lane of rounds, whether its last one ran out of room.
     pub lacks_room: Mutex<[bool; 2]>,
-    /// The bytes of copies that are on their way here for partitions that it is joining.
+    /// The bytes of copies that are on their way here.
     pub arriving: Budget,
     stamp: Stamp,
 }

@@ -130,7 +130,7 @@ impl Pull<'_> {
         let (node, replica) = (&self.host.node, &self.disk.replica);
         let size_bytes = stat.size_bytes();
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
-        let _room = (joining && size_bytes > 0).then(|| self.claim_room(size_bytes)).transpose()?;
+        let _room = (size_bytes > 0).then(|| self.claim_room(size_bytes, joining)).transpose()?;
         replica.pace_copy(node, Way::In, size_bytes.min(node.config.window_bytes)).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
         let _memory = self.host.copy_kib.acquire_many(held_kib).await;
@@ -142,11 +142,14 @@ impl Pull<'_> {
     }
 
     /// Counts the copies under way too, or all of them would be let into the same last room.
-    fn claim_room(&self, size_bytes: u64) -> Result<Share, Refusal> {
-        let stats = self.disk.replica.store.stats();
-        let claim = self.disk.arriving.take(size_bytes.min(stats.capacity_bytes));
-        let room_bytes = stats.capacity_bytes - stats.capacity_bytes / RESERVE_SHARE;
-        let fits = stats.used_bytes + self.disk.arriving.used() <= room_bytes;
+    fn claim_room(&self, size_bytes: u64, joining: bool) -> Result<Share, Refusal> {
+        let (replica, store) = (&self.disk.replica, &self.disk.replica.store);
+        let claim = self.disk.arriving.take(size_bytes.min(store.capacity_bytes()));
+        let kept_bytes = match joining {
+            true => store.capacity_bytes() / RESERVE_SHARE,
+            false => replica.headroom_bytes(&self.host.node.config) / 2,
+        };
+        let fits = self.disk.arriving.used() + kept_bytes <= store.free_bytes();
         claim.filter(|_| fits).ok_or(Refusal::Full)
     }
 }

@@ -1,0 +1,82 @@
+//! Refusing a put, before anything is written, when its members are running out of room.
+//!
+//! Two members are enough to acknowledge a put. But one that is full cannot copy what it has missed,
+//! and so cannot regain its vote after a crash. If that happened to two, there would be no quorum
+//! for the deletes that make room. So a full member is left behind only while the others have ample
+//! room. Members say in their answers to commits when they are nearly full, and until one has,
+//! nobody is asked.
+
+use std::sync::Arc;
+
+use cairn_map::{DiskId, Presence, REPLICAS};
+use cairn_store::Key;
+use futures::future::join_all;
+
+use super::attempts::Verdict;
+use crate::health::Cost;
+use crate::message::{Op, Refusal, Reply, Response};
+use crate::replica::Room;
+use crate::route::{Route, Seat};
+use crate::{Error, Node};
+
+impl Node {
+    /// Fails if a put of `size_bytes` to `key` should be refused for lack of room.
+    pub(super) async fn require_room(
+        self: &Arc<Self>,
+        key: &Key,
+        size_bytes: u64,
+    ) -> Result<(), Error> {
+        let Ok(route) = self.route(key) else { return Ok(()) };
+        // One that has been given up is being replaced, and need never catch up.
+        let counts =
+            |&seat: &Seat| seat < REPLICAS && route.disks[seat].presence != Presence::GivenUp;
+        let members = || route.seats().filter(counts);
+        if !members().any(|seat| self.health.is_nearly_full(route.disks[seat].disk)) {
+            return Ok(());
+        }
+        let answers = join_all(members().map(|seat| self.ask_for_room(&route, seat, size_bytes)));
+        let answers = answers.await;
+        let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
+        if answers.iter().all(Result::is_ok) || ample > REPLICAS / 2 {
+            return Ok(());
+        }
+        let mut verdict = Verdict::default();
+        answers.into_iter().filter_map(Result::err).for_each(|refusal| verdict.note(refusal));
+        Err(verdict.refusal().into())
+    }
+
+    /// A member that does not answer is taken to be as it last was.
+    async fn ask_for_room(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        size_bytes: u64,
+    ) -> Result<Room, Refusal> {
+        let (disk, presence) = (route.disks[seat].disk, route.disks[seat].presence);
+        let mut answer = None;
+        if presence == Presence::Up && !self.health.of(disk, Cost::Memory).is_shunned() {
+            let asked = self.ask(route, seat, Op::Room { size_bytes });
+            answer = self.env.runtime.within(self.config.behind_after, asked).await;
+        }
+        match answer {
+            Some(Ok(Reply::Room(room))) => {
+                self.health.set_nearly_full(disk, room == Room::NearlyFull);
+                Ok(room)
+            }
+            Some(Err(refusal @ (Refusal::Full | Refusal::TooLarge))) => Err(refusal),
+            _ if self.health.is_nearly_full(disk) => Err(Refusal::Unreachable),
+            _ => Ok(Room::Ample),
+        }
+    }
+
+    /// Takes note of what `response` says about the room on `disk`, and gives the rest of it.
+    pub(super) fn heed_warning(&self, disk: DiskId, response: Response) -> Response {
+        if let Ok(Reply::DoneNearlyFull) | Err(Refusal::Full) = response {
+            self.health.set_nearly_full(disk, true);
+        }
+        match response {
+            Ok(Reply::DoneNearlyFull) => Ok(Reply::Done),
+            response => response,
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The room that a disk keeps from clients' puts.
+//!
+//! A disk must be able to copy what it has missed: a get may have to write a value back to it, and
+//! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
+//! leave *headroom*. Rounds may use half of that, and write-backs and small records all of it.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Replica, Visit};
+use crate::Config;
+use crate::message::{Refusal, Reply, Response};
+
+/// The headroom is one part in so many of the capacity, or else so many windows.
+const HEADROOM_SHARE: u64 = 50;
+const HEADROOM_WINDOWS: u64 = 4;
+/// Room is ample while more than one part in so many is free.
+const AMPLE_SHARE: u64 = 8;
+
+/// How much room a disk has left for puts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Room {
+    Ample,
+    Scarce,
+    /// Less than its headroom again. It should be asked before each put.
+    NearlyFull,
+}
+
+impl Replica {
+    pub(crate) fn headroom_bytes(&self, config: &Config) -> u64 {
+        (self.store.capacity_bytes() / HEADROOM_SHARE).max(HEADROOM_WINDOWS * config.window_bytes)
+    }
+}
+
+impl Visit<'_> {
+    /// Refuses a body of `size_bytes` that would use the headroom.
+    pub(super) fn require_room(&self, size_bytes: u64) -> Result<(), Refusal> {
+        let store = &self.replica.store;
+        let headroom_bytes = self.replica.headroom_bytes(&self.node.config);
+        if size_bytes > store.capacity_bytes().saturating_sub(headroom_bytes) {
+            return Err(Refusal::TooLarge);
+        }
+        (store.free_bytes() >= size_bytes + headroom_bytes).then_some(()).ok_or(Refusal::Full)
+    }
+
+    pub(super) fn room_for(&self, size_bytes: u64) -> Response {
+        self.require_room(size_bytes).map(|()| Reply::Room(self.room()))
+    }
+
+    /// Adds to the answer to a commit that this disk is nearly full, if it is.
+    pub(super) fn with_warning(&self, reply: Reply) -> Reply {
+        match reply {
+            Reply::Done if self.room() == Room::NearlyFull => Reply::DoneNearlyFull,
+            reply => reply,
+        }
+    }
+
+    fn room(&self) -> Room {
+        let store = &self.replica.store;
+        match store.free_bytes() {
+            free if free < 2 * self.replica.headroom_bytes(&self.node.config) => Room::NearlyFull,
+            free if free < store.capacity_bytes() / AMPLE_SHARE => Room::Scarce,
+            _ => Room::Ample,
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Gets and deletes go on when disks are full, and unequally so.
+
+use bytes::Bytes;
+use cairn_cluster::{Error, key};
+use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, ms, until_nothing};
+use cairn_store::{Attributes, Block, Header, Version};
+
+use crate::stage::*;
+
+/// Fills the disk of `node` as other partitions would, until about `spare_bytes` are left.
+async fn fill(stage: &Stage, node: NodeId, spare_bytes: u64) {
+    let store = stage.machine(node).replicas().remove(0).store.clone();
+    let filling = async move {
+        for number in 0_u32.. {
+            let stats = store.stats();
+            let left_bytes = (stats.capacity_bytes - stats.used_bytes).saturating_sub(spare_bytes);
+            let header = Header {
+                key: key::local(&number.to_be_bytes()),
+                version: Version::default(),
+                attributes: Attributes::default(),
+                metadata: Bytes::new(),
+            };
+            let body = vec![Block::new(vec![0; (left_bytes / 2).min(20_000) as usize].into())];
+            if left_bytes == 0 || store.put(header, body).await.is_err() {
+                break;
+            }
+        }
+    };
+    stage.machine(node).perform(|_| filling).await;
+}
+
+/// Puts new objects until twenty in a row are refused, and gives the names of the rest.
+async fn put_until_full(stage: &Stage, size_bytes: u64) -> Vec<String> {
+    let (mut stored, mut refusals) = (Vec::new(), 0);
+    for name in (0..).map(|number| format!("filler-{number}")) {
+        match stage.client(WRITER).put(&name, size_bytes).await {
+            Ok(_) => (stored.push(name), refusals = 0).0,
+            Err(Error::Full) if refusals < 20 => refusals += 1,
+            Err(Error::Full) => break,
+            Err(error) => panic!("{name} got {error:?}"),
+        }
+    }
+    assert!(stored.len() > 3, "only {} fitted", stored.len());
+    stored
+}
+
+async fn get_and_delete(stage: &Stage, names: &[String]) {
+    for name in names {
+        let get = stage.client(READER).get(name).await;
+        assert!(matches!(get, Ok(Some(_))), "{name} got {get:?}");
+    }
+    for name in names {
+        assert!(stage.client(READER).delete(name).await.is_ok(), "{name} was not deleted");
+    }
+}
+
+/// One size that travels with its commit, and one that is streamed.
+const SIZES: [u64; 2] = [1000, 6000];
+
+async fn fill_unequally(stage: &Stage) {
+    for (node, spare_bytes) in [(A, 300_000), (B, 150_000), (C, 70_000)] {
+        fill(stage, node, spare_bytes).await;
+    }
+}
+
+#[test]
+fn a_get_that_finds_no_room_to_write_back_a_failed_put_gives_the_value_before() {
+    holds(async |stage| {
+        fill(&stage, B, 0).await;
+        fill(&stage, C, 0).await;
+        assert_eq!(stage.client(WRITER).put(KEY, 1000).await, Err(Error::Full));
+        sleep(ms(100)).await;
+        // Whichever member gets are sent to first, at times it is not to be had.
+        for slow in [None, Some(B), Some(C)] {
+            let slow = slow.map(|node| stage.hold(READER, [node], ""));
+            let mend = async {
+                sleep(ms(200)).await;
+                slow.into_iter().for_each(|it| it.release());
+            };
+            let (get, ()) = futures::join!(stage.client(READER).get(KEY), mend);
+            assert_eq!(get.map(|it| it.map(|it| it.size_bytes)), Ok(Some(100)));
+        }
+        assert!(stage.client(READER).delete(KEY).await.is_ok());
+        Ok(())
+    });
+}
+
+#[test]
+fn gets_and_deletes_go_on_when_the_disks_are_full_and_the_emptiest_is_away() {
+    for size_bytes in SIZES {
+        holds(async move |stage| {
+            fill_unequally(&stage).await;
+            let stored = put_until_full(&stage, size_bytes).await;
+            stage.machine(A).crash(Crash::Power);
+            get_and_delete(&stage, &stored).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn full_disks_get_their_votes_back_after_a_power_cut() {
+    for size_bytes in SIZES {
+        holds(async move |stage| {
+            fill_unequally(&stage).await;
+            let stored = put_until_full(&stage, size_bytes).await;
+            [A, B, C].into_iter().for_each(|node| stage.restart(node));
+            let unread = async || Some(stage.client(READER).get(KEY).await.err()?.to_string());
+            until_nothing(unread).await?;
+            get_and_delete(&stage, &stored).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_others_do_not_take_what_a_full_disk_that_is_away_could_never_copy() {
+    holds(async |stage| {
+        fill_unequally(&stage).await;
+        let stored = put_until_full(&stage, 1000).await;
+        stage.machine(C).crash(Crash::Power);
+        for number in 0..100 {
+            stage.client(WRITER).put(&format!("more-{number}"), 1000).await.ok();
+        }
+        stage.machine(C).start();
+        stage.until_whole().await?;
+        get_and_delete(&stage, &stored).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn one_full_disk_refuses_no_put_and_keeps_room_for_the_write_backs_of_gets() {
+    holds(async |stage| {
+        fill(&stage, C, 70_000).await;
+        let names: Vec<_> = (0..100).map(|number| format!("filler-{number}")).collect();
+        for name in &names {
+            stage.client(WRITER).put(name, 1000).await.expect("A and B have ample room");
+        }
+        sleep(ms(3000)).await;
+        stage.machine(A).crash(Crash::Power);
+        let (replica, mut missed) = (stage.machine(C).replicas().remove(0), Vec::new());
+        for name in &names {
+            let (store, key) = (replica.store.clone(), stage.store_key(name));
+            if stage.machine(C).perform(move |_| store.stat(key)).await == Some(Ok(None)) {
+                missed.push(name.clone());
+            }
+        }
+        get_and_delete(&stage, &missed[..4]).await;
+        for name in &names {
+            stage.client(READER).delete(name).await.expect("B and C are there");
+        }
+        Ok(())
+    });
+}
