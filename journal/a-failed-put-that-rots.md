@@ -68,3 +68,10 @@ in 23 and 19 of 24 seeds.
 
 The other six seeds were stuck, before the change and after it, for a different reason. A's own repair had asked B just as B went away, and a background call waits ten times as long as
 a client's. All repairs of a disk run one after another, so they all waited. Such a call now ends as soon as the map says that the disk is lost or has left the partition.
+
+## Can the error be narrowed, now that the third member flushes too?
+
+An acknowledged put is now flushed by every member that is not behind. So if B and C have both crashed, neither is behind, and both lack v2, then v2 either failed or was silently lost by *both*. That is far
+less likely than the one silent loss of seed 73473, and I weighed calling it a stray. But the scene in which both lose it leaves the three disks in exactly this state, and A's damaged entry is a record that the put
+existed. Where there is a record, the answer must be an error, so it stays one, with v1 salvaged. Only proof that a crash lost nothing would narrow it. A node whose process was killed has that proof in its
+notes of flush counts, and one that lost power has not; the map does not tell the two apart.

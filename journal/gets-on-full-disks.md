@@ -23,23 +23,23 @@ I had also suspected vows and stamps. Vows are in the node's folder, and a stamp
 
 ## Options
 
-Only the last was built.
-
 | | Why not |
 |---|---|
-| Keep room for copies, and nothing else | The debt has no bound while two members have room, so any amount is used up. |
-| A full member records the version without its bytes | It needs no room and cures every case. But it replaces the older value, and makes a version with one real copy count as held by two. |
-| A "full" flag in the map, as Ceph has | It lags, "room can be used at once" would no longer hold, and it stands still while the registry is down. |
-| Ask every member for room before every put | A round trip to the slowest of three, on every put. |
-| **Keep room for copies, and ask the members that have said they are nearly full** | Chosen. It costs nothing below 96%. |
+| Keep room for copies, and nothing else (not built) | The debt has no bound while two members have room, so any amount is used up. |
+| A full member records the version without its bytes (not built) | It needs no room and cures every case. But it replaces the older value, and makes a version with one real copy count as held by two. |
+| A "full" flag in the map, as Ceph has (not built) | It lags, "room can be used at once" would no longer hold, and it stands still while the registry is down. |
+| Keep room for copies, and refuse a put unless all three members have room | It cured the scenes. But one full disk then refuses the puts of all its partitions, and the test that no single faulty node fails a request caught that in 49 of 300 seeds. I had thought it a fair price. |
+| **Keep room for copies, and leave a full member behind only while both others have an eighth free** | Chosen. A cluster that fills up runs into no debt. A lone full disk does, but never two of a partition, and it keeps 1% for the write-backs of gets. |
+
+Members are asked for room only once one has said that it is nearly full, so below 96% no put makes an extra call.
 
 | One run each, during the kills | Gets and deletes | Of those, failed | Puts taken | Puts given 503 | Afterwards |
 |---|--:|--:|--:|--:|---|
 | Before | 2,682 | 37 | 367 | 12 | four disks could not sync |
-| After | 5,265 | 0 | 1,022 | 679 | whole |
+| All three must have room | 5,265 | 0 | 1,022 | 679 | whole |
+| As chosen, and with the new rules for rounds | 4,329 | 0 | 950 | 275 | whole |
 
-**The price.** Puts get 2% less of each disk. One full disk now refuses the puts of all its partitions, which used to be taken with two copies. While a nearly full disk is away, its partitions take
-no puts until it is given up: those are the 503s.
+**The price.** Puts get 2% less of each disk. While a nearly full disk is away from a cluster that is short of room, its partitions take no puts until it is given up: those are the 503s.
 
-**What is left.** A disk that had room when it went away can still return to more than it can hold, if the others took more than its free room in the ten minutes before it was given up. It then
-serves again only after deletes, which work as long as the other two members do.
+**What is left.** A disk that is far fuller than its peers still runs into debt. If a peer is then away, gets of what it missed work until its last 1% is used. If it crashes, it has no vote in those partitions until
+objects are deleted or moved, so they depend on both other members.

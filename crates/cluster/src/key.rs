@@ -133,6 +133,11 @@ pub fn local(name: &[u8]) -> Key {
     [&[0; 8], name].concat().into()
 }
 
+/// A key that nothing is ever written to, in a bucket that never exists.
+pub(crate) fn probe(number: usize) -> Key {
+    [&u64::MAX.to_be_bytes()[..], &[0, Kind::Object as u8], &number.to_be_bytes()].concat().into()
+}
+
 /// Where an object is kept.
 pub fn object(bucket: &Bucket, name: &str) -> Result<Key, Error> {
     named(bucket, Kind::Object, name)

@@ -40,5 +40,5 @@ pub use node::Node;
 pub use replica::Replica;
 pub use upkeep::{
     Archive, DiskReport, DiskSpec, DiskState, FlushCounts, Format, Host, NodeReport, Operation,
-    OperationError, Setup, StartError, Upkeep, found, read_label,
+    OperationError, Readiness, Setup, StartError, Unready, Upkeep, found, read_label,
 };

@@ -234,10 +234,19 @@ impl Node {
         to: NodeId,
         request: Request,
     ) -> BoxFuture<'static, Response> {
-        let call = Call { from: self.id, request };
-        if to == self.id {
-            return self.dispatch(call);
+        match to == self.id {
+            true => self.dispatch(Call { from: self.id, request }),
+            false => self.call_remote(to, request),
         }
+    }
+
+    /// Calls whoever is at the address that the map has for `to`.
+    pub(crate) fn call_remote(
+        self: &Arc<Self>,
+        to: NodeId,
+        request: Request,
+    ) -> BoxFuture<'static, Response> {
+        let call = Call { from: self.id, request };
         let answer = self.env.transport.call(to, call.request.lane(), call.encode());
         Box::pin(
             answer

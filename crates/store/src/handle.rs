@@ -87,6 +87,11 @@ impl Handle {
         }
     }
 
+    /// What [`start`](Self::start) would find on `device`. It writes nothing.
+    pub async fn inspect(device: &dyn Device) -> Result<Opened, OpenError> {
+        Ok(recovery::recover(&mut Probe::new(device), None).await?.opened)
+    }
+
     /// What the index has for `key`.
     pub fn stat(&self, key: Key) -> Pending<Option<Stat>> {
         self.stat_with(key, Sight::Latest)

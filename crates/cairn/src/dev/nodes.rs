@@ -9,6 +9,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use cairn_cluster::Unready;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -141,6 +142,10 @@ impl DevNode<'_> {
             let Err(why) = answer else { return Ok(()) };
             if complained.elapsed() > COMPLAIN_EVERY {
                 tracing::warn!("still waiting for {}: {why}", self.entry.name);
+                // That may need an operator, whose commands need cluster.json.
+                if why.to_string().contains(&Unready::NoQuorum.to_string()) {
+                    return Ok(());
+                }
                 complained = Instant::now();
             }
             sleep(POLL_EVERY).await;

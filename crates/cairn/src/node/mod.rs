@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_cluster::{Call, Env, Host, Setup};
+use cairn_cluster::{Call, Env, Host, Readiness, Setup};
 use cairn_map::registry;
 use cairn_net::{Client, Message, Timing};
 use cairn_s3::{Limits, Listener};
@@ -54,6 +54,8 @@ pub struct Daemon {
     network: Arc<Network>,
     devices: Devices,
     host: OnceLock<Arc<Host>>,
+    /// Set once the S3 port listens.
+    readiness: OnceLock<Arc<Readiness>>,
     stopping: AtomicBool,
     pub pulse: admin::Pulse,
     last_troubles: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
@@ -78,7 +80,9 @@ impl Daemon {
         ensure!(!self.stopping.load(Relaxed), "this node is stopping");
         let host = self.host()?;
         match host.registry_problem() {
-            _ if host.is_ready() => Ok(()),
+            _ if host.is_ready() => {
+                Ok(self.readiness.get().context("this node is starting")?.verdict()?)
+            }
             Some(problem) => Err(problem.into()),
             None if host.node().map().partition_count() > 0 => {
                 bail!("this node is opening its disks")
@@ -157,6 +161,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         network: Arc::new(Network::new(client)),
         devices: Devices::default(),
         host: OnceLock::new(),
+        readiness: OnceLock::new(),
         stopping: AtomicBool::new(false),
         pulse: admin::Pulse::default(),
         last_troubles: Default::default(),
@@ -200,13 +205,17 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
             transport: daemon.network.clone(),
             registry,
         };
-        Host::start(env, config.data_path(), setup).await
+        let host = Host::start(env, config.data_path(), setup).await?;
+        daemon.network.follow(host.node());
+        tokio::select! {
+            () = host.until_enrolled() => anyhow::Ok(host),
+            estranged = host.estrangement() => Err(estranged.into()),
+        }
     };
     let host = tokio::select! {
         host = start => host?,
         () = stop.clone() => return Ok(()),
     };
-    daemon.network.follow(host.node());
     let host = daemon.host.get_or_init(|| host);
 
     tokio::spawn(listen_to_peers(host.clone()));
@@ -224,6 +233,8 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         daemon.stopping.store(true, Relaxed);
     });
     let socket = s3_port.listen().with_context(refused("s3", listen.s3))?;
+    let max_clock_error = Duration::from_secs(cairn_s3::MAX_SKEW_S.unsigned_abs());
+    daemon.readiness.get_or_init(|| Readiness::watch(host, max_clock_error));
     tokio::select! {
         () = s3.serve(Listener { socket, tls }, stop) => {}
         estranged = host.estrangement() => return Err(estranged.into()),

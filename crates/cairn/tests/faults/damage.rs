@@ -42,7 +42,7 @@ fn two_without_the_writes_are_no_quorum(
     // Before A returns, so that it has no chance to catch up.
     firewall::cut_off_instead(B);
     rig.start_nodes(&[A]);
-    rig.cluster.wait_until_ready(A);
+    rig.cluster.wait_until_started(A);
     std::thread::scope(|scope| {
         for node in [A, B, C] {
             let rig = &rig;
@@ -136,7 +136,7 @@ fn the_synced_survivor_restores_everything(stopped_cleanly: bool) {
     rig.wipe(A);
     rig.wipe(B);
     rig.start_nodes(if stopped_cleanly { &[A, B, C] } else { &[A, B] });
-    rig.cluster.wait_until_ready(C);
+    rig.cluster.wait_until_started(C);
     rig.add_load(&load_plan(2));
     rig.expect_soon(A, Probe::Get, ALL);
 

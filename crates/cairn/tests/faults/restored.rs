@@ -24,7 +24,7 @@ fn fork(etcd: &mut EtcdCluster) -> Rig {
     paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
     etcd.restore_snapshot();
     rig.start_nodes(&[C]);
-    rig.cluster.wait_until_ready(C);
+    rig.cluster.wait_until_started(C);
     rig
 }
 

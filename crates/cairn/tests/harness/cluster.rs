@@ -187,6 +187,14 @@ impl Cluster {
         eventually("a node to be ready", || self.admin_text(node, READY_PATH));
     }
 
+    /// Waits until a node takes requests and has judged its disks, whether or not it has a quorum.
+    pub fn wait_until_started(&self, node: usize) {
+        eventually("a node to start", || match self.admin_text(node, READY_PATH) {
+            Err(why) if !why.contains("no quorum") => Err(why),
+            _ => Ok(()),
+        });
+    }
+
     /// As the first node sees it.
     pub fn wait_until_whole(&self) {
         eventually("the cluster to be whole", || self.admin_text(0, WHOLE_PATH));

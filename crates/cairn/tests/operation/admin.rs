@@ -1,6 +1,6 @@
 //! The admin endpoint, and the commands that use it.
 
-use cairn::{Done, READY_PATH, WHOLE_PATH};
+use cairn::{DiskState, Done, READY_PATH, WHOLE_PATH};
 
 use crate::harness::{Cluster, Signal, agent, body, cairn, eventually, succeeded};
 
@@ -66,4 +66,18 @@ fn a_key_works_on_every_node_until_it_is_revoked() {
         other => Err(format!("{other:?}")),
     });
     assert!(cluster.logs().iter().all(|(_, log)| !log.contains(&key.secret)));
+}
+
+#[test]
+fn a_node_is_ready_for_as_long_as_it_reaches_a_quorum() {
+    let mut cluster = Cluster::dev(&[]);
+    cluster.end(2, Signal::KILL);
+    cluster.wait_for_status("the death to be known", |status| {
+        assert_eq!(cluster.admin_text(0, READY_PATH), Ok("ready\n".into()));
+        status.nodes[2].disks.iter().all(|disk| disk.state == DiskState::Silent)
+    });
+    cluster.signal(1, Signal::STOP);
+    cluster.wait_for_complaint(0, READY_PATH, "quorum");
+    cluster.signal(1, Signal::CONT);
+    cluster.wait_until_ready(0);
 }

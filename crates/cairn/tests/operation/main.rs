@@ -9,6 +9,7 @@ mod disks;
 mod etcd;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod identity;
 mod inspection;
 mod membership;
 mod runbook;

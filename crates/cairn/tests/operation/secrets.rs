@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use cairn::{Done, WHOLE_PATH};
+use cairn::{Done, READY_PATH, WHOLE_PATH};
 use cairn_net::{Client, Credentials, Lane, Message, Secret, Timing};
 
 use crate::harness::{Cluster, EtcdCluster, Load, Process, Signal, agent, body, cairn, eventually};
@@ -26,7 +26,8 @@ fn the_clusters_secret_is_changed_without_a_failed_request() {
 
     fs::write(&file, old).unwrap();
     cluster.end(2, Signal::TERM);
-    cluster.start(2);
+    cluster.spawn(2, &[]);
+    cluster.wait_for_complaint(2, READY_PATH, "no quorum");
     cluster.wait_for_complaint(0, WHOLE_PATH, "n3 does not answer");
     cluster.s3(2, "pass-0").get("key").unwrap_err();
 }

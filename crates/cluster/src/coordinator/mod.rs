@@ -20,6 +20,7 @@ mod inquiry;
 mod list;
 mod lock;
 mod multipart;
+mod probe;
 mod put;
 mod reserve;
 mod room;

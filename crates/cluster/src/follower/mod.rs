@@ -55,7 +55,9 @@ struct Log {
     recent: VecDeque<(Position, Entry)>,
     /// This node's id, once it has one.
     own_id: Option<NodeId>,
-    is_estranged: bool,
+    /// Whether the map has had this node at its own address.
+    has_own_address: bool,
+    estranged: Option<Estranged>,
 }
 
 impl Follower {
@@ -76,7 +78,8 @@ impl Follower {
                 refused: None,
                 recent: VecDeque::new(),
                 own_id: None,
-                is_estranged: false,
+                has_own_address: false,
+                estranged: None,
             }),
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
@@ -187,8 +190,8 @@ impl Follower {
         if !log.vow.into_iter().chain([log.head]).all(|earlier| descends(&map, head, earlier)) {
             return false;
         }
-        if head.lineage != log.head.lineage && !self.is_known_to(&log, &map) {
-            log.is_estranged = true;
+        if let Some(why) = self.objection(&log, &map, head.lineage != log.head.lineage) {
+            log.estranged = Some(why);
             self.current.wake();
             return true;
         }

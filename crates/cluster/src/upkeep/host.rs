@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use cairn_disk::Device;
 use cairn_map::registry;
 use cairn_map::{Change, DiskId, Epoch, NodeId, Refusal, Undecodable};
 use futures::future::{Either, select};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::disk::{Bay, ServingDisk};
+use super::enrol::Enrolment;
 use super::latch::Latch;
 use super::reach::Reach;
 use super::{Archive, DiskReport, DiskSpec, FlushCounts, Upkeep};
@@ -106,10 +108,10 @@ impl Host {
         let memory = Memory::new(archive, vow.map_or(Epoch(0), |vow| vow.epoch), &follower.map());
         env.runtime.spawn(Box::pin(follower.clone().run()));
 
-        let enrolment = Change::PutNode { name: name.clone(), zone, address };
+        let enrolment = Enrolment { name, zone, address };
         let id = persist(&env, &upkeep, || async {
-            let enrolled = follower.propose(enrolment.clone()).await;
-            let known = follower.assume(&name);
+            let enrolled = enrolment.propose(&follower, &enrolment.address).await;
+            let known = follower.assume(&enrolment.name, &enrolment.address);
             known.ok_or_else(|| enrolled.err().unwrap_or(Refusal::Overtaken.into()))
         });
         let host = Arc::new(Self {
@@ -129,8 +131,9 @@ impl Host {
             reach: Reach::new(),
         });
         host.node.host.set(Arc::downgrade(&host)).ok();
+        let devices = disks.iter().map(|disk| disk.device.clone()).collect();
         disks.into_iter().for_each(|disk| host.add_disk(disk));
-        env.runtime.spawn(Box::pin(host.clone().run(enrolment)));
+        env.runtime.spawn(Box::pin(host.clone().run(enrolment, devices)));
         Ok(host)
     }
 
@@ -169,9 +172,11 @@ impl Host {
         self.phase.update(|phase| *phase = Phase::Stopped);
     }
 
-    async fn run(self: Arc<Self>, enrolment: Change) {
+    async fn run(self: Arc<Self>, enrolment: Enrolment, devices: Vec<Arc<dyn Device>>) {
         let work = async {
-            self.persist(|| self.confirm(&enrolment)).await;
+            self.persist(|| self.enrol(&enrolment, &devices)).await;
+            // A device that the node gives up must be closed, so that it can be pulled.
+            drop(devices);
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
             futures::join!(
                 self.keep_reporting(),
@@ -183,15 +188,6 @@ impl Host {
             );
         };
         self.unless_stopping(work).await;
-    }
-
-    /// Reads the current map, and what this node last reported of its disks.
-    async fn confirm(&self, enrolment: &Change) -> Result<(), ProposeError> {
-        self.ensure(enrolment.clone()).await?;
-        if self.node.map().node(self.id()).is_none() {
-            return Err(Refusal::NoSuchNode(self.id()).into());
-        }
-        Ok(self.recall_report().await?)
     }
 
     pub(super) fn has_started(&self) -> bool {

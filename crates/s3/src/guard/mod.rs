@@ -42,7 +42,7 @@ use crate::payload::{Payload, Verifier};
 use crate::{Config, text};
 
 /// How far a client's clock may be from ours.
-const MAX_SKEW_S: i64 = 15 * 60;
+pub const MAX_SKEW_S: i64 = 15 * 60;
 
 /// How long a presigned URL may last.
 const MAX_VALIDITY_S: i64 = 7 * 24 * 60 * 60;

@@ -8,7 +8,7 @@ use crate::stage::*;
 
 const EIGHT_DAYS_MS: i64 = 8 * 24 * 3600 * 1000;
 
-fn set_clock(stage: &Stage, node: NodeId, error_ms: i64) {
+pub fn set_clock(stage: &Stage, node: NodeId, error_ms: i64) {
     stage.machine(node).life().expect("it runs").runtime.set_wall_error_ms(error_ms);
 }
 

@@ -1,0 +1,130 @@
+//! A node's name at another address: a clone, or a move.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use cairn::Status;
+
+use crate::NO_FAILURES;
+use crate::harness::{Cluster, Load, Process, Signal, cairn, eventually, succeeded};
+
+const NEW_HOST: &str = "127.0.0.19";
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::dev(&["--disks", "1", "--set", "cluster.rebuild_after=1h"]);
+    cluster.s3(1, "photos").create_bucket().unwrap();
+    cluster
+}
+
+/// Copies the folder of the first node, for a machine at another address.
+fn copy_first_node(cluster: &Cluster, name: &str, with_disk: bool) -> PathBuf {
+    let (original, copy) = (cluster.folder().join("n1"), cluster.folder().join(name));
+    succeeded(Command::new("cp").arg("-a").args([&original, &copy]).output().unwrap()).unwrap();
+    if !with_disk {
+        fs::remove_file(copy.join("disk1")).unwrap();
+    }
+    let config = fs::read_to_string(copy.join("cairn.toml")).unwrap();
+    fs::write(copy.join("cairn.toml"), config.replace("127.0.0.11", NEW_HOST)).unwrap();
+    copy
+}
+
+fn start(folder: &Path) -> Process {
+    let config = folder.join("cairn.toml");
+    Process::spawn(cairn().args(["node", "--config"]).arg(config), &folder.with_extension("log"))
+}
+
+/// The first node's address and disks, as the map has them.
+fn identity(status: &Status) -> (String, Vec<Option<u32>>) {
+    let node = status.nodes.iter().find(|node| node.name == "n1").unwrap();
+    (node.address.clone(), node.disks.iter().map(|disk| disk.id).collect())
+}
+
+fn present_identity(cluster: &Cluster) -> (String, Vec<Option<u32>>) {
+    identity(&cluster.wait_for_status("an answer", |_| true))
+}
+
+/// Waits for `words` in the log of the node in `folder`, which must not get the identity meanwhile.
+fn expect_refusal(cluster: &Cluster, folder: &Path, words: &str) {
+    eventually(words, || {
+        assert!(!present_identity(cluster).0.starts_with(NEW_HOST), "the clone took over");
+        let log = fs::read_to_string(folder.with_extension("log")).unwrap();
+        log.contains(words).then_some(()).ok_or(log)
+    });
+}
+
+fn wait_until_moved(cluster: &Cluster) -> Status {
+    cluster.wait_for_status("the node to serve at its new address", |status| {
+        identity(status).0.starts_with(NEW_HOST) && status.troubles.is_empty()
+    })
+}
+
+#[test]
+fn a_clone_of_a_running_node_stops_and_changes_nothing() {
+    let cluster = cluster();
+    let before = present_identity(&cluster);
+    let copies = [true, false].map(|it| copy_first_node(&cluster, &format!("clone-{it}"), it));
+    let load = Load::start(&cluster, &[0, 1]);
+    for copy in copies {
+        let mut clone = start(&copy);
+        expect_refusal(&cluster, &copy, "is running at 127.0.0.11");
+        assert!(!eventually("it to end", || clone.status().ok_or_else(String::new)).success());
+        assert_eq!(present_identity(&cluster), before);
+    }
+    assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
+}
+
+#[test]
+fn a_clone_with_an_old_disk_or_none_does_not_replace_a_node_that_is_down_for_a_moment() {
+    let mut cluster = cluster();
+    let before = present_identity(&cluster);
+    let copies = [true, false].map(|it| copy_first_node(&cluster, &format!("clone-{it}"), it));
+    cluster.s3(1, "photos").put("key", b"since the copy").unwrap();
+    cluster.end(0, Signal::TERM);
+    for copy in copies {
+        let _clone = start(&copy);
+        expect_refusal(&cluster, &copy, "cairn admin give-up n1");
+    }
+    cluster.start(0);
+    cluster.wait_until_whole();
+    assert_eq!(present_identity(&cluster), before);
+}
+
+#[test]
+fn a_node_moves_to_a_new_address_with_its_disk_and_the_old_machine_cannot_undo_that() {
+    let mut cluster = cluster();
+    let (s3, before) = (cluster.s3(1, "photos"), present_identity(&cluster));
+    s3.put("key", b"before the move").unwrap();
+    cluster.end(0, Signal::KILL);
+    let _moved = start(&copy_first_node(&cluster, "moved", true));
+    assert_eq!(identity(&wait_until_moved(&cluster)).1, before.1);
+
+    let mut old = start(&cluster.folder().join("n1"));
+    assert!(!eventually("it to end", || old.status().ok_or_else(String::new)).success());
+    assert_eq!(identity(&wait_until_moved(&cluster)).1, before.1);
+    cluster.end(2, Signal::KILL);
+    assert_eq!(s3.get("key"), Ok(Some(b"before the move".into())));
+}
+
+#[test]
+fn an_empty_machine_replaces_a_node_that_is_given_up_and_that_stops_if_it_wakes() {
+    let cluster = cluster();
+    let copy = copy_first_node(&cluster, "empty", false);
+    cluster.signal(0, Signal::STOP);
+    let second = cluster.config_path(1);
+    eventually("it to be given up", || {
+        succeeded(
+            cairn().args(["admin", "give-up", "n1", "--config"]).arg(&second).output().unwrap(),
+        )
+    });
+    let _replacement = start(&copy);
+    eventually("the replacement to serve", || {
+        let log = fs::read_to_string(copy.with_extension("log")).unwrap();
+        log.contains("serving as").then_some(()).ok_or(log)
+    });
+    cluster.signal(0, Signal::CONT);
+    eventually("the old node to end", || {
+        (!crate::harness::is_running(cluster.pid(0))).then_some(()).ok_or_else(String::new)
+    });
+    wait_until_moved(&cluster);
+}

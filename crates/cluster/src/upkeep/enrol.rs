@@ -1,0 +1,132 @@
+//! Taking a node's place in the map, perhaps from another address.
+//!
+//! A node is known by its name. One that starts at a new address may have been moved there, or may
+//! be a copy of a node that is still in use, which would open stale disks in place of the live ones
+//! or report those as lost. So it takes over only if the old address is silent, and it has every
+//! disk that the cluster still counts on, with all that the disk was known to have flushed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cairn_disk::Device;
+use cairn_map::{Change, Disk, DiskId, Epoch, Map, Node, Refusal, registry};
+use cairn_store::Handle;
+
+use super::{Answer, Host, Question, read_label};
+use crate::follower::{Estranged, Follower, ProposeError};
+use crate::message::{Reply, Request};
+
+/// How a node describes itself.
+#[derive(Clone)]
+pub(super) struct Enrolment {
+    pub name: String,
+    pub zone: String,
+    pub address: String,
+}
+
+/// Why a node is not in the map as it describes itself.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Unenrolled {
+    #[error(transparent)]
+    Unmade(#[from] ProposeError),
+    #[error(transparent)]
+    Registry(#[from] registry::Error),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Estranged(Estranged),
+    #[error(
+        "{name} was last at {address}, and its {disk} is not here or is an old copy; bring the \
+         disk, or if it is gone for good run `cairn admin give-up {name}`"
+    )]
+    LacksDisk { name: String, address: String, disk: DiskId },
+}
+
+impl Enrolment {
+    /// Puts the node in the map, unless its name is there with an address other than `expected`.
+    pub async fn propose(&self, follower: &Follower, expected: &str) -> Result<(), ProposeError> {
+        let Self { name, zone, address } = self.clone();
+        let (own_name, expected) = (name.clone(), expected.to_owned());
+        let is_unchanged = move |map: &Map| match map.node_named(&own_name) {
+            Some(node) if node.address != expected => Err(Refusal::Overtaken),
+            _ => Ok(()),
+        };
+        let change = Change::PutNode { name, zone, address };
+        Ok(follower.propose_together(vec![change], is_unchanged).await??)
+    }
+}
+
+impl Host {
+    /// Done when the map has this node at its own address. Until then it must not serve.
+    pub async fn until_enrolled(&self) {
+        self.follower().until_address_is_own().await;
+    }
+
+    /// Brings the map's entry for this node up to date, and reads what it last reported of its disks.
+    pub(super) async fn enrol(
+        &self,
+        enrolment: &Enrolment,
+        devices: &[Arc<dyn Device>],
+    ) -> Result<(), Unenrolled> {
+        let map = self.follower().refresh().await?;
+        let known = map.node(self.id()).ok_or(Refusal::NoSuchNode(self.id()))?;
+        if known.address != enrolment.address {
+            self.require_silence(known).await?;
+            self.recall_report().await?;
+            self.require_disks(known, devices).await?;
+            tracing::warn!(path = "node-moved", "taking over from {}", known.address);
+        }
+        enrolment.propose(self.follower(), &known.address).await?;
+        self.follower().assume(&enrolment.name, &enrolment.address);
+        Ok(self.recall_report().await?)
+    }
+
+    /// Ends this process if the node at the `known` address reports, or still serves its disks.
+    async fn require_silence(&self, known: &Node) -> Result<(), Unenrolled> {
+        let env = &self.node.env;
+        let last_report = async || {
+            let reports = env.registry.reports(Some(known.id)).await;
+            reports.map(|reports| reports.first().map(|report| report.stamp))
+        };
+        let before = last_report().await?;
+        self.sleep(self.upkeep.silent_after).await;
+        // It may be cut off from the registry only. Or another node may have its address by now.
+        let probe = self.node.call_remote(known.id, Request::Upkeep(Question::Probe.into()));
+        let serves = match env.runtime.within(self.upkeep.peer_timeout, probe).await {
+            Some(Ok(Reply::Upkeep(answer))) => {
+                matches!(*answer, Answer::Serving(disks) if disks.iter().any(|it| known.disks.contains(it)))
+            }
+            _ => false,
+        };
+        if serves || last_report().await? != before {
+            let (name, address) = (known.name.clone(), known.address.clone());
+            let duplicate = Estranged::Duplicate { name, address };
+            self.follower().estrange(duplicate.clone());
+            return Err(Unenrolled::Estranged(duplicate));
+        }
+        Ok(())
+    }
+
+    async fn require_disks(
+        &self,
+        known: &Node,
+        devices: &[Arc<dyn Device>],
+    ) -> Result<(), Unenrolled> {
+        let map = self.node.map();
+        let mut present = BTreeMap::new();
+        for device in devices {
+            if let Ok(found) = Handle::inspect(&**device).await {
+                present.extend(read_label(found.label, map.cluster()).zip(Some(found.flush_count)));
+            }
+        }
+        let reported = BTreeMap::from_iter(self.flush_counts());
+        let is_lacking = |disk: &&Disk| {
+            let least = reported.get(&disk.id).copied().max(disk.stopped).unwrap_or(0);
+            let is_counted_on = disk.opened_at > Epoch(0) && !disk.is_gone();
+            is_counted_on && present.get(&disk.id).is_none_or(|&count| count < least)
+        };
+        let Some(disk) = map.disks_of(known.id).find(is_lacking) else { return Ok(()) };
+        let (name, address) = (known.name.clone(), known.address.clone());
+        Err(Unenrolled::LacksDisk { name, address, disk: disk.id })
+    }
+}

@@ -1,0 +1,77 @@
+//! Whether clients should be sent to this node, which it finds out by trying.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::Host;
+use crate::{Instant, Node};
+
+/// Why a node that has started cannot serve.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Unready {
+    /// It is cut off, or the disks are down.
+    #[error(
+        "this node reaches no quorum of disks for most keys; check the network, and \
+         `cairn admin status`"
+    )]
+    NoQuorum,
+    /// Signatures would seem too old or too new.
+    #[error("this node's clock is {} s from the other nodes'; set it", .0.as_secs())]
+    WrongClock(Duration),
+}
+
+/// The outcome of a node's latest checks. One that fails changes nothing, as long as the next passes.
+pub struct Readiness {
+    node: Arc<Node>,
+    /// How long the node stays ready after a check has passed.
+    grace: Duration,
+    max_clock_error: Duration,
+    /// When a check last passed, and why the latest one failed, if it did.
+    checks: Mutex<(Option<Instant>, Option<Unready>)>,
+}
+
+impl Readiness {
+    /// Checks `host` from now on. Requests fail if its clock is further out than `max_clock_error`.
+    pub fn watch(host: &Host, max_clock_error: Duration) -> Arc<Self> {
+        let (node, grace) = (host.node.clone(), host.upkeep.silent_after);
+        let readiness = Arc::new(Self { node, grace, max_clock_error, checks: Mutex::default() });
+        host.node.spawn(readiness.clone().keep_checking(host.upkeep.retry_after));
+        readiness
+    }
+
+    /// Whether the node is ready, or why not.
+    pub fn verdict(&self) -> Result<(), Unready> {
+        match *self.checks.lock() {
+            (Some(passed), _) if self.node.now() - passed < self.grace => Ok(()),
+            (_, failure) => Err(failure.unwrap_or(Unready::NoQuorum)),
+        }
+    }
+
+    async fn keep_checking(self: Arc<Self>, retry_after: Duration) {
+        loop {
+            let (failure, now) = (self.check().await.err(), self.node.now());
+            {
+                let mut checks = self.checks.lock();
+                *checks = (if failure.is_none() { Some(now) } else { checks.0 }, failure);
+            }
+            let soon = failure == Some(Unready::NoQuorum);
+            self.node.env.runtime.sleep(if soon { retry_after } else { self.grace / 4 }).await;
+        }
+    }
+
+    async fn check(&self) -> Result<(), Unready> {
+        let (node, limit) = (&self.node, self.grace / 2);
+        let clock_error = async {
+            let time = node.env.runtime.within(limit, node.cluster_time()).await?.ok()?;
+            let own_ms = node.env.runtime.wall_ms();
+            let error_ms = own_ms.abs_diff(own_ms.clamp(time.earliest_ms, time.latest_ms));
+            Some(Duration::from_millis(error_ms))
+        };
+        match futures::join!(node.reaches_most_keys(limit), clock_error) {
+            (_, Some(error)) if error > self.max_clock_error => Err(Unready::WrongClock(error)),
+            (reached, _) => reached.then_some(()).ok_or(Unready::NoQuorum),
+        }
+    }
+}
