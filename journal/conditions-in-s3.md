@@ -17,7 +17,7 @@ We did not manage to make a repeated completion undo a delete there. That test f
 | A copy onto itself | Now conditional on the version that it read. |
 | Completion and abort | Decided against each other in the cluster. The S3 layer only recognizes a repeat, by the upload's id in the object. It does so after `412` and `InvalidPart` too, as the first try may have caused either. |
 | A copy to another key, or to a part | Writes nothing that it read. It is a get and a put, each linearizable. |
-| Setting tags | Writes under the version that it read, so a late one harms nothing. |
+| Setting tags | Writes under the version that it read, so a late one harms nothing. But see [below](#tags). |
 | A form | Is a put, and takes its conditions as fields. |
 | A bucket's ACL and CORS rules | Each is one change of the map, which replaces the whole setting. |
 
@@ -47,6 +47,12 @@ A condition on the object cannot guard its tags, as they are a key of their own.
 The id also keeps a conditional put from being given its predecessor's tags when two clocks gave both the same millisecond.
 It has 32 bits, which fit in what was padding; 64 would have made every vote 16 bytes larger in memory. A plain put's entry on
 disk does not have it. Tags that were set on each of several copies are all kept until the object is replaced or deleted.
+
+The outside audit then found that a put which had **failed** could turn up later, replace the object, and so take away tags that
+had been acknowledged in between. Setting tags now begins as a conditional write does: failed puts are brought out or fenced off,
+and the key's claim is settled. Only reading the claim was our first try, and a test showed it to be too little: one that a single
+member had accepted was finished later. The price is a second flush, and that tags cannot be set while a member is away and the other
+two cannot rule a failed put out.
 
 ## Can the tests fail?
 

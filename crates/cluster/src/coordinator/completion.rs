@@ -119,6 +119,6 @@ impl Node {
 }
 
 /// A client that set no condition expects no conflict, but knows what to do about overload.
-fn unconditional(error: Error) -> Error {
+pub(super) fn unconditional(error: Error) -> Error {
     if error == Error::Conflict { Error::Overloaded } else { error }
 }

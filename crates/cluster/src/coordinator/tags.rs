@@ -14,6 +14,8 @@ use cairn_map::Bucket;
 use cairn_store::Key;
 
 use super::Object;
+use super::completion::unconditional;
+use super::failed_writes::Sought;
 use super::list::Item;
 use crate::key::{self, Tagged};
 use crate::message::Source;
@@ -28,6 +30,9 @@ impl Node {
         tags: Bytes,
     ) -> Result<(), Error> {
         let key = key::object(bucket, name)?;
+        // A write that has failed must take effect now or never, or it would take these tags away.
+        self.surface(&key, Sought::Puts).await?;
+        self.settle_claim(key.clone()).await.map_err(unconditional)?;
         let object = self.stat(&key, false).await?.ok_or(Error::NoSuchKey)?;
         let (register, empty) = (key::tags(&key, Tagged::of(&object)), Source::Inline(Vec::new()));
         self.write_object(&register, Default::default(), tags, empty, 0).await.map(drop)

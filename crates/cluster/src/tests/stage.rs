@@ -77,7 +77,10 @@ impl Stage {
                 Arc::new(Drive { disk, latency: Mutex::new(HOP), timed_from: Default::default() });
             let opening =
                 Handle::start(device.clone(), start, Default::default(), world.random(), events);
-            node.attach(id, opening.await.unwrap().0);
+            let replica = node.attach(id, opening.await.unwrap().0);
+            // As upkeep does for a disk that has served its partitions since they were created.
+            let founded = map.disk(id).unwrap().partitions.iter().collect();
+            replica.unfinished.note_comparison(&map, &founded);
             disks.push(device);
         }
         let (client, bucket) =

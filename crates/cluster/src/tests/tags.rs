@@ -20,7 +20,8 @@ impl Stage {
     async fn set_tags_late(&self, meanwhile: impl Future<Output = ()>) {
         self.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(PAUSE * 10))));
         let (late, ()) = futures::join!(self.set_tags("late"), async {
-            sleep(PAUSE).await;
+            // The first commit is the one that settles the key's claim.
+            sleep(PAUSE * 11).await;
             self.obstruct(&[]);
             meanwhile.await;
         });
@@ -124,4 +125,31 @@ async fn tags_that_come_late_follow_an_object_that_is_copied_onto_itself() {
     assert_eq!(stage.tags().await, Ok(None));
     stage.await_sweeps().await;
     assert_eq!(stage.objects_on(1).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tags_are_not_set_while_a_failed_put_may_lie_on_a_member_that_is_away() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    super::gets::strand(&stage, &body(2, 10)).await;
+    stage.down(&[1]);
+    assert_eq!(stage.set_tags("early").await, Err(Error::Unavailable));
+    stage.obstruct(&[]);
+    stage.set_tags("kept").await.unwrap();
+    stage.down(&[3]);
+    assert_eq!(stage.tags().await, Ok(Some("kept".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conditional_put_that_failed_does_not_undo_later_tags() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.obstruct(&[2, 3].map(|node| (node, "Commit", Fate::Ignored)));
+    let put = stage.client.put(&stage.bucket, "k", 0);
+    assert_eq!(put.commit_if([0; 16], Bytes::new(), &|_| true).await, Err(Error::Unavailable));
+    stage.down(&[1]);
+    stage.set_tags("kept").await.unwrap();
+    stage.down(&[3]);
+    stage.await_sweeps().await;
+    assert_eq!(stage.tags().await, Ok(Some("kept".into())));
 }
