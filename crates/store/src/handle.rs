@@ -102,6 +102,11 @@ impl Handle {
         self.request(|store| store.stat(key, sight))
     }
 
+    /// What [`stat`](Self::stat) would say, if it can without reading the disk or waiting for it.
+    pub fn peek(&self, key: &[u8]) -> Option<Option<Stat>> {
+        self.step(|store| store.peek(key)).ok()?
+    }
+
     /// Opens what `key` has now, tombstone or object, and keeps it readable whatever comes later.
     pub fn open(&self, key: Key) -> Pending<Option<Reader>> {
         self.open_with(key, Sight::Latest)

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
-use cairn_map::Disk;
+use cairn_map::{Disk, Map};
 use cairn_store::Key;
 use futures::{StreamExt, TryStreamExt};
 
@@ -220,7 +220,7 @@ impl World {
             // In the node's own process, because a store that loses power never answers.
             let leak = machine.perform(async |host| {
                 for replica in host.node().replicas() {
-                    if let Some(leak) = leak_on(&replica).await {
+                    if let Some(leak) = leak_on(&replica, &host.node().map()).await {
                         return Some(format!("{} {leak}", replica.disk));
                     }
                 }
@@ -238,14 +238,19 @@ impl World {
     }
 }
 
-async fn leak_on(replica: &Replica) -> Option<String> {
+async fn leak_on(replica: &Replica, map: &Map) -> Option<String> {
+    // If the registry and most nodes have all forgotten a bucket, nobody may throw its keys away.
+    let is_known =
+        |it: Parsed| map.bucket(it.bucket).is_some() || map.removed_buckets().contains(&it.bucket);
     let mut next = Some(Key::new());
     while let Some(start) = next {
         let page = match replica.store.scan(start, None, 64).await {
             Ok(page) => page,
             Err(error) => return Some(format!("cannot be scanned: {error}")),
         };
-        if let Some(entry) = page.entries.iter().find(|(key, _)| Parsed::of(key).is_some()) {
+        if let Some(entry) =
+            page.entries.iter().find(|(key, _)| Parsed::of(key).is_some_and(is_known))
+        {
             return Some(format!("still has {entry:?}"));
         }
         next = page.next;

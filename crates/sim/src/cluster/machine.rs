@@ -127,6 +127,18 @@ impl Machine {
         self.starts.borrow().clone()
     }
 
+    /// Whether, at `time`, its node had gone on writing to `drive` after a fault had struck that.
+    /// It can then read what no autopsy finds.
+    pub(super) fn writes_on_after_harm(&self, drive: &Drive, time: Duration) -> bool {
+        let start = self.starts.borrow().iter().map(|start| start.at).rfind(|&at| at <= time);
+        match &drive.between(start.unwrap_or(time), time)[..] {
+            [first, between @ .., last] if !last.by_fault => {
+                last.lies > first.lies || between.iter().any(|it| it.by_fault)
+            }
+            _ => false,
+        }
+    }
+
     /// Whether it will never start again.
     pub fn is_dead(&self) -> bool {
         self.is_dead.get()

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cairn_cluster::{DiskState, Operation, OperationError};
+use cairn_cluster::{Operation, OperationError};
 use cairn_disk::Image;
 use cairn_map::{Loss, Presence};
 use futures::future::join_all;
@@ -75,15 +75,11 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
     }
 }
 
-/// A lost disk is not reused until it has handed over its keys, which may need disks elsewhere.
+/// A disk is not used for a partition again until it has handed over its keys, which may need
+/// disks elsewhere.
 fn add_machine_if_crowded(world: &World, since: &mut Option<Duration>) {
-    let is_kept = |machine: &Rc<Machine>| {
-        let disks = machine.host().map(|host| host.disks()).unwrap_or_default();
-        disks.iter().any(|(_, state)| matches!(state, DiskState::Kept(_)))
-    };
     let map = world.map();
-    let lacks_seats = map.partitions().any(|(id, _)| map.losses(id) > 1);
-    if !lacks_seats || !world.machines().iter().any(is_kept) {
+    if map.awaits_ratification() || map.partitions().all(|(id, _)| map.losses(id) < 2) {
         *since = None;
     } else if since.take_if(|since| executor::now() > *since + HOPE).is_some() {
         tracing::info!(path = "an operator had to add a machine");

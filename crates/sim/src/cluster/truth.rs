@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_cluster::{key, read_label};
+use cairn_cluster::{Operation, key, read_label};
 use cairn_map::{Disk, DiskId, Map, REPLICAS};
-use cairn_store::Key;
+use cairn_store::{Key, Version};
 
 use super::machinery::{Autopsy, Drive};
 use super::oracle::Order;
@@ -56,16 +56,12 @@ impl World {
         led_to_it.map(|it| (it.at, it.map.clone())).collect()
     }
 
-    /// Whether, at `time`, `disk` had gone on writing after a fault had struck it under its running
-    /// node. That node can then read what no autopsy finds.
-    pub(super) fn writes_on_after_harm(&self, disk: &Disk, time: Duration) -> bool {
-        let start = self.machine_of(disk).starts().into_iter().rfind(|start| start.at <= time);
-        match &self.drive(disk).between(start.map_or(time, |start| start.at), time)[..] {
-            [first, between @ .., last] if !last.by_fault => {
-                last.lies > first.lies || between.iter().any(|it| it.by_fault)
-            }
-            _ => false,
-        }
+    /// Whether the floor of the key's partition has ever been above `version`, in any history.
+    pub(super) fn was_below_floor(&self, key: &Key, version: Version) -> bool {
+        let floor = |map: &Map| Some(map.partition(key::partition(map, key)?)?.floor);
+        self.registry
+            .last_map_where(|map| floor(map).is_some_and(|it| version.born < it.0))
+            .is_some()
     }
 
     /// Every command that an operator has given.
@@ -73,14 +69,41 @@ impl World {
         self.orders.borrow()
     }
 
-    /// The drives that have failed, or whose nodes are down, paused or cut off from another.
+    /// The drives that have failed or gone back under their nodes, and those whose nodes are down,
+    /// paused, or cannot count on reaching all others.
     pub(super) fn out_of_reach(&self) -> Vec<Drive> {
         let is_away = |machine: &Machine| {
             machine.host().is_none()
                 || machine.life().is_some_and(|life| life.process.is_paused())
-                || self.network.is_cut_off(machine.id)
+                || self.network.is_unreliable(machine.id)
         };
-        let away = self.drives().filter(|(it, drive)| is_away(it) || drive.has_failed());
+        let has_gone_back = |machine: &Machine, drive: &Drive| {
+            let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
+            let replica = slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?));
+            replica.filter(|_| drive.is_harmed()).is_some_and(|replica| {
+                let autopsy = drive.contents().autopsy();
+                self.disk_in(&autopsy) != Some(replica.disk)
+                    || autopsy
+                        .opened
+                        .as_ref()
+                        .is_ok_and(|it| it.flush_count < replica.store.flush_count())
+            })
+        };
+        let away = self
+            .drives()
+            .filter(|(it, drive)| is_away(it) || drive.has_failed() || has_gone_back(it, drive));
         away.map(|(_, drive)| drive).collect()
+    }
+
+    /// A disk that was declared lost may go out of reach afterwards, before it has handed over.
+    pub(super) fn review_reach(&self) {
+        let is_declaration = |order: &Order| matches!(order.operation, Operation::DeclareLost(_));
+        if self.orders().iter().any(is_declaration) {
+            let away = self.out_of_reach();
+            for order in self.orders.borrow_mut().iter_mut().filter(|it| is_declaration(it)) {
+                order.out_of_reach.retain(|drive| !away.contains(drive));
+                order.out_of_reach.extend_from_slice(&away);
+            }
+        }
     }
 }

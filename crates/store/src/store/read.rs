@@ -43,6 +43,12 @@ struct Part {
 }
 
 impl Store {
+    pub fn peek(&self, key: &[u8]) -> Option<Option<Stat>> {
+        let found = self.index.get(key, &Default::default()).ok()?;
+        let stat = found.entry.map(|entry| entry.stat(&self.medium.geometry));
+        self.medium.scheduler.is_durable(found.dependency).then_some(stat)
+    }
+
     pub fn stat(&mut self, key: Key, sight: Sight) -> Outcome<Option<Stat>> {
         self.request(Kind::Read, move |store, pocket| {
             let found = store.index.get(&key, pocket)?;

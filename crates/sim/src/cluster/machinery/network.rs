@@ -115,10 +115,11 @@ impl Network {
         *self.0.lock().cuts.get_mut(&(from, to)).expect("only a cut is mended") -= 1;
     }
 
-    /// Whether any way to or from `node` is cut.
-    pub fn is_cut_off(&self, node: NodeId) -> bool {
-        let cuts = &self.0.lock().cuts;
-        cuts.iter().any(|(&(from, to), &count)| count > 0 && (from == node || to == node))
+    /// Whether any way to or from `node` is cut, or the weather loses or holds up messages.
+    pub fn is_unreliable(&self, node: NodeId) -> bool {
+        let State { cuts, weather, .. } = &*self.0.lock();
+        weather.loss_chance + weather.straggle_chance > 0.0
+            || cuts.iter().any(|(&(from, to), &count)| count > 0 && (from == node || to == node))
     }
 
     /// Holds back every request that `catches` picks.

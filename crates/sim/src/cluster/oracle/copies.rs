@@ -13,6 +13,11 @@ use cairn_store::{Key, Stat, Version};
 use crate::cluster::machinery::{Contents, Drive};
 use crate::cluster::{Machine, World};
 
+/// Stands for a write that only drives which had been harmed can have flushed, where no autopsy
+/// finds it.
+pub(super) const UNSEEN: Version =
+    Version { epoch: u64::MAX, counter: 0, writer: 0, step: 0, born: 0 };
+
 /// The past of one key on all drives.
 pub(super) struct Copies(pub Vec<Timeline>);
 
@@ -33,16 +38,15 @@ pub(super) struct State {
     /// Whether every byte of the entry could be read.
     is_intact: bool,
     pub by_fault: bool,
-    pub lies: u64,
 }
 
 impl State {
     fn of(world: &World, contents: &Contents, key: &Key) -> Self {
-        let (autopsy, &Contents { since, by_fault, lies, .. }) = (contents.autopsy(), contents);
+        let (autopsy, &Contents { since, by_fault, .. }) = (contents.autopsy(), contents);
         let flush_count = autopsy.opened.as_ref().ok().map(|opened| opened.flush_count);
         let (entry, is_intact) = (autopsy.stat(key), autopsy.holds(key, Version::default()));
         let disk = world.disk_in(&autopsy).zip(flush_count);
-        Self { since, disk, entry, is_intact, by_fault, lies }
+        Self { since, disk, entry, is_intact, by_fault }
     }
 
     /// Whether its index has `version` or a higher one.
@@ -65,6 +69,11 @@ impl Timeline {
     /// The state at `time`.
     pub fn at(&self, time: Duration) -> State {
         self.until(time)[self.until(time).len() - 1]
+    }
+
+    /// Whether it may have flushed at `time` what its states do not show.
+    pub fn may_hide(&self, time: Duration) -> bool {
+        self.machine.writes_on_after_harm(&self.drive, time)
     }
 
     /// Whether it had flushed `version` or a higher one by `time`.
@@ -109,10 +118,13 @@ impl Copies {
         states.filter(|state| state.shows(version)).map(|state| state.since).min()
     }
 
-    /// The highest version that two drives had reached by `time`. No answer shows a higher one.
+    /// The highest version that two drives had reached by `time`, or [`UNSEEN`] if two may hide
+    /// theirs. No answer shows a higher one.
     pub fn highest_on_two(&self, time: Duration) -> Option<Version> {
-        let highest =
-            |it: &Timeline| it.until(time).iter().filter_map(|it| Some(it.entry?.version)).max();
+        let highest = |it: &Timeline| match it.may_hide(time) {
+            true => Some(UNSEEN),
+            false => it.until(time).iter().filter_map(|it| Some(it.entry?.version)).max(),
+        };
         let mut highest: Vec<_> = self.0.iter().map(highest).collect();
         highest.sort_unstable();
         highest.into_iter().nth_back(1).flatten()

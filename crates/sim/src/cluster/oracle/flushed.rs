@@ -1,7 +1,6 @@
 //! Invariant: a put, a delete or a part is acknowledged only once two drives have flushed it (P1, P5).
 
 use cairn_store::{Key, Version};
-use futures::FutureExt;
 
 use crate::cluster::World;
 use crate::cluster::machinery::{Drive, executor, trace};
@@ -27,7 +26,7 @@ pub fn check_acknowledgement(world: &World, key: &Key, version: Version) {
     let denies_it = |drive: &Drive| {
         let disk = seats.iter().find(|&&disk| world.drive(disk) == *drive);
         let replica = disk.and_then(|&disk| world.replica(disk));
-        let stat = replica.and_then(|it| it.store.stat(key.clone()).now_or_never()?.ok());
+        let stat = replica.and_then(|it| it.store.peek(key));
         stat.is_some_and(|stat| stat.is_none_or(|stat| stat.version < version))
     };
     let may_have_had_it = |drive: &Drive| had_it(drive) || (drive.is_harmed() && !denies_it(drive));

@@ -11,6 +11,7 @@ use cairn_map::NodeId;
 use cairn_store::{Key, Version};
 
 use super::Excuse;
+use super::copies::UNSEEN;
 use super::limits::{Limits, Write};
 use crate::Violation;
 use crate::cluster::machinery::{executor, trace};
@@ -87,7 +88,7 @@ impl History {
     /// A write is acknowledged now, with `version`.
     pub fn acknowledge(&self, Ticket(key, at): Ticket, version: Version) {
         let start = self.keys.borrow()[&key][at].operation.start;
-        let write = Write { version, began: Duration::from_micros(start) };
+        let write = Write { version, began: Duration::from_micros(start), told: executor::now() };
         let mut newest = self.newest_acknowledged.borrow_mut();
         let newest = newest.entry(key.clone()).or_insert(write);
         *newest = std::cmp::max_by_key(*newest, write, |write| write.version);
@@ -186,12 +187,13 @@ impl Entry {
 
     /// The write that this answer acknowledged or showed.
     fn write(&self, limits: &Limits, all: &[Entry]) -> Option<Write> {
-        let Operation { action, end, .. } = self.as_it_stands();
+        let Operation { action, start, end, .. } = self.as_it_stands();
         let highest = || limits.copies.highest_on_two(time(end));
         let version = match action {
             _ if self.version.is_some() => self.version,
             // These answers name no version, so it is taken from the drives.
             Action::Unmet(_) => highest(),
+            Action::Get(None) if highest() == Some(UNSEEN) => highest(),
             Action::Get(None) => {
                 let (highest, entries) = (highest(), limits.copies.entries(time(end)));
                 let tombstones = entries.filter(|it| it.object.is_none()).map(|it| it.version);
@@ -204,7 +206,8 @@ impl Entry {
             _ => it.operation == self.operation && action.outcome().is_some(),
         };
         let began = all.iter().find(wrote_it).map(|it| time(it.operation.start));
-        Some(Write { version, began: began.or_else(|| limits.copies.first_flush(version))? })
+        let began = began.or_else(|| limits.copies.first_flush(version)).unwrap_or(time(start));
+        Some(Write { version, began, told: time(end) })
     }
 }
 
@@ -218,14 +221,11 @@ type Lapse = (Operation, Option<(u64, Excuse)>);
 
 /// Checks one key's history with each write left out from the moment at which a limit applied to it.
 fn check_within_limits(limits: &Limits, entries: &[Entry]) -> Result<(), history::Violation> {
-    let mut ends: Vec<_> = entries.iter().map(|entry| entry.operation.end).collect();
-    ends.sort_unstable();
     let mut known = BTreeMap::new();
     let mut lapse = |write: Write| {
-        *known.entry(write.version).or_insert_with(|| {
-            let mut ends = ends.iter().filter(|&&end| time(end) >= write.began);
-            ends.find_map(|&end| Some((end, limits.excuse(write, time(end))?)))
-        })
+        let unseen_at = (write.version == UNSEEN).then_some(write.told);
+        let lapse = known.entry((write.version, unseen_at)).or_insert_with(|| limits.lapse(write));
+        lapse.map(|(at, excuse)| (at.as_micros() as u64, excuse))
     };
     let lapses = entries.iter().map(|it| (it.as_it_stands(), it.write(limits, entries)));
     let lapses: Vec<_> = lapses.map(|(it, write)| (it, write.and_then(&mut lapse))).collect();

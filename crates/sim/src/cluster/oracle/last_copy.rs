@@ -157,7 +157,8 @@ impl Destruction<'_> {
         if self.world.drive(member).between(since, until).iter().rev().any(holds) {
             return true;
         }
-        let is_hidden = self.world.writes_on_after_harm(member, until);
+        let is_hidden =
+            self.world.machine_of(member).writes_on_after_harm(&self.world.drive(member), until);
         is_hidden.then(|| trace::count("hand-overs that rot kept from being checked")).is_some()
     }
 

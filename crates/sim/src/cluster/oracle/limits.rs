@@ -1,18 +1,18 @@
 //! The three limits of the promises: the only ways in which a wrong answer is let pass.
 //!
 //! Once a write has been acknowledged or read, Cairn must never answer as if it had not happened.
-//! [`Limits::excuse`] says whether that promise has lapsed for one write at one moment, going by
-//! what the drives held then. A read that asks for "possibly stale" is not in the history at all.
+//! [`Limits::lapse`] says from which moment that promise no longer holds for one write, going by what
+//! the drives held then. A read that asks for "possibly stale" is not in the history at all.
 
 use std::time::Duration;
 
 use cairn_cluster::Operation;
-use cairn_map::Change;
+use cairn_map::{Change, Loss};
 use cairn_store::{Key, Version};
 
 use super::Excuse;
 use super::copies::{Copies, State, Timeline};
-use crate::cluster::machinery::Drive;
+use crate::cluster::machinery::{Drive, Revision, executor};
 use crate::cluster::{Machine, World};
 
 /// A command of an operator's.
@@ -32,11 +32,14 @@ pub(super) struct Limits<'a> {
     pub copies: Copies,
 }
 
-/// A write, and a time before which no drive had it.
+/// A write that a client has been told of.
 #[derive(Clone, Copy)]
 pub(super) struct Write {
     pub version: Version,
+    /// No drive had it before.
     pub began: Duration,
+    /// When it was acknowledged or read.
+    pub told: Duration,
 }
 
 impl<'a> Limits<'a> {
@@ -44,9 +47,19 @@ impl<'a> Limits<'a> {
         Self { world, key, copies: Copies::of(world, key) }
     }
 
-    /// Why an answer at `now` may be as if `write` had not happened, if it may.
-    pub fn excuse(&self, write: Write, now: Duration) -> Option<Excuse> {
-        let holders: Vec<_> = self.holders(write, now).collect();
+    /// From when, and why, answers may be as if `write` had not happened.
+    pub fn lapse(&self, write: Write) -> Option<(Duration, Excuse)> {
+        let starts = self.world.machines().into_iter().flat_map(|it| it.starts()).map(|it| it.at);
+        let revisions = self.world.registry.revisions().into_iter().map(|it| it.at);
+        let mut moments: Vec<_> = starts.chain(revisions).chain([executor::now()]).collect();
+        moments.retain(|&moment| moment >= write.began);
+        moments.sort_unstable();
+        moments.into_iter().find_map(|now| Some((now, self.excuse(write, now)?)))
+    }
+
+    fn excuse(&self, write: Write, now: Duration) -> Option<Excuse> {
+        let holders = self.holders(write, now).filter(|it| !self.is_wrecked(it, now));
+        let holders: Vec<_> = holders.collect();
         let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now)).count();
         let is_unrecorded = silent > 0 || self.records_are_lost(write, now);
         if is_unrecorded && holders.is_empty() {
@@ -74,6 +87,18 @@ impl<'a> Limits<'a> {
         self.copies.0.iter().filter(holds)
     }
 
+    /// Whether a fault had left its disk blank, or unable to tell which keys it has.
+    fn is_wrecked(&self, timeline: &Timeline, now: Duration) -> bool {
+        let says_so = |revision: &Revision, (disk, _)| {
+            let lose = |loss| Change::LoseDisk { disk, loss };
+            [Loss::Blank, Loss::Failed].iter().any(|&loss| revision.changes.contains(&lose(loss)))
+        };
+        let Some(disk) = timeline.at(now).disk.filter(|_| timeline.drive.is_harmed()) else {
+            return false;
+        };
+        self.world.registry.revisions().iter().any(|it| it.at <= now && says_so(it, disk))
+    }
+
     /// A member that has dropped a tombstone in the usual way still knows that the key is deleted.
     fn knows_it_as_absence(&self, timeline: &Timeline, write: Write, time: Duration) -> bool {
         let states = timeline.until(time);
@@ -94,11 +119,9 @@ impl<'a> Limits<'a> {
     /// Whether a drive flushed the write, lost it to a fault, and came up with nothing to show for
     /// that: no damaged entry, and no higher flush count in its node's folder or in the registry.
     fn lost_silently(&self, timeline: &Timeline, write: Write, now: Duration) -> bool {
-        let states = timeline.until(now);
-        let before = timeline.at(write.began);
-        // A drive that lied about writing it has lost it from the start.
-        let flushed = (states.iter().rfind(|state| state.shows(write.version)))
-            .or_else(|| states.iter().find(|state| state.lies > before.lies));
+        let last_with_it = timeline.until(now).iter().rfind(|it| it.shows(write.version)).copied();
+        let flushed =
+            last_with_it.or(timeline.may_hide(write.told).then(|| timeline.at(write.told)));
         let Some(flushed) = flushed.filter(|_| timeline.drive.is_harmed()) else { return false };
         let mut starts = timeline.machine.starts();
         starts.retain(|it| it.at >= flushed.since && it.at <= now);
@@ -162,7 +185,8 @@ impl<'a> Limits<'a> {
             };
             let order = orders.iter().filter(asks_for_it).rfind(|it| it.at <= revision.at);
             partition.is_some_and(|it| revision.changes.contains(&accepts(it)))
-                && self.copies.0.iter().any(|it| it.had_flushed(write.version, revision.at))
+                && (write.told <= revision.at
+                    || self.copies.0.iter().any(|it| it.had_flushed(write.version, revision.at)))
                 && order.is_some_and(|order| {
                     let mut holders = self.holders(write, revision.at);
                     holders.all(|holder| order.out_of_reach.contains(&holder.drive))

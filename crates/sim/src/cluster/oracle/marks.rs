@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use cairn_cluster::key;
 use cairn_map::{DiskId, Map, Member, Members, REPLICAS};
 use cairn_store::{Key, Version};
-use futures::FutureExt;
 
 use super::limits::Limits;
 use crate::cluster::machinery::{executor, trace};
@@ -22,6 +21,7 @@ pub(super) async fn watch(world: &World) {
     let mut lapsed = BTreeSet::new();
     loop {
         executor::timeout(ms(50), world.registry.next_change()).await;
+        world.review_reach();
         // Between two histories it is vows that keep the promises, and not marks.
         if !world.registry.has_amnesia() {
             let map = world.map();
@@ -29,7 +29,7 @@ pub(super) async fn watch(world: &World) {
                 if !lapsed.contains(&write.version)
                     && let Some(breach) = breach(world, &map, &key, write.version)
                 {
-                    match Limits::of(world, &key).excuse(write, executor::now()) {
+                    match Limits::of(world, &key).lapse(write) {
                         Some(_) => drop(lapsed.insert(write.version)),
                         None => executor::fail(format!("{breach} {:?} of {key:?}", write.version)),
                     }
@@ -43,7 +43,7 @@ pub(super) async fn watch(world: &World) {
 fn breach(world: &World, map: &Map, key: &Key, version: Version) -> Option<String> {
     let members = map.members(key::partition(map, key)?)?;
     // A partition in doubt claims nothing about older writes, and a removed bucket has none.
-    if members.doubt.is_some_and(|it| version.epoch < it.0) {
+    if members.doubt.is_some_and(|it| version.epoch < it.0 || version.epoch > map.epoch().0) {
         return None;
     }
     map.bucket(key::Parsed::of(key)?.bucket)?;
@@ -71,10 +71,10 @@ fn lacks(
     version: Version,
 ) -> bool {
     let replica = world.replica(map.seated(disk)).filter(|_| !map.seated(disk).is_lost());
-    match replica.and_then(|replica| replica.store.stat(key.clone()).now_or_never()) {
-        Some(Ok(Some(stat))) => stat.version < version,
+    match replica.and_then(|replica| replica.store.peek(key)) {
+        Some(Some(stat)) => stat.version < version,
         // It may have been deleted, and the tombstone dropped.
-        Some(Ok(None)) => version.born >= members.floor.0,
-        _ => false,
+        Some(None) => version.born >= members.floor.0 && !world.was_below_floor(key, version),
+        None => false,
     }
 }

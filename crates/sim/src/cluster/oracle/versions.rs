@@ -10,7 +10,6 @@ use std::sync::Arc;
 use cairn_cluster::key;
 use cairn_map::{Disk, DiskId, Epoch, Map};
 use cairn_store::{Key, Version};
-use futures::FutureExt;
 
 use crate::cluster::World;
 use crate::cluster::machinery::executor;
@@ -48,7 +47,7 @@ impl Versions {
             self.review(&revision.map);
             self.reviewed += 1;
         }
-        let (map, histories) = (world.map(), world.registry.histories());
+        let map = world.map();
         for key in world.history.keys() {
             if key::Parsed::of(&key).is_none_or(|it| map.bucket(it.bucket).is_none()) {
                 continue;
@@ -57,8 +56,6 @@ impl Versions {
             else {
                 continue;
             };
-            let floors = histories.iter().filter_map(|it| it.partition(key::partition(it, &key)?));
-            let floor = floors.map(|it| it.floor).max().unwrap_or_default();
             // In another history a disk may have left the partition.
             let in_history =
                 |disk: &&Disk| Arc::ptr_eq(&world.map_for(world.machine_of(disk).id), &map);
@@ -70,13 +67,14 @@ impl Versions {
                 if reopened && world.drive(disk).is_harmed() {
                     marks.highest.clear();
                 }
-                let Some(Ok(stat)) = replica.store.stat(key.clone()).now_or_never() else {
+                let Some(stat) = replica.store.peek(&key) else {
                     continue;
                 };
                 let (now, before) =
                     (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
-                let dropped = now.is_none() && before.is_some_and(|it| it.born < floor.0);
-                if now < before && !dropped && !disk.is_lost() {
+                let dropped =
+                    || now.is_none() && before.is_some_and(|it| world.was_below_floor(&key, it));
+                if now < before && !dropped() && !disk.is_lost() {
                     executor::fail(format!(
                         "{key:?} went back on {}, from {before:?} to {now:?}",
                         disk.id

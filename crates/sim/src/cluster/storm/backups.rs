@@ -49,8 +49,11 @@ impl Storm {
     /// The same, but its node runs on and is not told.
     pub(super) async fn disk_swapped_in_use(&self) {
         let victim = self.doom();
-        let image = image_at(&victim.drive, any_earlier_time());
-        victim.drive.disk().swap_medium(image);
+        // No node could tell if a drive changed between its last look and formatting it.
+        if victim.is_served(&self.world) {
+            let image = image_at(&victim.drive, any_earlier_time());
+            victim.drive.disk().swap_medium(image);
+        }
     }
 
     /// Two or three disks of one partition, where that is allowed.

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use super::Storm;
 use crate::cluster::layout::{WINDOW_BYTES, ms};
 use crate::cluster::machinery::{Drive, dice, executor};
-use crate::cluster::{Crash, Machine};
+use crate::cluster::{Crash, Machine, World};
 
 /// The one drive that may be harmed for now.
 #[derive(Debug, Clone, Copy)]
@@ -33,6 +33,14 @@ pub(super) struct Victim {
     pub machine: Rc<Machine>,
     slot: usize,
     pub drive: Drive,
+}
+
+impl Victim {
+    pub fn is_served(&self, world: &World) -> bool {
+        self.machine
+            .disk_in(&world.map(), self.slot)
+            .is_some_and(|disk| world.replica(disk).is_some())
+    }
 }
 
 impl Storm {
