@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, PartitionSet, Presence, REPLICAS,
-    Rule,
+    Change, Disk, DiskId, Epoch, Loss, Map, Partition, PartitionId, PartitionSet, Presence,
+    REPLICAS, Rule,
 };
 
 /// What a round proves about the disk that ran it, from least to most. Each grade clears the disk's
@@ -89,6 +89,16 @@ impl Map {
         }
         let mut joiners = partition.former_joiners.iter().copied().chain(joiner);
         (joiners.all(is_heard) || !self.obeys(Rule::JoinersAreHeard)).then_some(complete)
+    }
+
+    /// Whether a round of `disk` with `sources` would have only members that have crashed to believe,
+    /// while a disk that was lost with something still on it may know better.
+    pub fn may_need_the_lost(&self, id: PartitionId, disk: DiskId, sources: &[DiskId]) -> bool {
+        let had_it = |it: &Disk| it.partitions.contains(id) || it.leftover.contains(id);
+        let has_remains =
+            |it: &&Disk| matches!(it.presence, Presence::Lost(loss) if loss != Loss::Blank);
+        let mut present = sources.iter().chain([&disk]).map(|&it| self.seated(it));
+        present.all(|it| !it.is_unmarked(id)) && self.disks().filter(has_remains).any(had_it)
     }
 
     /// Whether `disk`, which is in partition `id`, may be asked what it has of it.

@@ -120,7 +120,7 @@ impl Node {
         Err(Refusal::Missing)
     }
 
-    pub(super) fn body_of(self: &Arc<Self>, key: &Key, stat: Stat, priority: Priority) -> Body {
+    pub(crate) fn body_of(self: &Arc<Self>, key: &Key, stat: Stat, priority: Priority) -> Body {
         Body::new(self, key.clone(), stat, ByteRange::ALL, priority)
     }
 

@@ -26,7 +26,7 @@ impl Host {
     }
 
     /// Names one such disk. A node that does not answer is out of reach.
-    async fn any_handing_over(&self, partitions: &[PartitionId]) -> Option<String> {
+    pub(super) async fn any_handing_over(&self, partitions: &[PartitionId]) -> Option<String> {
         let map = self.node.map();
         let answers = join_all(map.nodes().map(|node| async move {
             match self.ask_briefly(node.id, Question::HandingOver(partitions.to_vec())).await? {

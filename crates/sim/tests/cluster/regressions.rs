@@ -269,3 +269,40 @@ fn a_joining_disk_is_heard_before_members_that_all_went_back_can_be_accepted() {
         Ok(())
     });
 }
+
+#[test]
+fn a_lost_disk_is_not_erased_for_a_sole_member_whose_copy_has_rotted_unnoticed() {
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        // Until a later commit vouches for it, rot would look like a torn write.
+        sleep(ms(1500)).await;
+        rot_at_a(&stage).await;
+        stage.machine(B).die();
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id, stage.disk(C).id])).await?;
+        sleep(ms(2000)).await;
+        stage.machine(C).offer_drives();
+        sleep(ms(1000)).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_that_crashed_is_not_believed_before_a_disk_that_was_declared_lost_has_handed_over() {
+    holds_uncached(async |stage| {
+        stage.let_reports_pass().await;
+        let image = stage.snapshot(A);
+        stage.machine(A).folder().set_failing(true);
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        let slow = stage.hold(C, [A], "HandOver");
+        stage.machine(B).die();
+        stage.roll_back(A, 0, image);
+        stage.machine(A).folder().set_failing(false);
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        stage.roll_back(B, 0, Default::default());
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
+        stage.machine(A).start();
+        sleep(ms(2000)).await;
+        slow.release();
+        Ok(())
+    });
+}

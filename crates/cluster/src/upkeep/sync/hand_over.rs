@@ -94,8 +94,7 @@ impl<'a> HandOver<'a> {
             return (is_alive || !is_below(stat.version, floor)).then_some(false);
         }
         let holders = theirs.iter().filter(|&&it| holds(it, stat.version)).count();
-        let is_safe = holders >= heirs(self.map, id).len().clamp(1, QUORUM);
-        (is_safe || stat.is_damaged() || !self.map.obeys(Rule::HandOver)).then_some(true)
+        (holders >= QUORUM || stat.is_damaged() || !self.map.obeys(Rule::HandOver)).then_some(true)
     }
 
     fn is_in(&self, id: PartitionId) -> bool {
@@ -160,6 +159,9 @@ impl<'a> HandOver<'a> {
         let outcomes =
             join_all(seats.iter().map(|&seat| self.give(&route, seat, key, *stat))).await;
         if outcomes.iter().flatten().count() >= needed {
+            if let [only] = seats[..] {
+                self.verify(&route, only, key).await?;
+            }
             return Ok(true);
         }
         // Reading it may have shown that there is nothing intact to give.
@@ -174,6 +176,17 @@ impl<'a> HandOver<'a> {
             Reply::Stat(stat) => Ok(stat),
             _ => Err(Refusal::Unreachable),
         }
+    }
+
+    /// Reads what is about to be the only copy, as its index knows nothing of rot that nobody has
+    /// met. If that fails the copy is known to be damaged, and the next pass replaces it.
+    async fn verify(&self, route: &Route, seat: Seat, key: &Key) -> Result<(), Refusal> {
+        let theirs = self.stat(route, seat, key).await?;
+        if let Some(stat) = theirs.filter(|it| it.object.is_some() && !it.is_damaged()) {
+            let mut body = self.host.node.body_of(key, stat, Priority::Background);
+            while body.next().await.map_err(|_| Refusal::Damaged)?.is_some() {}
+        }
+        Ok(())
     }
 
     async fn give(&self, route: &Route, seat: Seat, key: &Key, ours: Stat) -> Result<(), Refusal> {

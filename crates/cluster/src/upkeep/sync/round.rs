@@ -154,6 +154,7 @@ impl Rounds<'_> {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
         }
         self.confirm_sole_sources(map, &mut errands).await;
+        self.await_the_lost(map, &mut errands).await;
         let proved = |Errand { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
@@ -252,6 +253,17 @@ impl Rounds<'_> {
             .map(|node| async move { self.host.ask(node, Question::Confirm).await.map(|_| node) });
         let confirmed: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
         errands.retain(|errand| sole_node(errand).is_none_or(|node| confirmed.contains(&node)));
+    }
+
+    /// Passes over the partitions of which a lost disk within reach has yet to hand over what it has,
+    /// where that may be a write that a member lost in its crash.
+    async fn await_the_lost(&self, map: &Map, errands: &mut Vec<Errand>) {
+        let waits = |it: &Errand| map.may_need_the_lost(it.partition, self.disk.id(), &it.sources);
+        let partitions: Vec<_> =
+            errands.iter().filter(|it| waits(it)).map(|it| it.partition).collect();
+        if !partitions.is_empty() && self.host.any_handing_over(&partitions).await.is_some() {
+            errands.retain(|errand| !partitions.contains(&errand.partition));
+        }
     }
 
     /// Which of the peers that could help are there.
