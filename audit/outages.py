@@ -5,10 +5,9 @@ import time
 
 import load
 from client import BUCKET
-from history import body
 from rig import REGISTRY
 from scenarios import (
-    A, B, C, conclude, first_writes, keys_on, later_writes, make_grouped_bucket, put_all, read_all, scenario,
+    A, B, C, conclude, first_writes, insist, keys_on, later_writes, make_grouped_bucket, put_all, read_all, scenario,
     witnesses, written_keys,
 )  # fmt: skip
 
@@ -65,24 +64,27 @@ def a_survivor_is_behind_in_two_partitions(rig, client, _seconds):
 
 
 def flip_a_bit_in_the_last_commit(rig, client, victims, also_killed=()):
-    """First in a body and then in a key's name. The kill follows once the flush has been reported."""
-    last_keys = keys_on(rig, (A, B, C), witnesses("last", 150))
+    """One bit on each disk: in the body, the record, its echo and the frame in turn (see docs/disk-format.md)."""
+    last_keys = keys_on(rig, (A, B, C), [f"{BUCKET}/last-{n}-put" for n in range(300)])
     first_writes(rig)
     ids = rig.disk_ids(C)
-    for key, in_name in zip(last_keys, (False, True)):
-        with load.running(rig):
-            time.sleep(3)
+    for key, (part, idle_s) in zip(last_keys, [("body", 0), ("record", 0), ("frame", 0), ("record", 2), ("echo", 2)]):
+        with load.running(rig, (load.hot, load.once)):
+            time.sleep(2)
         rig.wait_whole()
-        put = rig.wait_for("a put is acknowledged", lambda: (put := client.put(C, key, 5000))["outcome"] == "acknowledged" and put)
-        time.sleep(2)
+        insist(rig, lambda: client.put(C, key, 1000))
+        time.sleep(idle_s)  # An idle disk echoes its last commit, and its node reports the flush.
         rig.kill(*victims, *also_killed)
         for node in victims:
-            aim = key.split("/", 1)[1].encode() if in_name else bytes(body(put["offset"] + 1000, 12))
-            rig.expect("S", rig.rot(node, [aim]), "the rot finds its aim")
+            with rig.mapped(rig.disks(node)[0]) as disk:
+                name = key.split("/")[1].encode()
+                record, echo = disk.find(name), disk.rfind(name)
+                rig.expect("S", record >= 0, "the rot finds its aim")
+                disk[{"body": record // 4096 * 4096 + 500, "record": record, "echo": echo, "frame": echo // 4096 * 4096 + 10}[part]] ^= 1
+        rig.recorder.event("flip-one-bit", part=part, echoed=echo != record, targets=victims)
         rig.start(*rig.down)
         conclude(rig, client)
-        time.sleep(rig.rebuild_after_s)
-        rig.expect("R1", rig.disk_ids(C) == ids, "a disk with one flipped bit stays in service, and is not erased")
+        rig.expect("R1", rig.disk_ids(C) == ids, f"a disk with a flipped bit in a {part} stays in service, and is not erased")
 
 
 @scenario(nodes=5, production=True)

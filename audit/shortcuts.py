@@ -29,7 +29,7 @@ def leave_only(rig, survivor):
 
 
 def lose_the_two_that_flushed(rig, before=lambda: None, after=lambda: None):
-    """The nodes are busy, so C's receipts ride on its other answers. It may end up marked, so errors are allowed."""
+    """C is slow to flush. It may end up on record as behind, so errors are allowed."""
     with load.running(rig, BUSY):
         time.sleep(2)
         with rig.misbehaving(rig.disks(C)[0], {"slowdown": 1000}):
@@ -44,12 +44,12 @@ def lose_the_two_that_flushed(rig, before=lambda: None, after=lambda: None):
 
 
 @scenario()
-def the_third_has_only_given_receipts_when_the_others_are_wiped(rig, _client, _seconds):
+def the_third_is_slow_when_the_others_are_wiped(rig, _client, _seconds):
     lose_the_two_that_flushed(rig)
 
 
 @scenario()
-def the_third_has_only_given_receipts_and_loses_power_as_the_others_are_wiped(rig, _client, _seconds):
+def the_third_is_slow_and_loses_power_as_the_others_are_wiped(rig, _client, _seconds):
     lose_the_two_that_flushed(rig, after=lambda: rig.kill(C))
 
 
