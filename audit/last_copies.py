@@ -19,15 +19,20 @@ EARLY = witnesses("early", 600)
 
 
 def archive(client, node, name):
-    """Keys that are put once and never changed."""
+    """Keys that are put once and never changed, and deletes of other keys, so that tombstones are dropped meanwhile."""
     for number in itertools.count():
         yield client.put(node, f"{BUCKET}/archive/{name}/{number}", load.sized(client, 30_000))
+        yield client.delete(node, f"{BUCKET}/never-put/{name}/{number}")
         time.sleep(0.02)
 
 
 def leave_it_alone(rig, client, keys):
     """For long enough that every timer has run out."""
     probe(rig, client, keys, [node for node in rig.nodes if node not in rig.down], 2 * rig.rebuild_after_s + 8)
+
+
+def wait_until_all_answer(rig):
+    rig.wait_for("every node answers", lambda: all(node["answers"] for node in rig.status(C)["nodes"]))
 
 
 def accept_the_loss(rig):
@@ -40,6 +45,13 @@ def accept_the_loss(rig):
         return rig.admin(C, "/health/whole")[0] == 200
 
     rig.wait_for("the cluster is whole once the survivors are accepted", accepted)
+
+
+def still_held(rig, nodes):
+    """The acknowledged puts that the disks of these stopped nodes have."""
+    held, entries = rig.intact_keys(*nodes), history.load(rig.folder)
+    keys = [entry["key"] for entry in entries if entry["op"] == "put" and entry["outcome"] == "acknowledged"]
+    return [key for key in keys if key.split("/", 1)[1] in held]
 
 
 def expect_found(rig, keys, that, **how):
@@ -74,7 +86,7 @@ def three_disks_of_six_go_back_by_a_few_puts(rig, client, _seconds):
         go_back_by_a_few_puts(rig, A, B, C)
         rig.start(A, B, C)
         expect_nothing_erased(rig, client, EARLY)
-    rig.expect("R1", rig.disk_ids(A) == ids, "old disks stay in service, and are not erased")
+    rig.expect_same_disks(ids, A, "old disks stay in service, and are not erased")
 
 
 @scenario(nodes=6, production=True)
@@ -138,6 +150,22 @@ def all_five_machines_are_restored_from_an_old_backup(rig, client, _seconds):
     restore_every_disk(rig, client, with_folders=True)
 
 
+@scenario(nodes=4, production=True)
+def disks_are_restored_from_backups_of_different_ages_and_accepted_at_once(rig, client, _seconds):
+    """Tombstones are dropped between the backups, so that what the older ones lack could pass for deleted."""
+    with load.running(rig, (archive,)):
+        for node in rig.random.sample(rig.nodes, len(rig.nodes)):
+            time.sleep(8)
+            rig.snapshot(node)
+        time.sleep(8)
+    roll_back_once_reported(rig, *rig.nodes)
+    keys = still_held(rig, rig.nodes)
+    rig.start(*rig.nodes)
+    wait_until_all_answer(rig)
+    accept_the_loss(rig)
+    expect_found(rig, keys, "what any backup held is there")
+
+
 @scenario(nodes=6, production=True)
 def all_disks_are_restored_from_before_their_partitions_moved(rig, client, _seconds):
     """Three nodes are drained after the backup, so some partitions are now on none of the disks that have them."""
@@ -148,10 +176,6 @@ def all_disks_are_restored_from_before_their_partitions_moved(rig, client, _seco
         rig.wait_for("the drain ends", lambda: rig.operate("wait"))
 
     restore_every_disk(rig, client, with_folders=False, meanwhile=drain)
-
-
-def put_once(rig):
-    return [entry["key"] for entry in history.load(rig.folder) if entry["op"] == "put" and entry["outcome"] == "acknowledged"]
 
 
 @scenario(nodes=6, production=True, short=True)
@@ -171,8 +195,7 @@ def a_joining_disk_has_the_last_copy(rig, client, _seconds):
     time.sleep(rig.rebuild_after_s + 2)
     put_all(rig, A, witnesses("joined", 400), size=2000)
     rig.kill(A, B, *spares)
-    held = rig.intact_keys(C, *spares)
-    keys = [key for key in put_once(rig) if key.split("/", 1)[1] in held]
+    keys = still_held(rig, [C, *spares])
     rig.expect("S", len(keys) > len(EARLY), "joining disks are sent puts")
     rig.blank(A, B)
     rig.heal()
@@ -193,7 +216,7 @@ def disasters_strike_in_the_middle_of_moves(rig, client, seconds):
             rig.operate("drain", rig.name(drained), "--yes")
             rig.isolate(away)
             for node in harmed:
-                time.sleep(rig.random.choice([0, 0.3, 3]))
+                time.sleep(rig.random.choice([0, 0.3, 3, 8]))
                 rig.snapshot(node)
             time.sleep(rig.random.choice([0.1, 1, rig.rebuild_after_s + 1]))
         time.sleep(3)  # Were the last flushes not reported, their loss would be within the first limit.
@@ -202,14 +225,15 @@ def disasters_strike_in_the_middle_of_moves(rig, client, seconds):
         for node in harmed:
             rig.roll_back(node, rig.disks(node))
         rig.blank(*blank)
-        held = rig.intact_keys(*rig.nodes)
-        keys = [key for key in put_once(rig) if key.split("/", 1)[1] in held]
+        keys = still_held(rig, rig.nodes)
         rig.heal()
         for node in rig.random.sample(rig.nodes, len(rig.nodes)):
             rig.start(node)
             time.sleep(rig.random.choice([0, 0, 1, rig.rebuild_after_s + 1]))
         rig.wait_for("the drain is called off", lambda: drained in blank or rig.operate("undrain", rig.name(drained)))
-        leave_it_alone(rig, client, keys)
+        if rig.random.random() < 0.5:
+            leave_it_alone(rig, client, keys)
+        wait_until_all_answer(rig)
         accept_the_loss(rig)
         expect_found(rig, keys, "what any disk held is there once the survivors are accepted")
         for node in blank:
@@ -217,7 +241,7 @@ def disasters_strike_in_the_middle_of_moves(rig, client, seconds):
         rig.wait_whole()
 
 
-def declare_the_holders_lost(rig, client, hastily):
+def declare_the_holders_lost(rig, client, before_accepting):
     """The operator is wrong: A and B, which alone have the objects, come back intact."""
     rig.kill(C, cleanly=True)
     put_all(rig, A, EARLY, size=2000)
@@ -226,15 +250,19 @@ def declare_the_holders_lost(rig, client, hastily):
     for node in (A, B):
         rig.wait_for("a node is declared lost", lambda: rig.operate("declare-lost", rig.name(node), "--yes"))
     rig.start(A, B)
-    rig.wait_for("the lost nodes answer", lambda: all(node["answers"] for node in rig.status(C)["nodes"]))
-    hastily()
-    leave_it_alone(rig, client, EARLY)
+    wait_until_all_answer(rig)
+    before_accepting()
     accept_the_loss(rig)
     expect_found(rig, EARLY, "what lost disks within reach hold is there once the survivors are accepted")
 
 
 @scenario(nodes=6, rebuild_after_s=15, production=True)
 def disks_that_were_declared_lost_return(rig, client, _seconds):
+    declare_the_holders_lost(rig, client, lambda: leave_it_alone(rig, client, EARLY))
+
+
+@scenario(nodes=6, rebuild_after_s=15, production=True)
+def disks_that_were_declared_lost_return_and_are_accepted_at_once(rig, client, _seconds):
     declare_the_holders_lost(rig, client, lambda: None)
 
 
@@ -246,5 +274,6 @@ def an_operator_tries_to_format_the_last_copies(rig, client, _seconds):
         for node in (A, B) * 3:
             rig.operate("replace", rig.name(node), str(rig.disks(node)[0]), "--yes")
             time.sleep(1)
+        leave_it_alone(rig, client, EARLY)
 
     declare_the_holders_lost(rig, client, replace)

@@ -95,11 +95,11 @@ def a_clone_of_a_node_starts_at_another_address(rig, client, _seconds):
         while now() < deadline:
             misled.get(0, rig.random.choice(WITNESSES))
             time.sleep(0.05)
-        rig.expect("R1", rig.disk_ids(B) == ids, "the disks of a node that is running stay in service beside its clone")
+        rig.expect_same_disks(ids, B, "the disks of a node that is running stay in service beside its clone")
         read_all(rig, WITNESSES, rig.nodes, must=True)
         clone.kill()
     conclude(rig, client)
-    rig.expect("R1", rig.disk_ids(B) == ids, "the disks of a node outlast its clone")
+    rig.expect_same_disks(ids, B, "the disks of a node outlast its clone")
 
 
 def revert_a_running_machine(rig, client, before_the_snapshot, after_it):

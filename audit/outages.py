@@ -84,7 +84,7 @@ def flip_a_bit_in_the_last_commit(rig, client, victims, also_killed=()):
         rig.recorder.event("flip-one-bit", part=part, echoed=echo != record, targets=victims)
         rig.start(*rig.down)
         conclude(rig, client)
-        rig.expect("R1", rig.disk_ids(C) == ids, f"a disk with a flipped bit in a {part} stays in service, and is not erased")
+        rig.expect_same_disks(ids, C, f"a disk with a flipped bit in a {part} stays in service, and is not erased")
 
 
 @scenario(nodes=5, production=True)

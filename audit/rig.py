@@ -125,6 +125,13 @@ class Rig:
         nodes = self.status(via)["nodes"]
         return {(node["name"], disk["path"]): disk["id"] for node in nodes for disk in node["disks"] if disk["state"] == "up"}
 
+    def expect_same_disks(self, ids, via, that):
+        """On a busy machine a disk may be taken for silent for a moment. An id that is gone never returns."""
+        deadline = now() + 30
+        while not (same := self.disk_ids(via) == ids) and now() < deadline:
+            time.sleep(0.5)
+        self.expect("R1", same, that)
+
     def locate(self, key):
         """The key's partition, and the nodes of its disks."""
         place = json.loads(self.cairn("admin", "--cluster", self.folder / "data", "locate", *key.split("/", 1), "--json").stdout)

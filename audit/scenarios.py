@@ -349,9 +349,11 @@ def two_are_rolled_back_and_the_third_had_stopped(rig, client, _seconds):
 
 @scenario()
 def two_are_rolled_back_with_no_node_to_spare(rig, client, _seconds):
-    """The old disks have nothing that the third lacks, so they are erased to take new writes."""
+    """The old disks themselves take the new writes."""
+    ids = rig.disk_ids(C)
     roll_two_back_while_the_third_is_stopped(rig)
     doubt_is_an_error(rig, client)
+    rig.expect_same_disks(ids, C, "old disks stay in service, and are not erased")
 
 
 @scenario()
