@@ -5,6 +5,8 @@ use crc_fast::CrcAlgorithm;
 
 /// The most bytes that one checksum covers.
 pub const BLOCK_BYTES: usize = 64 * 1024;
+/// What a checksum takes on disk.
+pub(crate) const CHECKSUM_BYTES: u32 = 8;
 
 /// Bytes that travel with their checksum.
 ///

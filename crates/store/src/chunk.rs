@@ -12,10 +12,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::extent::Place;
+use crate::block::CHECKSUM_BYTES;
+use crate::place::Place;
 use crate::{Block, Geometry};
-
-pub const CHECKSUM_BYTES: u32 = 8;
 
 /// Points at consecutive blocks of one object. All but the last are full.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -4,28 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::place::ExtentId;
 use crate::scheduler::Dependency;
-
-/// An extent's number, from the start of the disk.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ExtentId(pub u32);
-
-/// A byte of an extent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Place {
-    pub extent: ExtentId,
-    pub offset: u32,
-}
-
-impl Place {
-    pub fn start_of(extent: ExtentId) -> Self {
-        Self { extent, offset: 0 }
-    }
-
-    pub fn plus(self, bytes: u32) -> Self {
-        Self { offset: self.offset + bytes, ..self }
-    }
-}
 
 /// Where an extent is in its life: from `Free` to one of the next three, and round again.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -16,12 +16,14 @@ mod entry;
 mod extent;
 #[cfg(test)]
 mod fuzz;
+mod geometry;
 mod handle;
 mod index;
 mod lock;
 mod log;
 mod medium;
 mod pending;
+mod place;
 mod probe;
 mod published;
 mod recovery;
@@ -33,8 +35,9 @@ mod store;
 
 pub use api::*;
 pub use block::{BLOCK_BYTES, Block};
-pub use config::{Config, Geometry, Policy, Start};
+pub use config::{Config, Policy, Start};
 pub use edge::Edge;
+pub use geometry::Geometry;
 pub use handle::{Handle, Reader, Upload};
 pub use pending::Pending;
 pub use scheduler::IoStats;

@@ -5,24 +5,32 @@ use cairn_disk::{Activity, Priority};
 
 use crate::Geometry;
 use crate::chunk::Sectors;
-use crate::extent::{Extents, Place};
+use crate::extent::Extents;
+use crate::place::Place;
 use crate::scheduler::{Dependency, Read, Scheduler};
-use crate::store::{Answer, Reading};
 
-pub struct Medium {
+/// Delivers an answer that was held back.
+pub type Answer = Box<dyn FnOnce() + Send>;
+
+/// Says whom a read is for, and comes back with its result.
+pub trait ReadTag {
+    fn activity(&self, priority: Priority) -> Activity;
+}
+
+pub struct Medium<R> {
     pub geometry: Geometry,
     pub extents: Extents,
     /// Each read is tagged with where it starts.
-    pub scheduler: Scheduler<Answer, (Place, Reading)>,
+    pub scheduler: Scheduler<Answer, (Place, R)>,
     /// The writes of the index that may not be durable yet, and their sizes.
     index_writes: Vec<(Dependency, u64)>,
 }
 
-impl Medium {
+impl<R> Medium<R> {
     pub fn new(
         geometry: Geometry,
         extents: Extents,
-        scheduler: Scheduler<Answer, (Place, Reading)>,
+        scheduler: Scheduler<Answer, (Place, R)>,
     ) -> Self {
         Self { geometry, extents, scheduler, index_writes: Vec::new() }
     }
@@ -62,8 +70,10 @@ impl Medium {
         (start, end): (Place, Place),
         priority: Priority,
         after: Dependency,
-        reading: Reading,
-    ) {
+        reading: R,
+    ) where
+        R: ReadTag,
+    {
         let (start, len) = Sectors::covering(start, end, &self.geometry);
         let offset = self.geometry.device_offset(start);
         let (extent, activity) = (start.extent, reading.activity(priority));

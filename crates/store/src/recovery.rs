@@ -8,9 +8,11 @@ use bytes::Bytes;
 
 use crate::chunk::Sectors;
 use crate::entry::{Entry, Tally};
-use crate::extent::{ExtentId, Extents, Place, Role, Usage};
+use crate::extent::{Extents, Role, Usage};
+use crate::geometry::{AREA_BYTES, COPY_BYTES, OVERHEAD_BYTES};
 use crate::index::{IndexStream, Memtable, Mirrored, Run, RunId, Side};
 use crate::log::{self, Position, Record, Replayed};
+use crate::place::{ExtentId, Place};
 use crate::probe::{ATTEMPTS, Probe};
 use crate::root::{self, Manifest, Root};
 use crate::scheduler::Dependency;
@@ -132,7 +134,7 @@ pub async fn recover(probe: &mut Probe<'_>, omit: Option<Edge>) -> Result<Recove
 /// The newest root, and the offset of the area that lacks it, if one does.
 async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenError> {
     let device_bytes = probe.device_bytes();
-    if device_bytes < root::OVERHEAD_BYTES {
+    if device_bytes < OVERHEAD_BYTES {
         return Err(OpenError::Foreign);
     }
     let first = read_area(probe, 0).await;
@@ -167,7 +169,7 @@ async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenErr
 /// The newer of an area's intact copies.
 async fn read_area(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError> {
     let first = read_copy(probe, offset).await;
-    match (first, read_copy(probe, offset + root::COPY_BYTES as u64).await) {
+    match (first, read_copy(probe, offset + COPY_BYTES as u64).await) {
         (Ok(first), Ok(second)) => Ok(std::cmp::max_by_key(first, second, |root| root.generation)),
         (Err(first), Err(second)) => Err(more_telling(first, second)),
         (Err(other @ OpenError::OtherFormat(_)), _)
@@ -179,7 +181,7 @@ async fn read_area(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError
 async fn read_copy(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError> {
     let mut attempt = 1;
     loop {
-        let copy = probe.read(offset, root::COPY_BYTES).await.map_err(OpenError::Io);
+        let copy = probe.read(offset, COPY_BYTES).await.map_err(OpenError::Io);
         match copy.and_then(|copy| Root::decode(&copy)) {
             Err(_) if attempt < ATTEMPTS => attempt += 1,
             outcome => return outcome,
@@ -199,8 +201,8 @@ async fn without_root(
         return Ok(look_like);
     }
     for offset in areas {
-        let area = probe.read(offset, root::AREA_BYTES).await.map_err(OpenError::Io)?;
-        if area.chunks(root::COPY_BYTES).any(|copy| copy.starts_with(&root::FORMATTING)) {
+        let area = probe.read(offset, AREA_BYTES).await.map_err(OpenError::Io)?;
+        if area.chunks(COPY_BYTES).any(|copy| copy.starts_with(&root::FORMATTING)) {
             return Ok(OpenError::Blank);
         }
     }

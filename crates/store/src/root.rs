@@ -15,23 +15,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::checksum;
 use crate::entry::Tally;
-use crate::extent::{Place, Usage};
+use crate::extent::Usage;
+use crate::geometry::{AREA_BYTES, COPY_BYTES};
 use crate::index::Mirrored;
 use crate::log::Position;
+use crate::place::Place;
 use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
 const FORMAT: u32 = 2;
 /// Stands in for the root while a disk is being formatted, and says that nothing on it matters.
 pub const FORMATTING: [u8; 8] = *b"CairnNew";
-
-pub const COPY_BYTES: usize = 4096;
-pub const AREA_BYTES: usize = 2 * COPY_BYTES;
-/// Where [`Config::barriers`](crate::Config::barriers) keeps its write pointer.
-pub const SPARE_OFFSET: u64 = AREA_BYTES as u64;
-pub const FIRST_EXTENT_OFFSET: u64 = 2 * AREA_BYTES as u64;
-/// What of a disk is not extents.
-pub const OVERHEAD_BYTES: u64 = FIRST_EXTENT_OFFSET + AREA_BYTES as u64;
 
 /// Where the two root areas of a disk of this size lie.
 pub fn area_offsets(disk_bytes: u64) -> [u64; 2] {

@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 use self::elevator::Elevator;
 pub use self::elevator::GAP_BYTES;
 use crate::Edge;
-use crate::extent::ExtentId;
+use crate::place::ExtentId;
 
 /// So much keeps flash busy. More would only wait, in memory and in front of small puts.
 const FLASH_QUEUE_BYTES: u64 = 4 << 20;

@@ -5,9 +5,10 @@ use cairn_disk::Image;
 
 use super::specimen::GEOMETRY;
 use crate::codec;
-use crate::extent::{ExtentId, Place};
+use crate::geometry::COPY_BYTES;
 use crate::index::{LeafSummary, Mirrored, Side};
 use crate::log::{FRAME_BYTES, Frame, Position, Section};
+use crate::place::{ExtentId, Place};
 use crate::root::{self, Manifest, Root};
 
 #[derive(Debug, TypeGenerator)]
@@ -76,7 +77,7 @@ struct Forger<'a> {
 
 /// `image`, which must be sound, with `edits` made, and with whatever `tamper` does.
 pub fn forge(image: Image, edits: &[Edit], tamper: impl FnOnce(&mut Manifest)) -> Image {
-    let mut root = Root::decode(&image.read(0, root::COPY_BYTES)).unwrap();
+    let mut root = Root::decode(&image.read(0, COPY_BYTES)).unwrap();
     let spare = Place::start_of(ExtentId(GEOMETRY.extents() - 1));
     let mut forger = Forger { image, edits, spare };
     let pieces: Vec<_> = root.manifest.iter().map(|piece| forger.load(piece)).collect();

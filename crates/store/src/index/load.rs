@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Index, Mirrored, Miss, Pocket, Side};
 use crate::Geometry;
 use crate::chunk::Sectors;
-use crate::extent::Place;
+use crate::place::Place;
 use crate::probe::ATTEMPTS;
 
 /// The reading of a missed leaf, and of those after it that will be needed next.

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::Geometry;
 use crate::block::checksum;
 use crate::chunk::Sectors;
-use crate::extent::{Place, Role};
+use crate::extent::Role;
 use crate::medium::Medium;
+use crate::place::Place;
 use crate::scheduler::Dependency;
 
 /// How much of the index is written or read ahead at a time.
@@ -98,9 +99,9 @@ impl IndexStream {
     }
 
     /// Appends `bytes`, unless that needs an extent and no more than `leave_free` are free.
-    pub fn append(
+    pub fn append<R>(
         &mut self,
-        medium: &mut Medium,
+        medium: &mut Medium<R>,
         bytes: &[u8],
         leave_free: u32,
     ) -> Option<Mirrored> {
@@ -122,7 +123,7 @@ impl IndexStream {
     }
 
     /// Writes what has been appended. Returns the dependency of all that the stream ever took.
-    pub fn write_out(&mut self, medium: &mut Medium) -> Dependency {
+    pub fn write_out<R>(&mut self, medium: &mut Medium<R>) -> Dependency {
         if let Some(place) = self.place.filter(|_| !self.unwritten.is_empty()) {
             let padded = medium.geometry.round_up(self.unwritten.len() as u32);
             let mut buffer = Buffer::with_capacity(padded as usize);

@@ -9,8 +9,8 @@ use super::filter::{Filter, KeyHash};
 use super::guide::Guide;
 use super::leaf::{Leaf, LeafBuilder};
 use super::{IndexStream, LeafCache, LeafId, Mirrored};
-use crate::extent::ExtentId;
 use crate::medium::Medium;
+use crate::place::ExtentId;
 use crate::{Geometry, codec};
 
 /// Tells runs apart for as long as the disk is open.
@@ -144,10 +144,10 @@ impl RunBuilder {
 
     /// Appends what is ready to `stream`. Fails, and may be called again, if it would take one of
     /// the last `leave_free` extents.
-    pub fn store(
+    pub fn store<R>(
         &mut self,
         stream: &mut IndexStream,
-        medium: &mut Medium,
+        medium: &mut Medium<R>,
         cache: &mut LeafCache,
         leave_free: u32,
     ) -> Option<()> {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::extent::{ExtentId, Place};
+use crate::place::{ExtentId, Place};
 use crate::{Geometry, codec};
 
 pub const FRAME_BYTES: u32 = 128;

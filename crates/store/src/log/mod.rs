@@ -12,11 +12,14 @@ use cairn_disk::{Activity, Buffer, Priority};
 
 pub use self::batch::{FRAME_BYTES, Frame, Position, Record, Section};
 pub use self::replay::{Replayed, replay};
-use crate::chunk::{CHECKSUM_BYTES, Chunk, Slot};
-use crate::extent::{ExtentId, Place, Role};
+use crate::block::CHECKSUM_BYTES;
+use crate::chunk::{Chunk, Slot};
+use crate::extent::Role;
+use crate::geometry::SPARE_OFFSET;
 use crate::medium::Medium;
+use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
-use crate::{Block, Config, Edge, codec, root};
+use crate::{Block, Config, Edge, codec};
 
 /// The batch that is still taking appends.
 struct Open {
@@ -111,9 +114,9 @@ impl Log {
     }
 
     /// Appends a chunk of `body`, whose blocks are full but for the last, and `metadata`.
-    pub fn append_chunk(
+    pub fn append_chunk<R>(
         &mut self,
-        medium: &mut Medium,
+        medium: &mut Medium<R>,
         body: impl IntoIterator<Item = Block>,
         body_bytes: u32,
         metadata: Option<Block>,
@@ -131,7 +134,7 @@ impl Log {
         chunk
     }
 
-    pub fn append_record(&mut self, medium: &mut Medium, record: &Record) -> Dependency {
+    pub fn append_record<R>(&mut self, medium: &mut Medium<R>, record: &Record) -> Dependency {
         let (_, open) = self.make_room(medium, codec::encoded_len(record) as u32);
         codec::append(record, &mut open.records);
         let dependency = open.dependency;
@@ -141,7 +144,7 @@ impl Log {
 
     /// Durable once a later batch vouches for everything appended so far. From then on, recovery
     /// cannot mistake rot in it for a torn tail, and so will never go back on it.
-    pub fn vouched(&mut self, medium: &mut Medium) -> Dependency {
+    pub fn vouched<R>(&mut self, medium: &mut Medium<R>) -> Dependency {
         let through = self.position.sequence - u64::from(self.open.is_none());
         self.unvouched_through = self.unvouched_through.max(through);
         match self.awaiting_vouch.back() {
@@ -156,7 +159,7 @@ impl Log {
 
     /// Takes the next step towards vouching for all records, with an empty batch if no other
     /// comes. Returns whether none are left.
-    pub fn vouch(&mut self, medium: &mut Medium) -> bool {
+    pub fn vouch<R>(&mut self, medium: &mut Medium<R>) -> bool {
         if self.vouched_through >= self.unvouched_through && self.awaiting_vouch.is_empty() {
             medium.scheduler.want(self.dependency());
             return true;
@@ -169,13 +172,13 @@ impl Log {
     }
 
     /// Notes which batches have become durable.
-    pub fn settle(&mut self, medium: &Medium) {
+    pub fn settle<R>(&mut self, medium: &Medium<R>) {
         while self.sealed.pop_front_if(|batch| medium.scheduler.is_durable(*batch)).is_some() {}
     }
 
     /// Group commit: seals the open batch if somebody waits for it, the last such is durable, and
     /// the disk is ready to write it.
-    pub fn commit(&mut self, medium: &mut Medium) {
+    pub fn commit<R>(&mut self, medium: &mut Medium<R>) {
         let Some(open) = &self.open else { return };
         if medium.scheduler.is_wanted(open.dependency)
             && medium.scheduler.is_durable(self.committing)
@@ -187,14 +190,14 @@ impl Log {
     }
 
     /// Cuts the log for a checkpoint. Returns where replay would start, and the extents before it.
-    pub fn cut(&mut self, medium: &mut Medium) -> (Position, Vec<ExtentId>) {
+    pub fn cut<R>(&mut self, medium: &mut Medium<R>) -> (Position, Vec<ExtentId>) {
         self.seal(medium, Ending::Batch);
         self.grown_bytes = 0;
         (self.position, std::mem::take(&mut self.filled))
     }
 
     /// An open batch with room for `bytes` more, and where it starts.
-    fn make_room(&mut self, medium: &mut Medium, bytes: u32) -> (Place, &mut Open) {
+    fn make_room<R>(&mut self, medium: &mut Medium<R>, bytes: u32) -> (Place, &mut Open) {
         let extent_bytes = medium.geometry.extent_bytes;
         let fits = |log: &Self, contents: u32| {
             log.position.place.offset + FRAME_BYTES + log.echo.len() as u32 + contents
@@ -224,7 +227,7 @@ impl Log {
         (self.position.place, open)
     }
 
-    fn seal(&mut self, medium: &mut Medium, ending: Ending) {
+    fn seal<R>(&mut self, medium: &mut Medium<R>, ending: Ending) {
         let Some(open) = self.open.take() else { return };
         let Position { salt, place, upcoming, sequence, chain } = self.position;
         let used = FRAME_BYTES + open.chunk_bytes + (self.echo.len() + open.records.len()) as u32;
@@ -282,7 +285,7 @@ impl Log {
 }
 
 /// See [`Config::barriers`].
-fn write_with_barriers(medium: &mut Medium, place: Place, batch: Buffer) -> Dependency {
+fn write_with_barriers<R>(medium: &mut Medium<R>, place: Place, batch: Buffer) -> Dependency {
     let sector_bytes = medium.geometry.sector_bytes;
     let mut contents = batch.freeze();
     let frame = contents.split_to(sector_bytes as usize);
@@ -297,5 +300,5 @@ fn write_with_barriers(medium: &mut Medium, place: Place, batch: Buffer) -> Depe
         );
     }
     after = medium.write(place, frame.clone(), Priority::Foreground, Activity::Commit, after);
-    medium.scheduler.write(root::SPARE_OFFSET, frame, Priority::Foreground, Activity::Commit, after)
+    medium.scheduler.write(SPARE_OFFSET, frame, Priority::Foreground, Activity::Commit, after)
 }

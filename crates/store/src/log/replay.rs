@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::batch::{FRAME_BYTES, Frame, Position, Section};
-use crate::extent::{ExtentId, Place};
+use crate::place::{ExtentId, Place};
 use crate::probe::Probe;
 use crate::{Geometry, OpenError};
 

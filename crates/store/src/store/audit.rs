@@ -6,7 +6,8 @@ use super::operation::Reply;
 use super::walks::Job;
 use super::{Outcome, Store};
 use crate::entry::{Entry, Tally};
-use crate::extent::{ExtentId, Role};
+use crate::extent::Role;
+use crate::place::ExtentId;
 use crate::scheduler::Dependency;
 use crate::{Geometry, codec};
 

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
+use super::Medium;
 use crate::chunk::Chunk;
 use crate::entry::{Chunks, Entry};
-use crate::medium::Medium;
 use crate::{Block, Key};
 
 /// Names an upload or a reader.

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use super::Store;
 use super::walks::{Job, WalkId};
 use crate::Edge;
-use crate::extent::ExtentId;
 use crate::index::{IndexStream, Run, RunBuilder, half_bytes};
+use crate::place::ExtentId;
 use crate::scheduler::Dependency;
 
 /// Fewer runs than this are not worth merging.

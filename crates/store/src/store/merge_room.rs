@@ -11,7 +11,7 @@
 
 use super::Store;
 use super::space::{INDEX_WEIGHT, Need};
-use crate::extent::{ExtentId, Place};
+use crate::place::{ExtentId, Place};
 
 /// While a merge waits, clients fill so many extents for each that is saved for it.
 const FILLED_PER_SAVED: u64 = 2;

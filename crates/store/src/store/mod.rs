@@ -38,7 +38,7 @@ pub use self::holds::HoldId;
 use self::holds::Holds;
 use self::merge::Merges;
 use self::merge_room::MergeRoom;
-pub use self::operation::{Answer, Outcome};
+pub use self::operation::Outcome;
 use self::operation::{Kind, Operation, Queues};
 use self::read::ObjectRead;
 use self::reclaim::Reclaim;
@@ -49,10 +49,12 @@ use self::walks::{WalkId, Walks};
 use crate::chunk::Sectors;
 use crate::index::{Index, IndexStream, Load, Loaded};
 use crate::log::{Log, Position};
-use crate::medium::Medium;
+use crate::medium::{Answer, ReadTag};
 use crate::recovery::Recovered;
 use crate::scheduler::{Dependency, Notice, Scheduler};
 use crate::{Config, Edge, Error, Event, Stats};
+
+type Medium = crate::medium::Medium<Reading>;
 
 /// Whom a read is for.
 pub enum Reading {
@@ -64,8 +66,8 @@ pub enum Reading {
     IndexScrub,
 }
 
-impl Reading {
-    pub fn activity(&self, priority: Priority) -> Activity {
+impl ReadTag for Reading {
+    fn activity(&self, priority: Priority) -> Activity {
         match self {
             Self::Object(_) if priority == Priority::Background => Activity::Repair,
             Self::Object(_) => Activity::Get,
@@ -277,7 +279,7 @@ impl Store {
         progressed
     }
 
-    fn handle_notice(&mut self, notice: Notice<Answer, (crate::extent::Place, Reading)>) {
+    fn handle_notice(&mut self, notice: Notice<Answer, (crate::place::Place, Reading)>) {
         match notice {
             Notice::Answer(answer) => self.outputs.push_back(Output::Answer(answer)),
             Notice::Reset(extent) => self.medium.extents.end_reset(extent),
@@ -316,7 +318,7 @@ impl Store {
     /// A failed read says something about its sectors only if others can be read meanwhile. Any
     /// would do, but no one sector can be relied on, so the log's extents are tried in turn.
     fn read_control(&mut self, nth: usize, priority: Priority, reading: Reading) {
-        match self.log.extents().get(nth).copied().map(crate::extent::Place::start_of) {
+        match self.log.extents().get(nth).copied().map(crate::place::Place::start_of) {
             Some(start) => {
                 self.medium.read((start, start.plus(1)), priority, Dependency::NONE, reading)
             }

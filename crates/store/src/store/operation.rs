@@ -13,9 +13,6 @@ use crate::Error;
 use crate::index::{Load, Miss, Pocket};
 use crate::scheduler::Dependency;
 
-/// Delivers an answer that was held back.
-pub type Answer = Box<dyn FnOnce() + Send>;
-
 pub type Reply<T> = oneshot::Sender<Result<T, Error>>;
 
 /// What a request gives at once.

@@ -15,12 +15,12 @@ use cairn_disk::{Activity, Buffer};
 use super::cushion::Cushion;
 use super::space::{Loan, Need};
 use super::sweep::{Purpose, Sweeper, Swept};
-use super::{Output, Store};
+use super::{Medium, Output, Store};
 use crate::chunk::Chunk;
 use crate::entry::Entry;
-use crate::extent::{Extent, ExtentId, Place, Role};
+use crate::extent::{Extent, Role};
 use crate::log::Record;
-use crate::medium::Medium;
+use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
 use crate::{Edge, Event, Key, Policy};
 

@@ -12,8 +12,8 @@ use super::operation::Reply;
 use super::sweep::{Purpose, Sweeper};
 use super::{Outcome, Reading, Store};
 use crate::chunk::Sectors;
-use crate::extent::ExtentId;
 use crate::index::{Mirrored, RunId, Side};
+use crate::place::ExtentId;
 use crate::scheduler::Dependency;
 
 #[derive(Default)]

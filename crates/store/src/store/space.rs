@@ -10,7 +10,7 @@ use cairn_disk::Priority;
 use super::merge::Room;
 use super::operation::Halt;
 use super::{HoldId, Output, Phase, Store};
-use crate::chunk::CHECKSUM_BYTES;
+use crate::block::CHECKSUM_BYTES;
 use crate::index::half_bytes;
 use crate::{Error, Event};
 

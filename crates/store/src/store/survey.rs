@@ -11,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Key;
 use crate::chunk::Chunk;
 use crate::entry::Entry;
-use crate::extent::{ExtentId, Place};
+use crate::place::{ExtentId, Place};
 
 #[derive(Default)]
 pub struct Survey {

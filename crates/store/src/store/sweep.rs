@@ -16,7 +16,8 @@ use super::walks::Job;
 use super::{Reading, Store};
 use crate::chunk::{Chunk, Sectors};
 use crate::entry::Entry;
-use crate::extent::{ExtentId, Place, Role};
+use crate::extent::Role;
+use crate::place::{ExtentId, Place};
 use crate::probe::ATTEMPTS;
 use crate::{Edge, Geometry};
 

@@ -15,10 +15,9 @@ use std::time::Duration;
 use super::audit::Audit;
 use super::operation::Reply;
 use super::sweep::Purpose;
-use super::{Loader, Outcome, Store};
+use super::{Loader, Medium, Outcome, Store};
 use crate::entry::Entry;
 use crate::index::{Layers, Load, Pocket, Stop};
-use crate::medium::Medium;
 use crate::scheduler::Dependency;
 use crate::{Geometry, Observer};
 

@@ -10,9 +10,9 @@ use super::operation::{Attempt, Halt, Kind};
 use super::space::Need;
 use super::{HoldId, Outcome, Store};
 use crate::entry::{Chunks, Entry, Object, body_bytes};
-use crate::extent::ExtentId;
 use crate::index::{Found, Pocket};
 use crate::log::Record;
+use crate::place::ExtentId;
 use crate::scheduler::Dependency;
 use crate::{Block, Edge, Error, Header, Key, MAX_KEY_BYTES, Version, Written, codec};
 

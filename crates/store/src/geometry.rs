@@ -1,0 +1,181 @@
+//! How a disk is cut up, and the sizes that follow from that.
+
+use serde::{Deserialize, Serialize};
+
+use crate::block::CHECKSUM_BYTES;
+use crate::place::{ExtentId, Place};
+use crate::{BLOCK_BYTES, MAX_KEY_BYTES, OpenError};
+
+const KIB: u32 = 1024;
+const MIB: u32 = 1024 * KIB;
+
+/// One copy of the root. An area has two.
+pub const COPY_BYTES: usize = 4096;
+pub const AREA_BYTES: usize = 2 * COPY_BYTES;
+/// Where `Config::barriers` keeps its write pointer.
+pub const SPARE_OFFSET: u64 = AREA_BYTES as u64;
+pub const FIRST_EXTENT_OFFSET: u64 = 2 * AREA_BYTES as u64;
+/// What of a disk is not extents.
+pub const OVERHEAD_BYTES: u64 = FIRST_EXTENT_OFFSET + AREA_BYTES as u64;
+
+/// How a disk is cut up. Fixed when it is formatted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Geometry {
+    /// How much of the device is used.
+    pub disk_bytes: u64,
+    /// The unit of appending and of reset.
+    pub extent_bytes: u32,
+    /// The unit of I/O. No two writes share one.
+    pub sector_bytes: u32,
+    /// The unit of checksumming.
+    pub block_bytes: u32,
+}
+
+impl Geometry {
+    /// For a real disk. Left to itself it makes up to 2,000 extents, of 1 to 128 MiB.
+    pub fn new(disk_bytes: u64, extent_bytes: Option<u32>) -> Self {
+        // Smaller extents bound an object to 1 GiB (see `most_chunks`), and a disk with room for
+        // 2 GB must take that in one.
+        let least = if disk_bytes < 2_000_000_000 { MIB } else { 4 * MIB };
+        let fitting = (disk_bytes / 1024).clamp(least.into(), (128 * MIB).into());
+        Self {
+            disk_bytes,
+            extent_bytes: extent_bytes.unwrap_or(1 << fitting.ilog2()),
+            sector_bytes: 4 * KIB,
+            block_bytes: BLOCK_BYTES as u32,
+        }
+    }
+
+    /// For simulations, where a few operations should cross every kind of boundary.
+    pub fn tiny(extents: u32) -> Self {
+        let extent_bytes = 32 * KIB;
+        Self {
+            disk_bytes: u64::from(extents) * u64::from(extent_bytes) + OVERHEAD_BYTES,
+            extent_bytes,
+            sector_bytes: 512,
+            block_bytes: 512,
+        }
+    }
+
+    /// Says why these sizes cannot work on a device of `device_bytes`, if they cannot.
+    pub fn check(&self, device_bytes: u64) -> Result<(), OpenError> {
+        let Self { disk_bytes, extent_bytes, sector_bytes, block_bytes } = *self;
+        let problem = if !matches!(sector_bytes, 512 | 1024 | 2048 | 4096) {
+            format!("sectors of {sector_bytes} bytes are not supported; use 512 to 4096")
+        } else if !(64..=BLOCK_BYTES as u32).contains(&block_bytes) {
+            format!("blocks of {block_bytes} bytes are not supported; use 64 to {BLOCK_BYTES}")
+        } else if extent_bytes % (2 * sector_bytes) != 0
+            || !(self.least_extent_bytes()..=1024 * MIB).contains(&extent_bytes)
+        {
+            format!(
+                "an extent size of {extent_bytes} bytes does not work; use a multiple of {} from {} \
+                 bytes to 1 GiB",
+                2 * sector_bytes,
+                self.least_extent_bytes()
+            )
+        } else if disk_bytes > device_bytes {
+            format!("the disk should have {disk_bytes} bytes but has {device_bytes}; was it cut?")
+        } else if !(32..=self.most_extents()).contains(&self.whole_extents()) {
+            format!(
+                "the disk would have {} extents of {extent_bytes} bytes, and needs 32 to {}; \
+                 change the extent size",
+                self.whole_extents(),
+                self.most_extents()
+            )
+        } else {
+            return Ok(());
+        };
+        Err(OpenError::Geometry(problem))
+    }
+
+    fn least_extent_bytes(&self) -> u32 {
+        (16 * self.block_bytes).max(64 * self.sector_bytes)
+    }
+
+    /// The root must be able to name the pieces of a manifest that describes them all.
+    fn most_extents(&self) -> u64 {
+        (u64::from(self.piece_bytes()) * 4).min(1 << 20)
+    }
+
+    fn whole_extents(&self) -> u64 {
+        self.disk_bytes.saturating_sub(OVERHEAD_BYTES) / u64::from(self.extent_bytes)
+    }
+
+    /// How many extents there are.
+    pub fn extents(&self) -> u32 {
+        self.whole_extents() as u32
+    }
+
+    pub(crate) fn has(&self, extent: ExtentId) -> bool {
+        extent.0 < self.extents()
+    }
+
+    pub(crate) fn device_offset(&self, place: Place) -> u64 {
+        FIRST_EXTENT_OFFSET
+            + u64::from(place.extent.0) * u64::from(self.extent_bytes)
+            + u64::from(place.offset)
+    }
+
+    pub(crate) fn round_up(&self, bytes: u32) -> u32 {
+        bytes.next_multiple_of(self.sector_bytes)
+    }
+
+    /// Whether writing can go on from `place`, in an extent with `room_bytes` of room.
+    pub(crate) fn is_boundary(&self, place: Place, room_bytes: u32) -> bool {
+        self.has(place.extent)
+            && place.offset <= room_bytes
+            && place.offset.is_multiple_of(self.sector_bytes)
+    }
+
+    /// The most that a chunk holds. Chunks are never split, so this bounds the waste at the end
+    /// of an extent.
+    pub(crate) fn chunk_bytes(&self) -> u32 {
+        ((self.extent_bytes / 32).min(MIB) / self.block_bytes).max(1) * self.block_bytes
+    }
+
+    /// The most that a chunk takes on disk.
+    pub(crate) fn chunk_footprint(&self) -> u32 {
+        self.chunk_bytes() + (self.chunk_bytes() / self.block_bytes + 1) * CHECKSUM_BYTES
+    }
+
+    /// The most metadata that an object may have.
+    pub(crate) fn metadata_bytes(&self) -> usize {
+        (self.chunk_bytes() as usize).min(BLOCK_BYTES)
+    }
+
+    /// The most that one log record takes.
+    pub(crate) fn record_bytes(&self) -> u32 {
+        (self.extent_bytes / 4).min(2 * MIB)
+    }
+
+    /// The most chunks that an object may have, so that the record of its overwrite still fits.
+    pub(crate) fn most_chunks(&self) -> usize {
+        (self.record_bytes() as usize - MAX_KEY_BYTES - 128) / 32
+    }
+
+    /// The most chunk bytes in one batch of the log.
+    pub(crate) fn batch_bytes(&self) -> u32 {
+        (self.extent_bytes / 4).min(2 * MIB)
+    }
+
+    /// The size at which directories and manifests are cut.
+    pub(crate) fn piece_bytes(&self) -> u32 {
+        (self.extent_bytes / 8).min(MIB)
+    }
+
+    /// How much of an extent reclamation and scrub read at a time.
+    pub(crate) fn sweep_bytes(&self) -> u32 {
+        (2 * self.chunk_footprint()).max(2 * MIB).min(self.extent_bytes / 2)
+    }
+
+    /// An extent of the log that was given fewer bytes of chunks than this is mostly padding.
+    pub(crate) fn padded_below_bytes(&self) -> u64 {
+        u64::from(self.extent_bytes / 4)
+    }
+
+    /// What reclamation can be sure to pack into an extent. Emptying one that holds less gains room.
+    pub(crate) fn packed_bytes(&self) -> u32 {
+        let padded_writes = (self.extent_bytes + self.extent_bytes / 3) / self.sweep_bytes() + 2;
+        self.extent_bytes - self.chunk_footprint() - padded_writes * self.sector_bytes
+    }
+}
