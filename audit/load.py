@@ -68,7 +68,7 @@ def once(client, node, name):
 
 
 def big(client, node, _name):
-    """Objects of many windows, which also keep reclamation at work."""
+    """Objects of many windows, which also keep garbage collection at work."""
     chance = client.random
 
     def any_node():

@@ -176,7 +176,7 @@ def long_gets_are_read_from_a_nodes_own_disk_as_it_fails(rig, client, _seconds):
 
 @scenario(rebuild_after_s=600)
 def the_power_fails_again_and_again_on_disks_that_are_85_percent_full(rig, client, _seconds):
-    """Overwrites keep reclamation at work on what little is free."""
+    """Overwrites keep garbage collection at work on what little is free."""
     size, disk_bytes = 100_000, 256 << 20
     keys = witnesses("crammed", disk_bytes * 85 // 100 // size)
     puts = in_parallel(rig, lambda c, key: c.put(A, key, size), keys)

@@ -13,9 +13,9 @@ pub(crate) struct CachedWrite {
     pub data: Bytes,
 }
 
-/// How many writes had completed at some moment. A flush covers those before its mark.
+/// How many writes had completed at some moment. A flush covers those, and no later ones.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Mark(u64);
+pub(crate) struct WriteCount(u64);
 
 /// Completed writes that no flush has covered yet.
 #[derive(Debug, Clone, Default)]
@@ -31,8 +31,8 @@ impl WriteCache {
         self.writes.len()
     }
 
-    pub fn mark(&self) -> Mark {
-        Mark(self.removed + self.writes.len() as u64)
+    pub fn completed(&self) -> WriteCount {
+        WriteCount(self.removed + self.writes.len() as u64)
     }
 
     pub fn push(&mut self, offset: u64, data: Bytes) {
@@ -45,9 +45,9 @@ impl WriteCache {
         self.merged.lay_over(offset, bytes);
     }
 
-    /// Removes the writes from before `mark`, and returns them oldest first.
-    pub fn take_before(&mut self, mark: Mark) -> Vec<CachedWrite> {
-        let count = mark.0.saturating_sub(self.removed);
+    /// Removes the first `completed` writes, and returns them oldest first.
+    pub fn take_before(&mut self, completed: WriteCount) -> Vec<CachedWrite> {
+        let count = completed.0.saturating_sub(self.removed);
         let taken: Vec<_> = self.writes.drain(..count as usize).collect();
         self.removed += count;
         if count > 0 {

@@ -75,10 +75,10 @@ pub enum Activity {
     /// Appending to the log.
     Commit,
     /// Moving what is live out of an extent.
-    Reclaim,
+    Gc,
     /// Verifying what is stored.
     Scrub,
-    /// Opening the disk, and the index's lookups, checkpoints and merges.
+    /// Opening the disk, and the index's lookups, checkpoints and compactions.
     Index,
     /// Reading an object for another disk.
     Repair,
@@ -87,14 +87,14 @@ pub enum Activity {
 impl Activity {
     /// Every one, in order.
     pub const ALL: [Self; 6] =
-        [Self::Get, Self::Commit, Self::Reclaim, Self::Scrub, Self::Index, Self::Repair];
+        [Self::Get, Self::Commit, Self::Gc, Self::Scrub, Self::Index, Self::Repair];
 
     /// What reports and metrics call it.
     pub fn name(self) -> &'static str {
         match self {
             Self::Get => "get",
             Self::Commit => "commit",
-            Self::Reclaim => "reclaim",
+            Self::Gc => "gc",
             Self::Scrub => "scrub",
             Self::Index => "index",
             Self::Repair => "repair",

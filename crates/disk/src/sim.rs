@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxBuildHasher;
 
-use crate::cache::{CachedWrite, Mark, WriteCache};
+use crate::cache::{CachedWrite, WriteCache, WriteCount};
 use crate::crash::{Crash, Fate};
 use crate::faults::{Fault, Placement};
 use crate::{Command, Completion, Faults, Image, Io, IoError, IoId};
@@ -42,7 +42,7 @@ pub struct SimDisk {
 struct InFlight {
     io: Io,
     serial: u64,
-    submitted_at: Mark,
+    submitted_at: WriteCount,
 }
 
 /// Bytes that a fault made wrong or unreadable. Only a test can know this.
@@ -128,7 +128,7 @@ impl SimDisk {
         let (id, serial) = (io.id, self.counters.submitted);
         self.counters.submitted += 1;
         self.by_age.insert(serial, id);
-        let request = InFlight { io, serial, submitted_at: self.cache.mark() };
+        let request = InFlight { io, serial, submitted_at: self.cache.completed() };
         assert!(self.in_flight.insert(id, request).is_none(), "{id:?} is already in flight");
     }
 
@@ -178,7 +178,7 @@ impl SimDisk {
     /// Those in flight join them wholly, partly or not at all. Nothing in flight completes.
     pub fn kill_process(&mut self) {
         let writes = self.abandon_in_flight();
-        for write in self.survivors(writes) {
+        for write in self.after_power_cut(writes) {
             self.cache.push(write.offset, write.data);
         }
     }
@@ -186,10 +186,10 @@ impl SimDisk {
     /// The power fails: every write that is not durable is kept, dropped or torn, in any order.
     /// Nothing in flight completes.
     pub fn lose_power(&mut self) {
-        let mut writes = self.cache.take_before(self.cache.mark());
+        let mut writes = self.cache.take_before(self.cache.completed());
         writes.extend(self.abandon_in_flight());
-        let survivors = self.survivors(writes);
-        self.persist(survivors);
+        let kept = self.after_power_cut(writes);
+        self.persist(kept);
     }
 
     /// A random byte that was durably written, if any was.
@@ -245,7 +245,7 @@ impl SimDisk {
 
     /// The same behind the submitter's back: what is in flight goes on, and meets `image`.
     pub fn swap_medium(&mut self, image: Image) {
-        self.cache.take_before(self.cache.mark());
+        self.cache.take_before(self.cache.completed());
         self.unreadable_sectors.clear();
         self.medium = image;
         self.revision += 1;
@@ -297,10 +297,10 @@ impl SimDisk {
         }
     }
 
-    fn flush(&mut self, mark: Mark, fault: Option<Fault>) {
+    fn flush(&mut self, completed: WriteCount, fault: Option<Fault>) {
         if fault != Some(Fault::Refused) {
-            let writes = self.cache.take_before(mark);
-            let writes = if fault.is_some() { self.survivors(writes) } else { writes };
+            let writes = self.cache.take_before(completed);
+            let writes = if fault.is_some() { self.after_power_cut(writes) } else { writes };
             self.persist(writes);
         }
     }
@@ -330,17 +330,17 @@ impl SimDisk {
     }
 
     /// What one crash leaves of `writes`, in the order in which it lands.
-    fn survivors(&mut self, writes: Vec<CachedWrite>) -> Vec<CachedWrite> {
+    fn after_power_cut(&mut self, writes: Vec<CachedWrite>) -> Vec<CachedWrite> {
         let crash = Crash::draw(&mut self.rng, writes.len());
-        let mut survivors = Vec::new();
+        let mut kept = Vec::new();
         for (index, write) in writes.into_iter().enumerate() {
             let fate = crash.fate(&mut self.rng, index);
-            survivors.extend(self.landed(write, fate));
+            kept.extend(self.landed(write, fate));
         }
         if self.rng.random() {
-            survivors.shuffle(&mut self.rng);
+            kept.shuffle(&mut self.rng);
         }
-        survivors
+        kept
     }
 
     fn landed(

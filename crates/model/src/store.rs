@@ -8,7 +8,8 @@
 //!
 //! It is the rule for a read, and it is also the rule for what a crash may leave. So what was
 //! promised persists, nothing older comes back, and an unfinished write is there whole or not at
-//! all. Flushes, compaction, reclamation and scrub do not appear, because they must change nothing.
+//! all. Flushes, compaction, garbage collection and scrub do not appear, because they must change
+//! nothing.
 
 use std::collections::BTreeMap;
 

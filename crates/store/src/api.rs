@@ -185,7 +185,7 @@ pub enum Tail {
 /// Something that a store reports unasked.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
-    /// A read, a scrub or reclamation found that an object has lost bytes.
+    /// A read, a scrub or garbage collection found that an object has lost bytes.
     Damaged {
         /// Which object.
         key: Key,
@@ -233,7 +233,7 @@ pub enum OpenError {
     /// It starts and ends with zeros, or its formatting was cut short.
     #[error("the disk is blank; format it first")]
     Blank,
-    /// There is something else where the root should be.
+    /// There is something else where the superblock should be.
     #[error("this is not a Cairn disk; check the path")]
     Foreign,
     /// Another release formatted it.
@@ -241,7 +241,7 @@ pub enum OpenError {
         "the disk has format {0}, which this program cannot read; run the release that wrote it"
     )]
     OtherFormat(u32),
-    /// Rot hides which keys were written, so the disk can vouch for none.
+    /// Rot hides which keys were written, so the disk can answer for none.
     #[error("the disk's {0} is damaged beyond repair; rebuild the disk from its peers")]
     Damaged(&'static str),
     /// The sizes asked for, or found, do not work.
@@ -270,5 +270,5 @@ pub struct ReadWait {
     /// About how long it would take the disk to come to it.
     pub queued: Duration,
     /// How much longer a wait for another replica is better, as this one needs its time to reclaim.
-    pub reluctance: Duration,
+    pub penalty: Duration,
 }

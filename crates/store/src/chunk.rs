@@ -5,7 +5,7 @@
 //! ```
 //!
 //! A chunk has no header; only the pointer to it says what it is. Each checksum is masked with
-//! the random stamp in that pointer, so whatever else may lie there, be it an older chunk or a
+//! the random nonce in that pointer, so whatever else may lie there, be it an older chunk or a
 //! misdirected write, does not verify. The place is not in the mask: a move is a plain copy.
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ pub struct Chunk {
     /// The metadata after the body and its checksum, or zero if there is none.
     pub trailer_bytes: u32,
     #[serde(with = "postcard::fixint::le")]
-    pub stamp: u32,
+    pub nonce: u32,
 }
 
 impl Chunk {
@@ -50,11 +50,11 @@ impl Chunk {
 
     /// The blocks of the body, in order.
     pub fn body(&self, geometry: &Geometry) -> impl Iterator<Item = Slot> + use<> {
-        let (Self { place, body_bytes, stamp, .. }, block_bytes) = (*self, geometry.block_bytes);
+        let (Self { place, body_bytes, nonce, .. }, block_bytes) = (*self, geometry.block_bytes);
         (0..body_bytes.div_ceil(block_bytes)).map(move |index| Slot {
             place: place.plus(index * (block_bytes + CHECKSUM_BYTES)),
             bytes: block_bytes.min(body_bytes - index * block_bytes),
-            mask: mask(stamp, index),
+            mask: mask(nonce, index),
         })
     }
 
@@ -62,7 +62,7 @@ impl Chunk {
         Some(Slot {
             bytes: self.trailer_bytes.checked_sub(CHECKSUM_BYTES)?,
             place: self.place.plus(self.footprint(geometry) - self.trailer_bytes),
-            mask: mask(self.stamp, u32::MAX),
+            mask: mask(self.nonce, u32::MAX),
         })
     }
 
@@ -72,8 +72,8 @@ impl Chunk {
     }
 }
 
-fn mask(stamp: u32, index: u32) -> u64 {
-    xxh3_64_with_seed(&index.to_le_bytes(), stamp.into())
+fn mask(nonce: u32, index: u32) -> u64 {
+    xxh3_64_with_seed(&index.to_le_bytes(), nonce.into())
 }
 
 /// Where one block and its checksum lie.

@@ -16,7 +16,7 @@ pub enum Start {
     },
 }
 
-/// How reclamation chooses the next extent to empty.
+/// How garbage collection chooses the next extent to empty.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Policy {
     /// The one with the least to move.
@@ -39,14 +39,14 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// A batch is cut when it holds this much.
     pub batch_bytes: u32,
-    /// Writers wait while this much is on its way to being durable. Checkpoints and merges wait
-    /// while they have half of it.
+    /// Writers wait while this much is on its way to being durable. Checkpoints and compactions
+    /// wait while they have half of it.
     pub window_bytes: u64,
     /// How many index entries background work visits before it lets others in.
     pub slice_entries: usize,
     /// The device is known to be a hard disk. Otherwise the store judges that by timing its reads.
     pub rotational: bool,
-    /// How reclamation chooses.
+    /// How garbage collection chooses.
     pub policy: Policy,
     /// Commits as a store without chained batches must: chunks, flush, the record of them, flush,
     /// a write pointer, flush. Slow, and only here to be measured against.

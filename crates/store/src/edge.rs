@@ -14,30 +14,32 @@ pub enum Edge {
     BatchBeforeSight,
     /// Moved chunks are durable before the index points at them.
     MoveBeforeIndex,
-    /// Chunks are durable before reclamation or scrub reads them, or they would pass for damaged.
-    BatchBeforeSweep,
-    /// A merged run is durable before lookups use it and a manifest names it.
-    MergeBeforeUse,
-    /// What an abandoned merge wrote has landed before the root that frees its extents.
-    AbandonedMergeBeforeRoot,
-    /// Index runs and the manifest are durable before the root that names them.
-    RunBeforeRoot,
-    /// The log is durable, and so the chunks in it, before a root whose runs point into it.
-    LogBeforeRoot,
-    /// One root area is durable before the other is overwritten.
-    RootBeforeRoot,
+    /// Chunks are durable before garbage collection or scrub reads them, or they would pass for
+    /// damaged.
+    BatchBeforeScan,
+    /// A compacted run is durable before lookups use it and a manifest names it.
+    CompactionBeforeUse,
+    /// What an abandoned compaction wrote has landed before the superblock that frees its extents.
+    AbandonedCompactionBeforeSuperblock,
+    /// Index runs and the manifest are durable before the superblock that names them.
+    RunBeforeSuperblock,
+    /// The log is durable, and so the chunks in it, before a superblock whose runs point into it.
+    LogBeforeSuperblock,
+    /// One superblock area is durable before the other is overwritten.
+    SuperblockBeforeSuperblock,
     /// What recovery read is durable before anything is written on the strength of it.
     RecoveryBeforeWrite,
     /// An extent is reset after the index updates that killed or moved its chunks.
     IndexBeforeReset,
-    /// And after a later batch vouches for those updates, as rot could otherwise take them back.
-    VouchBeforeReset,
-    /// An extent that only the unvouched tail of a recovered log emptied is reset after a root.
+    /// And after a later batch confirms those updates, as rot could otherwise take them back.
+    ConfirmBeforeReset,
+    /// An extent that only the unconfirmed tail of a recovered log emptied is reset after a
+    /// superblock.
     TailBeforeReset,
-    /// A log extent is reset after a root whose checkpoint lies beyond it.
+    /// A log extent is reset after a superblock whose checkpoint lies beyond it.
     CheckpointBeforeReset,
-    /// An index extent is reset after a root that does not name it.
-    RootBeforeReset,
+    /// An index extent is reset after a superblock that does not name it.
+    SuperblockBeforeReset,
     /// An extent is reset after chunks that only an upload or a reader knows of have left it.
     HoldBeforeReset,
     /// An extent is reset after the reads of it that are in flight.
@@ -51,18 +53,18 @@ impl Edge {
         Self::BatchBeforeAcknowledgement,
         Self::BatchBeforeSight,
         Self::MoveBeforeIndex,
-        Self::BatchBeforeSweep,
-        Self::MergeBeforeUse,
-        Self::AbandonedMergeBeforeRoot,
-        Self::RunBeforeRoot,
-        Self::LogBeforeRoot,
-        Self::RootBeforeRoot,
+        Self::BatchBeforeScan,
+        Self::CompactionBeforeUse,
+        Self::AbandonedCompactionBeforeSuperblock,
+        Self::RunBeforeSuperblock,
+        Self::LogBeforeSuperblock,
+        Self::SuperblockBeforeSuperblock,
         Self::RecoveryBeforeWrite,
         Self::IndexBeforeReset,
-        Self::VouchBeforeReset,
+        Self::ConfirmBeforeReset,
         Self::TailBeforeReset,
         Self::CheckpointBeforeReset,
-        Self::RootBeforeReset,
+        Self::SuperblockBeforeReset,
         Self::HoldBeforeReset,
         Self::ReadBeforeReset,
     ];

@@ -178,7 +178,7 @@ impl Entry {
 }
 
 /// The size of the index's live contents, before compression. It is kept exactly, so that whether
-/// a put is admitted depends on what is stored and not on when runs were last merged.
+/// a put is admitted depends on what is stored and not on when runs were last compacted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub entries: u64,

@@ -15,12 +15,12 @@ pub enum Role {
     Free,
     /// Part of the log since the last checkpoint, or next in line to be.
     Log,
-    /// Being filled with what reclamation moves.
-    Survivors,
+    /// Being filled with what garbage collection moves.
+    GcOutput,
     /// Holds index runs and manifests.
     Index,
-    /// Was `Log` or `Survivors`. Its chunks can only die or be moved.
-    Sealed,
+    /// Was `Log` or `GcOutput`. Its chunks can only die or be moved.
+    Closed,
     /// Holds nothing that is needed, once what its reset waits for is durable.
     Resetting,
 }
@@ -40,7 +40,7 @@ pub struct Extent {
     pub usage: Usage,
     /// Of the chunks that uploads and readers keep alive without the index.
     pub held_bytes: u64,
-    /// Sweeps that are at work in it.
+    /// Scans that are at work in it.
     pub pins: u32,
     /// The checkpoint that takes it out of what recovery replays.
     pub replayed_until: Dependency,
@@ -49,7 +49,7 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// What reclamation would have to move.
+    /// What garbage collection would have to move.
     pub fn needed_bytes(&self) -> u64 {
         self.usage.live_bytes.saturating_add(self.held_bytes)
     }
@@ -69,14 +69,14 @@ pub struct Extents {
     /// All that has ever been released, so that it can be told whether anything has changed.
     pub released_bytes: u64,
     pub resetting: u32,
-    /// Sealed extents that never held much, as their batches were mostly padding and records.
+    /// Closed extents that never held much, as their batches were mostly padding and records.
     pub padded: BTreeSet<ExtentId>,
 }
 
 impl Extents {
-    /// Extents with anything live are sealed, and the rest are free until they are claimed.
+    /// Extents with anything live are closed, and the rest are free until they are claimed.
     pub fn new(usages: &[Usage]) -> Self {
-        let role = |usage: &Usage| if usage.live_bytes > 0 { Role::Sealed } else { Role::Free };
+        let role = |usage: &Usage| if usage.live_bytes > 0 { Role::Closed } else { Role::Free };
         let table: Vec<_> = usages
             .iter()
             .map(|usage| Extent { role: role(usage), usage: *usage, ..Extent::default() })
@@ -120,13 +120,13 @@ impl Extents {
     }
 
     /// Nothing more will be appended to it.
-    pub fn seal(&mut self, id: ExtentId, replayed_until: Dependency) {
-        self.get_mut(id).role = Role::Sealed;
+    pub fn close(&mut self, id: ExtentId, replayed_until: Dependency) {
+        self.get_mut(id).role = Role::Closed;
         self.get_mut(id).replayed_until = replayed_until;
         self.suspects.push(id);
     }
 
-    /// Notes a sealed extent of the log as padded, if it was given less than `least_bytes`.
+    /// Notes a closed extent of the log as padded, if it was given less than `least_bytes`.
     pub fn weigh(&mut self, id: ExtentId, least_bytes: u64) {
         let Extent { given_bytes, held_bytes, .. } = self[id];
         if given_bytes.is_some_and(|bytes| bytes + held_bytes < least_bytes) {
@@ -172,12 +172,12 @@ impl Extents {
         self.suspect(id);
     }
 
-    /// A sealed extent that nothing points into any more, if there is one.
+    /// A closed extent that nothing points into any more, if there is one.
     pub fn poll_empty(&mut self, mind_holds: bool) -> Option<ExtentId> {
         while let Some(id) = self.suspects.pop() {
             let Extent { role, usage, held_bytes, pins, .. } = self[id];
             let held = mind_holds && held_bytes > 0;
-            if role == Role::Sealed && usage.live_bytes == 0 && pins == 0 && !held {
+            if role == Role::Closed && usage.live_bytes == 0 && pins == 0 && !held {
                 return Some(id);
             }
         }

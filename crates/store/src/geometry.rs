@@ -9,7 +9,7 @@ use crate::{BLOCK_BYTES, MAX_KEY_BYTES, OpenError};
 const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;
 
-/// One copy of the root. An area has two.
+/// One copy of the superblock. An area has two.
 pub const COPY_BYTES: usize = 4096;
 pub const AREA_BYTES: usize = 2 * COPY_BYTES;
 /// Where `Config::barriers` keeps its write pointer.
@@ -92,7 +92,7 @@ impl Geometry {
         (16 * self.block_bytes).max(64 * self.sector_bytes)
     }
 
-    /// The root must be able to name the pieces of a manifest that describes them all.
+    /// The superblock must be able to name the pieces of a manifest that describes them all.
     fn most_extents(&self) -> u64 {
         (u64::from(self.piece_bytes()) * 4).min(1 << 20)
     }
@@ -163,8 +163,8 @@ impl Geometry {
         (self.extent_bytes / 8).min(MIB)
     }
 
-    /// How much of an extent reclamation and scrub read at a time.
-    pub(crate) fn sweep_bytes(&self) -> u32 {
+    /// How much of an extent garbage collection and scrub read at a time.
+    pub(crate) fn scan_bytes(&self) -> u32 {
         (2 * self.chunk_footprint()).max(2 * MIB).min(self.extent_bytes / 2)
     }
 
@@ -173,9 +173,10 @@ impl Geometry {
         u64::from(self.extent_bytes / 4)
     }
 
-    /// What reclamation can be sure to pack into an extent. Emptying one that holds less gains room.
+    /// What garbage collection can be sure to pack into an extent. Emptying one that holds less
+    /// gains room.
     pub(crate) fn packed_bytes(&self) -> u32 {
-        let padded_writes = (self.extent_bytes + self.extent_bytes / 3) / self.sweep_bytes() + 2;
+        let padded_writes = (self.extent_bytes + self.extent_bytes / 3) / self.scan_bytes() + 2;
         self.extent_bytes - self.chunk_footprint() - padded_writes * self.sector_bytes
     }
 }

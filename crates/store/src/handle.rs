@@ -242,7 +242,7 @@ impl Handle {
         self.request(Store::checkpoint)
     }
 
-    /// Starts merging the whole index into one run.
+    /// Starts compacting the whole index into one run.
     pub fn compact(&self) {
         drop(self.step(Store::compact));
     }
@@ -263,15 +263,15 @@ impl Handle {
         self.request(Store::close)
     }
 
-    /// To be called about once a second. It has the last batches vouched for, and lets an idle
+    /// To be called about once a second. It has the last batches confirmed, and lets an idle
     /// disk reclaim ahead of need.
     pub fn tick(&self) {
         drop(self.step(Store::handle_tick));
     }
 
     /// The extents from first to last, in at most `cells` equal stretches.
-    pub fn picture(&self, cells: usize) -> Vec<Fill> {
-        self.step(|store| store.picture(cells)).unwrap_or_default()
+    pub fn extent_map(&self, cells: usize) -> Vec<Fill> {
+        self.step(|store| store.extent_map(cells)).unwrap_or_default()
     }
 
     /// How things stand, or stood when the store stopped.
@@ -419,7 +419,7 @@ impl Upload {
     }
 }
 
-/// One version of one key. It stays readable through overwrites, deletes and reclamation.
+/// One version of one key. It stays readable through overwrites, deletes and garbage collection.
 pub struct Reader {
     hold: Hold,
     stat: Stat,

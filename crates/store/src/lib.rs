@@ -27,11 +27,11 @@ mod place;
 mod probe;
 mod published;
 mod recovery;
-mod root;
 mod scale_model;
 mod scheduler;
 mod stats;
 mod store;
+mod superblock;
 
 pub use api::*;
 pub use block::{BLOCK_BYTES, Block};

@@ -1,4 +1,4 @@
-//! Reading a disk before there is a store to do it: one read at a time, and patiently.
+//! Reading a disk before there is a store to do it: one read at a time, with retries.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Finding out what is on a disk: the newest root, its manifest, and the log since.
+//! Finding out what is on a disk: the newest superblock, its manifest, and the log since.
 //!
 //! Recovery only reads, and its cost follows the size of the index's directories and of the log
 //! since the last checkpoint, never that of the data. What it finds becomes durable in the first
@@ -14,8 +14,8 @@ use crate::index::{IndexStream, Memtable, Mirrored, Run, RunId, Side};
 use crate::log::{self, Position, Record, Replayed};
 use crate::place::{ExtentId, Place};
 use crate::probe::{ATTEMPTS, Probe};
-use crate::root::{self, Manifest, Root};
 use crate::scheduler::Dependency;
+use crate::superblock::{self, Manifest, Superblock};
 use crate::{Edge, Geometry, Label, MAX_KEY_BYTES, OpenError, Opened, Tail, codec};
 
 /// The state that a store starts from.
@@ -23,14 +23,14 @@ pub struct Recovered {
     pub opened: Opened,
     pub geometry: Geometry,
     pub generation: u64,
-    /// What to write over root areas, in this order, before anything else is written.
-    pub root_repairs: Vec<(u64, Bytes)>,
+    /// What to write over superblock areas, in this order, before anything else is written.
+    pub superblock_repairs: Vec<(u64, Bytes)>,
     pub extents: Extents,
     pub log: Position,
-    /// The extents that must outlast the root that was found: the log's, and those that only
-    /// its unvouched tail emptied.
+    /// The extents that must outlast the superblock that was found: the log's, and those that only
+    /// its unconfirmed tail emptied.
     pub replayed: Vec<ExtentId>,
-    pub survivors: Option<Place>,
+    pub gc_head: Option<Place>,
     pub runs: Vec<Run>,
     pub memtable: Memtable,
     pub tally: Tally,
@@ -46,17 +46,18 @@ pub fn format(label: Label, geometry: Geometry) -> Recovered {
     let log = Position { salt: 0, place, upcoming: [second, third], sequence: 1, chain: 0 };
     let mut extents = Extents::new(&vec![Usage::default(); geometry.extents() as usize]);
     log.extents().into_iter().for_each(|extent| extents.claim(extent, Role::Log));
-    // A root from the disk's earlier life would outrank the new ones.
-    let erasures = root::area_offsets(geometry.disk_bytes).map(|at| (at, root::formatting_area()));
+    // A superblock from the disk's earlier life would outrank the new ones.
+    let erasures =
+        superblock::area_offsets(geometry.disk_bytes).map(|at| (at, superblock::formatting_area()));
     Recovered {
         opened: Opened { label, openings: 1, flush_count: 0, tail: Tail::Clean },
         geometry,
         generation: 0,
-        root_repairs: erasures.into(),
+        superblock_repairs: erasures.into(),
         extents,
         log,
         replayed: Vec::new(),
-        survivors: None,
+        gc_head: None,
         runs: Vec::new(),
         memtable: Memtable::default(),
         tally: Tally::default(),
@@ -66,11 +67,11 @@ pub fn format(label: Label, geometry: Geometry) -> Recovered {
 }
 
 pub async fn recover(probe: &mut Probe<'_>, omit: Option<Edge>) -> Result<Recovered, OpenError> {
-    let (root, stale_area) = find_root(probe).await?;
-    let geometry = root.geometry;
+    let (superblock, stale_area) = find_superblock(probe).await?;
+    let geometry = superblock.geometry;
     let mut reader =
         IndexReader { probe, geometry, budget_bytes: geometry.disk_bytes, worn: false };
-    let mut manifest = reader.manifest(&root.manifest).await?;
+    let mut manifest = reader.manifest(&superblock.manifest).await?;
     let mut runs = reader.runs(&manifest.runs).await?;
     let index_worn = reader.worn;
 
@@ -80,19 +81,19 @@ pub async fn recover(probe: &mut Probe<'_>, omit: Option<Edge>) -> Result<Recove
         log::replay(probe, geometry, manifest.log).await?
     };
     let (mut memtable, mut emptied_by_tail) = (Memtable::default(), Vec::new());
-    for (records, vouched) in batches {
+    for (records, confirmed) in batches {
         let released = apply(&records, &mut manifest, &mut memtable, &geometry);
         let released = released.ok_or(OpenError::Damaged("log"))?;
-        emptied_by_tail.extend(released.into_iter().filter(|_| !vouched));
+        emptied_by_tail.extend(released.into_iter().filter(|_| !confirmed));
     }
 
     let mut extents = Extents::new(&manifest.usages);
     let in_index = runs.iter().flat_map(|run| run.extents.iter().copied());
-    let in_index = in_index.chain(root.manifest.iter().map(|piece| piece.place.extent));
+    let in_index = in_index.chain(superblock.manifest.iter().map(|piece| piece.place.extent));
     in_index.for_each(|extent| extents.claim(extent, Role::Index));
     let in_log = filled.iter().copied().chain(end.extents()).map(|extent| (extent, Role::Log));
-    for (extent, role) in in_log.chain(manifest.survivors.map(|at| (at.extent, Role::Survivors))) {
-        if !matches!(extents[extent].role, Role::Free | Role::Sealed) {
+    for (extent, role) in in_log.chain(manifest.gc_head.map(|at| (at.extent, Role::GcOutput))) {
+        if !matches!(extents[extent].role, Role::Free | Role::Closed) {
             return Err(OpenError::Damaged("table of extents"));
         }
         extents.claim(extent, role);
@@ -108,21 +109,24 @@ pub async fn recover(probe: &mut Probe<'_>, omit: Option<Edge>) -> Result<Recove
     // The disk does not say how old a run is, so each may point anywhere.
     runs.iter_mut().for_each(|run| run.cut_at = extents.clock);
 
-    let last_piece = root.manifest.last().ok_or(OpenError::Damaged("root"))?;
+    let last_piece = superblock.manifest.last().ok_or(OpenError::Damaged("superblock"))?;
     Ok(Recovered {
         opened: Opened {
-            label: root.label,
+            label: superblock.label,
             openings: manifest.openings + 1,
             flush_count: end.sequence - 1,
             tail: if manifest.closed { Tail::Clean } else { Tail::Uncertain },
         },
         geometry,
-        generation: root.generation,
-        root_repairs: stale_area.map(|offset| (offset, root.encode_area())).into_iter().collect(),
+        generation: superblock.generation,
+        superblock_repairs: stale_area
+            .map(|offset| (offset, superblock.encode_area()))
+            .into_iter()
+            .collect(),
         extents,
         log: end,
         replayed,
-        survivors: manifest.survivors,
+        gc_head: manifest.gc_head,
         runs,
         memtable,
         tally: manifest.tally,
@@ -131,26 +135,26 @@ pub async fn recover(probe: &mut Probe<'_>, omit: Option<Edge>) -> Result<Recove
     })
 }
 
-/// The newest root, and the offset of the area that lacks it, if one does.
-async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenError> {
+/// The newest superblock, and the offset of the area that lacks it, if one does.
+async fn find_superblock(probe: &mut Probe<'_>) -> Result<(Superblock, Option<u64>), OpenError> {
     let device_bytes = probe.device_bytes();
     if device_bytes < OVERHEAD_BYTES {
         return Err(OpenError::Foreign);
     }
     let first = read_area(probe, 0).await;
     // The device may have grown since it was formatted.
-    let fits = |root: &&Root| root.geometry.check(device_bytes).is_ok();
-    let known = first.as_ref().ok().filter(fits).map(|root| root.geometry.disk_bytes);
-    let offsets = root::area_offsets(known.unwrap_or(device_bytes));
+    let fits = |superblock: &&Superblock| superblock.geometry.check(device_bytes).is_ok();
+    let known = first.as_ref().ok().filter(fits).map(|superblock| superblock.geometry.disk_bytes);
+    let offsets = superblock::area_offsets(known.unwrap_or(device_bytes));
     let second = read_area(probe, offsets[1]).await;
 
-    let (root, stale_area) = match (first, second) {
+    let (superblock, stale_area) = match (first, second) {
         (Err(other @ OpenError::OtherFormat(_)), _)
         | (_, Err(other @ OpenError::OtherFormat(_))) => {
             return Err(other);
         }
         (Err(first), Err(second)) => {
-            return Err(without_root(probe, offsets, more_telling(first, second)).await?);
+            return Err(without_superblock(probe, offsets, more_telling(first, second)).await?);
         }
         (Ok(first), Ok(second)) if first == second => (first, None),
         (Ok(first), Ok(second)) if first.generation < second.generation => {
@@ -159,38 +163,40 @@ async fn find_root(probe: &mut Probe<'_>) -> Result<(Root, Option<u64>), OpenErr
         (Ok(first), _) => (first, Some(offsets[1])),
         (Err(_), Ok(second)) => (second, Some(offsets[0])),
     };
-    root.geometry.check(device_bytes)?;
-    if root.generation >= root::COUNTER_LIMIT {
-        return Err(OpenError::Damaged("root"));
+    superblock.geometry.check(device_bytes)?;
+    if superblock.generation >= superblock::COUNTER_LIMIT {
+        return Err(OpenError::Damaged("superblock"));
     }
-    Ok((root, stale_area))
+    Ok((superblock, stale_area))
 }
 
 /// The newer of an area's intact copies.
-async fn read_area(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError> {
+async fn read_area(probe: &mut Probe<'_>, offset: u64) -> Result<Superblock, OpenError> {
     let first = read_copy(probe, offset).await;
     match (first, read_copy(probe, offset + COPY_BYTES as u64).await) {
-        (Ok(first), Ok(second)) => Ok(std::cmp::max_by_key(first, second, |root| root.generation)),
+        (Ok(first), Ok(second)) => {
+            Ok(std::cmp::max_by_key(first, second, |superblock| superblock.generation))
+        }
         (Err(first), Err(second)) => Err(more_telling(first, second)),
         (Err(other @ OpenError::OtherFormat(_)), _)
         | (_, Err(other @ OpenError::OtherFormat(_))) => Err(other),
-        (Ok(root), Err(_)) | (Err(_), Ok(root)) => Ok(root),
+        (Ok(superblock), Err(_)) | (Err(_), Ok(superblock)) => Ok(superblock),
     }
 }
 
-async fn read_copy(probe: &mut Probe<'_>, offset: u64) -> Result<Root, OpenError> {
+async fn read_copy(probe: &mut Probe<'_>, offset: u64) -> Result<Superblock, OpenError> {
     let mut attempt = 1;
     loop {
         let copy = probe.read(offset, COPY_BYTES).await.map_err(OpenError::Io);
-        match copy.and_then(|copy| Root::decode(&copy)) {
+        match copy.and_then(|copy| Superblock::decode(&copy)) {
             Err(_) if attempt < ATTEMPTS => attempt += 1,
             outcome => return outcome,
         }
     }
 }
 
-/// What a disk with no root is, given what its root areas `look_like`.
-async fn without_root(
+/// What a disk with no superblock is, given what its superblock areas `look_like`.
+async fn without_superblock(
     probe: &mut Probe<'_>,
     areas: [u64; 2],
     look_like: OpenError,
@@ -202,7 +208,7 @@ async fn without_root(
     }
     for offset in areas {
         let area = probe.read(offset, AREA_BYTES).await.map_err(OpenError::Io)?;
-        if area.chunks(COPY_BYTES).any(|copy| copy.starts_with(&root::FORMATTING)) {
+        if area.chunks(COPY_BYTES).any(|copy| copy.starts_with(&superblock::FORMATTING)) {
             return Ok(OpenError::Blank);
         }
     }
@@ -309,9 +315,9 @@ fn apply(
                 manifest.tally.count(key, old_value_bytes as usize, value.len());
                 memtable.insert(key, value.into(), Dependency::NONE);
             }
-            Record::Survivors(place) => {
+            Record::GcHead(place) => {
                 geometry.is_boundary(place, geometry.extent_bytes).then_some(())?;
-                touched.extend(manifest.survivors.replace(place).map(|before| before.extent));
+                touched.extend(manifest.gc_head.replace(place).map(|before| before.extent));
             }
         }
     }
@@ -325,10 +331,10 @@ mod tests {
     #[test]
     fn a_forged_record_with_too_long_a_key_or_a_senseless_value_is_not_applied() {
         let geometry = Geometry::tiny(32);
-        let Recovered { log, tally, survivors, .. } = format(Label([0; 32]), geometry);
+        let Recovered { log, tally, gc_head, .. } = format(Label([0; 32]), geometry);
         let (usages, runs) = Default::default();
         let mut manifest =
-            Manifest { openings: 1, closed: false, log, survivors, tally, usages, runs };
+            Manifest { openings: 1, closed: false, log, gc_head, tally, usages, runs };
         let mut applies = |key_bytes: usize, value: &[u8]| {
             let (key, released) = (&vec![0; key_bytes], Default::default());
             let record =

@@ -1,12 +1,13 @@
 //! A disk of 16 GiB that reclaims as one of 16 TB does, for benchmarks.
 //!
 //! Left to itself a small disk misleads in both directions. Its extents are small, so that many die
-//! whole and little is moved. But reserves of a fixed size, which are nothing on 16 TB, take much of
-//! its spare room, and it always counts as short of room.
+//! whole and little is moved. But reserves of a fixed size, which are nothing on 16 TB, take much
+//! of its spare room, and it always counts as short of room.
 //!
 //! So the model has the extents of 16 TB, and gets extra ones for its reserves. With this number of
-//! them, the free room that reclamation aims for also lies well above the thresholds for a shortage,
-//! as it does on 16 TB. The index is still a small one, so surveys and merges are far shorter.
+//! them, the free room that garbage collection aims for also lies well above the thresholds for a
+//! shortage, as it does on 16 TB. The index is still a small one, so reverse indexes and
+//! compactions are far shorter.
 
 use crate::Geometry;
 

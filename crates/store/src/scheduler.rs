@@ -8,7 +8,7 @@
 //! then one flush serves every write that has completed.
 
 mod elevator;
-mod gauge;
+mod seek_detector;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

@@ -34,7 +34,7 @@ pub struct Stats {
     pub seeks: bool,
     /// Whether a checkpoint is under way.
     pub checkpointing: bool,
-    /// Whether reclamation is in the middle of an extent.
+    /// Whether garbage collection is in the middle of an extent.
     pub moving: bool,
     /// How much of the current pass of scrub is done, if one has begun.
     pub scrubbed_percent: Option<u8>,
@@ -45,21 +45,21 @@ pub struct Stats {
     pub put_bytes: u64,
     /// Those, with the frames, records, echoes and padding of their batches.
     pub logged_bytes: u64,
-    /// Bytes copied by reclamation.
+    /// Bytes copied by garbage collection.
     pub moved_bytes: u64,
-    /// Extents that reclamation set out to empty.
+    /// Extents that garbage collection set out to empty.
     pub reclaimed_extents: u64,
-    /// Passes over the index for reclamation and scrub.
-    pub surveys: u64,
+    /// Passes over the index for garbage collection and scrub.
+    pub reverse_index_builds: u64,
     /// Checkpoints completed.
     pub checkpoints: u64,
-    /// Merges of runs completed.
-    pub merges: u64,
-    /// Merges given up for lack of room.
-    pub abandoned_merges: u64,
+    /// Compactions completed.
+    pub compactions: u64,
+    /// Compactions given up for lack of room.
+    pub abandoned_compactions: u64,
     /// Reads that failed or did not verify. On a healthy disk there are none.
     pub rereads: u64,
-    /// Times that writers waited for room which reclamation alone could not make.
+    /// Times that writers waited for room which garbage collection alone could not make.
     pub stalls: u64,
     /// Times that no remedy helped, and writes that had been admitted were refused after all.
     pub refused_after_admission: u64,

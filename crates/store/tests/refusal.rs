@@ -12,7 +12,7 @@ use rand::RngCore;
 
 const DISK_BYTES: u64 = 40 << 20;
 const SECTOR_BYTES: u64 = 4096;
-const ROOT_COPIES: [u64; 4] =
+const SUPERBLOCK_COPIES: [u64; 4] =
     [0, SECTOR_BYTES, DISK_BYTES - 2 * SECTOR_BYTES, DISK_BYTES - SECTOR_BYTES];
 
 struct Scratch {
@@ -60,8 +60,8 @@ impl Scratch {
         self.untouched_by(|| self.start(Start::Existing).err().expect("it should be refused"))
     }
 
-    /// Changes one copy of the root, and makes its checksum right.
-    fn rewrite_root(&self, offset: u64, change: impl FnOnce(&mut [u8])) {
+    /// Changes one copy of the superblock, and makes its checksum right.
+    fn rewrite_superblock(&self, offset: u64, change: impl FnOnce(&mut [u8])) {
         let mut covered = vec![0; SECTOR_BYTES as usize - 8];
         self.file().read_exact_at(&mut covered, offset).unwrap();
         change(&mut covered);
@@ -93,22 +93,29 @@ fn a_file_system_whose_first_sectors_are_zeros_is_not_blank() {
 
 #[test]
 fn a_newer_format_is_refused_even_if_its_upgrade_was_cut_short() {
-    for upgraded in [&ROOT_COPIES[..], &ROOT_COPIES[..2], &ROOT_COPIES[..1], &ROOT_COPIES[3..]] {
+    for upgraded in [
+        &SUPERBLOCK_COPIES[..],
+        &SUPERBLOCK_COPIES[..2],
+        &SUPERBLOCK_COPIES[..1],
+        &SUPERBLOCK_COPIES[3..],
+    ] {
         let scratch = Scratch::formatted();
         for &offset in upgraded {
-            scratch.rewrite_root(offset, |root| root[8..12].copy_from_slice(&99u32.to_le_bytes()));
+            scratch.rewrite_superblock(offset, |superblock| {
+                superblock[8..12].copy_from_slice(&99u32.to_le_bytes())
+            });
         }
         assert_eq!(scratch.refusal(), OpenError::OtherFormat(99), "{upgraded:?}");
     }
 }
 
 #[test]
-fn a_disk_with_no_intact_root_is_damaged() {
+fn a_disk_with_no_intact_superblock_is_damaged() {
     let scratch = Scratch::formatted();
-    for offset in ROOT_COPIES {
+    for offset in SUPERBLOCK_COPIES {
         scratch.file().write_all_at(b"rot", offset + 100).unwrap();
     }
-    assert_eq!(scratch.refusal(), OpenError::Damaged("root"));
+    assert_eq!(scratch.refusal(), OpenError::Damaged("superblock"));
 }
 
 #[test]

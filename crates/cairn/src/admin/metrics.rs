@@ -32,7 +32,7 @@ const DISK_METRICS: &[DiskMetric] = &[
     ("writes", Counter, "Writes to the device", |s| s.io.writes),
     ("flushes", Counter, "Flushes of the device", |s| s.io.flushes),
     ("written_bytes", Counter, "Bytes written to the device", |s| s.io.written_bytes),
-    ("moved_bytes", Counter, "Bytes copied by reclamation", |s| s.moved_bytes),
+    ("moved_bytes", Counter, "Bytes copied by garbage collection", |s| s.moved_bytes),
 ];
 
 /// Every metric of this process.

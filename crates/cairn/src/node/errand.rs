@@ -88,7 +88,7 @@ impl Daemon {
             Errand::Picture(cells) => {
                 let pictures = self.host()?.disks().into_iter().filter_map(|(path, state)| {
                     let DiskState::Serving(disk) = state else { return None };
-                    Some((path, store(disk).ok()?.picture(cells)))
+                    Some((path, store(disk).ok()?.extent_map(cells)))
                 });
                 return Ok(to_value(pictures.collect::<BTreeMap<_, _>>())?);
             }

@@ -123,9 +123,8 @@ impl Visit<'_> {
         patience: Option<Duration>,
     ) -> Option<Duration> {
         let patience = patience.filter(|_| !range.is_empty())?;
-        let ReadWait { queued, reluctance } =
-            self.replica.store.read_wait(range.end - range.start)?;
-        let wait = queued + reluctance;
+        let ReadWait { queued, penalty } = self.replica.store.read_wait(range.end - range.start)?;
+        let wait = queued + penalty;
         // What is read elsewhere is not cached, and so will be missed again.
         let first = self.node.config.first_window(range);
         let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);

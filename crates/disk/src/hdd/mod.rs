@@ -24,7 +24,7 @@ const LINK_DELAY: Duration = Duration::from_micros(100);
 /// How many requests the drive chooses among, as with SATA's native command queuing.
 const QUEUE_DEPTH: usize = 32;
 /// A queued request is not passed over once it is this old, and a cached write no longer yields.
-const PATIENCE: Duration = Duration::from_millis(500);
+const DEADLINE: Duration = Duration::from_millis(500);
 const CACHE_WRITES: usize = 256;
 const CACHE_BYTES: u64 = 64 << 20;
 
@@ -181,7 +181,7 @@ impl<T> Hdd<T> {
     /// Shortest positioning time first. Cached writes compete only if they are old or awaited, or
     /// if there is nothing else to do.
     fn choose(&mut self) -> Option<Job<T>> {
-        let is_old = |job: &Job<T>| job.access.arrived_at + PATIENCE < self.now;
+        let is_old = |job: &Job<T>| job.access.arrived_at + DEADLINE < self.now;
         if self.queue.front().is_some_and(is_old) {
             return self.queue.pop_front();
         }

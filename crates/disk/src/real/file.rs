@@ -17,8 +17,8 @@ use crate::{Buffer, Command, IoError};
 pub const SECTOR_BYTES: usize = 4096;
 
 /// A killed process keeps its lock until the kernel has finished its I/O, which is what stops a
-/// late write from landing under its successor. So a successor is patient.
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+/// late write from landing under its successor. So a successor waits.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_RETRY: Duration = Duration::from_millis(5);
 
 /// Why a disk's file could not be opened. Its contents are untouched.
@@ -71,7 +71,7 @@ impl DiskFile {
             Ok(kind) if !kind.is_file() => return Err(ErrorKind::NotSeekable.into()),
             _ => options.create(create_bytes.is_some()),
         };
-        let deadline = Instant::now() + LOCK_PATIENCE;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
         let mut file = loop {
             match options.open(path).and_then(lock) {
                 Err(busy)

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::fleet::Fleet;
 use crate::{DiskId, Map, REPLICAS};
 
-/// No operator's change may fill the disks beyond this: reclamation needs the rest to keep pace.
+/// No operator's change may fill the disks beyond this: garbage collection needs the rest to keep
+/// pace.
 const PLANNED_FILL_PERCENT: u64 = 90;
 
 /// A rebuild may go further, as a slow cluster is better than one with two copies.

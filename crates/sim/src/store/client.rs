@@ -143,7 +143,7 @@ impl Client {
         oracle.end(key, write);
         let holds = match answer {
             Ok(Answer::Applied) => {
-                oracle.vouched_count = oracle.vouched_count.max(count_before);
+                oracle.confirmed_count = oracle.confirmed_count.max(count_before);
                 oracle::version(write.version)
             }
             Ok(Answer::Superseded(version)) if version >= oracle::version(write.version) => version,

@@ -11,8 +11,8 @@ use cairn_store::Geometry;
 
 use super::noise::{self, TRACEABLE_BYTES};
 
-const ROOT_COPY_BYTES: u64 = 4096;
-const FIRST_EXTENT_OFFSET: u64 = 4 * ROOT_COPY_BYTES;
+const SUPERBLOCK_COPY_BYTES: u64 = 4096;
+const FIRST_EXTENT_OFFSET: u64 = 4 * SUPERBLOCK_COPY_BYTES;
 const FRAME_BYTES: u64 = 128;
 const CHECKSUM_BYTES: u64 = 8;
 /// The store reads everything so many times before it calls it lost.
@@ -165,13 +165,19 @@ impl Damage {
         })
     }
 
-    /// Whether two of the four roots were hit. A crash may tear the other two.
-    pub fn has_hit_roots(&self) -> bool {
+    /// Whether two of the four superblocks were hit. A crash may tear the other two.
+    pub fn has_hit_superblocks(&self) -> bool {
         let end = self.geometry.disk_bytes;
-        let copies = [0, ROOT_COPY_BYTES, end - 2 * ROOT_COPY_BYTES, end - ROOT_COPY_BYTES];
+        let copies = [
+            0,
+            SUPERBLOCK_COPY_BYTES,
+            end - 2 * SUPERBLOCK_COPY_BYTES,
+            end - SUPERBLOCK_COPY_BYTES,
+        ];
         let lasting = || self.hits.iter().filter(|hit| hit.harm.lasting);
-        let is_hit =
-            |&at: &u64| lasting().any(|hit| overlap(&hit.harm.span, &(at..at + ROOT_COPY_BYTES)));
+        let is_hit = |&at: &u64| {
+            lasting().any(|hit| overlap(&hit.harm.span, &(at..at + SUPERBLOCK_COPY_BYTES)))
+        };
         copies.into_iter().filter(is_hit).count() >= 2
     }
 

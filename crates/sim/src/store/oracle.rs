@@ -85,8 +85,8 @@ pub struct Oracle {
     in_flight: BTreeMap<Key, Vec<u64>>,
     /// Each promise since the last restart: the flush count then, and the promise before.
     promises: Vec<(u64, Key, Written)>,
-    /// The highest flush count that a durable batch vouches for.
-    pub vouched_count: u64,
+    /// The highest flush count that a durable batch confirms.
+    pub confirmed_count: u64,
     pub room: Room,
     rig: Rig,
     /// How many requests the disk had failed when the store last started.
@@ -107,7 +107,7 @@ impl Oracle {
             forgotten: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             promises: Vec::new(),
-            vouched_count: 0,
+            confirmed_count: 0,
             room: Room::new(setup.geometry),
             rig,
             earlier_errors: 0,

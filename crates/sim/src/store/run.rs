@@ -328,12 +328,12 @@ impl Conformance {
 
         let (opened, mut oracle) = (started.1, self.oracle.borrow_mut());
         if opened.flush_count < stats.flush_count {
-            let unvouched = self.rotted && opened.flush_count >= oracle.vouched_count;
+            let unconfirmed = self.rotted && opened.flush_count >= oracle.confirmed_count;
             let has_rotted = oracle.faults(|damage| {
                 damage.has_hit_batch(opened.flush_count + 1)
-                    || (is_rotting && damage.has_hit_roots())
+                    || (is_rotting && damage.has_hit_superblocks())
             });
-            let cause = has_rotted && (is_rotting || unvouched);
+            let cause = has_rotted && (is_rotting || unconfirmed);
             // With crashes in between, the opening that lost the tail may not be this one.
             if !oracle.allow(Allowance::LostTail, cause) || opened.tail != Tail::Uncertain {
                 return Err(Violation(format!(
@@ -343,7 +343,7 @@ impl Conformance {
             }
         }
         oracle.restart(opened.flush_count);
-        oracle.vouched_count = opened.flush_count;
+        oracle.confirmed_count = opened.flush_count;
         drop(oracle);
         self.adopt(started);
         self.check_everything()
@@ -352,7 +352,7 @@ impl Conformance {
     fn allow_lost_disk(&self) -> bool {
         let mut oracle = self.oracle.borrow_mut();
         let causes = [
-            Damage::has_hit_roots,
+            Damage::has_hit_superblocks,
             Damage::has_hit_batch_and_echo,
             Damage::has_hit_both_copies_of_index,
         ];
@@ -434,8 +434,8 @@ impl Conformance {
         counters.add("resets that raced a read", stats.io.resets_behind_reads);
         counters.add("extents reclaimed", stats.reclaimed_extents);
         counters.add("checkpoints", stats.checkpoints);
-        counters.add("merges", stats.merges);
-        counters.add("merges abandoned for lack of room", stats.abandoned_merges);
+        counters.add("compactions", stats.compactions);
+        counters.add("compactions abandoned for lack of room", stats.abandoned_compactions);
         counters.add("stalls for lack of room", stats.stalls);
         counters.add("reads repeated", stats.rereads);
         let healthy = matches!(self.setup.hazard, Hazard::Healthy | Hazard::Failing(_));
@@ -470,7 +470,7 @@ impl Conformance {
         }
         let stats = self.stats();
         self.count(&stats)?;
-        // Three extents for the log, one for survivors, and two that a manifest may straddle.
+        // Three extents for the log, one for GC output, and two that a manifest may straddle.
         if stats.used_bytes > 0 || stats.free_extents + 6 < self.setup.geometry.extents() {
             return Err(Violation(format!("room has leaked: {stats:?}")));
         }

@@ -39,7 +39,7 @@ pub struct Setup {
 pub enum Hazard {
     /// None, so that what faults excuse can hide nothing.
     Healthy,
-    /// One bad bit or sector between restarts. It may cost the objects in it and the unvouched
+    /// One bad bit or sector between restarts. It may cost the objects in it and the unconfirmed
     /// tail of the log, and never the disk.
     OneSector,
     /// Writes and flushes fail at this rate. Nothing promised may be lost.
@@ -75,7 +75,7 @@ pub enum Op {
     Flush,
     /// Starts a checkpoint.
     Checkpoint,
-    /// Starts merging all runs.
+    /// Starts compacting all runs.
     Compact,
     /// Starts reclaiming an extent.
     Reclaim,

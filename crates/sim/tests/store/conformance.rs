@@ -24,7 +24,8 @@ const REGRESSIONS: &[u64] = &[
     53065,
     // Puts were refused for lack of room that a reset would bring as soon as a slow read ended.
     200601489305164,
-    // Moves were written while a merge had its room, and could not be recorded once it had ended.
+    // Moves were written while a compaction had its room, and could not be recorded once it had
+    // ended.
     54026419764314,
     // Recovery took a few bad reads for the end of the log, and dropped acknowledged batches.
     789,
@@ -79,7 +80,7 @@ fn a_seed_always_does_the_same() {
     }
 }
 
-/// Leaves a root in the disk's cache for recovery to find, and then takes the cache away.
+/// Leaves a superblock in the disk's cache for recovery to find, and then takes the cache away.
 fn kill_in_checkpoint_then_power_cut(seed: u64) -> Scenario {
     let steps = (2..7).flat_map(|kill| (10..40).map(move |cut| (kill, cut)));
     let crash =

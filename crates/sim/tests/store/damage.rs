@@ -50,7 +50,7 @@ fn a_version_can_be_on_record_without_its_bytes() {
 }
 
 #[test]
-fn scrub_and_reclamation_each_find_a_bad_sector_and_lose_only_what_lay_in_it() {
+fn scrub_and_gc_each_find_a_bad_sector_and_lose_only_what_lay_in_it() {
     for scrub in [true, false] {
         let disk = Fixture::new(32);
         (0..30).for_each(|n| assert_eq!(disk.put(n, 1, &body(n, 2_000)), Ok(Written::Applied)));
@@ -91,7 +91,7 @@ fn an_upload_whose_chunk_rots_before_it_is_moved_is_not_acknowledged() {
 }
 
 #[test]
-fn any_one_sector_of_a_vouched_log_can_rot_and_no_key_is_forgotten() {
+fn any_one_sector_of_a_confirmed_log_can_rot_and_no_key_is_forgotten() {
     let mut disk = Fixture::new(32);
     (0..12).for_each(|n| {
         assert_eq!(disk.put(n % 4, n + 1, &body(n, 300 * n as usize)), Ok(Written::Applied))
@@ -186,19 +186,19 @@ fn an_index_that_cannot_be_read_while_the_whole_disk_fails_is_not_taken_for_lost
 }
 
 #[test]
-fn any_one_of_the_four_roots_is_enough() {
+fn any_one_of_the_four_superblocks_is_enough() {
     let mut disk = Fixture::new(32);
     disk.put("k", 1, &body(0, 10)).unwrap();
     for spared in 0..=4 {
-        let roots = disk.find(b"CairnExt");
-        assert_eq!(roots.len(), 4);
-        (0..4).filter(|&n| n != spared).for_each(|n| disk.flip(roots[n] + 100));
+        let superblocks = disk.find(b"CairnExt");
+        assert_eq!(superblocks.len(), 4);
+        (0..4).filter(|&n| n != spared).for_each(|n| disk.flip(superblocks[n] + 100));
         if spared < 4 {
             disk.restart(Crash::Power).unwrap();
             assert_eq!(disk.get("k"), Ok(Some(body(0, 10))));
         }
     }
-    assert_eq!(disk.restart(Crash::Power), Err(OpenError::Damaged("root")));
+    assert_eq!(disk.restart(Crash::Power), Err(OpenError::Damaged("superblock")));
 }
 
 #[test]

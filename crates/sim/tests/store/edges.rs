@@ -14,9 +14,9 @@ pub type Story = fn(u64, Option<Edge>);
 /// The story that needs `edge`, if it has one.
 pub fn story_of(edge: Edge) -> Option<Story> {
     match edge {
-        Edge::VouchBeforeReset => Some(|seed, omit| lose_a_delete_to_rot(seed, omit, false)),
+        Edge::ConfirmBeforeReset => Some(|seed, omit| lose_a_delete_to_rot(seed, omit, false)),
         Edge::TailBeforeReset => Some(|seed, omit| lose_a_delete_to_rot(seed, omit, true)),
-        Edge::AbandonedMergeBeforeRoot => Some(abandon_a_merge),
+        Edge::AbandonedCompactionBeforeSuperblock => Some(abandon_a_compaction),
         _ => None,
     }
 }
@@ -39,8 +39,8 @@ fn lose_a_delete_to_rot(seed: u64, omit: Option<Edge>, after_a_kill: bool) {
     if after_a_kill {
         disk.rig.crash(Crash::Process);
     }
-    let is_root = |io: &Io| matches!(io.command, Command::Write { offset: 0, .. });
-    disk.rig.hold_back(is_root);
+    let is_superblock = |io: &Io| matches!(io.command, Command::Write { offset: 0, .. });
+    disk.rig.hold_back(is_superblock);
     if after_a_kill {
         let opening =
             Handle::start(disk.rig.device(), Start::Existing, disk.config.clone(), 0, drop);
@@ -49,28 +49,28 @@ fn lose_a_delete_to_rot(seed: u64, omit: Option<Edge>, after_a_kill: bool) {
         drop(disk.store.checkpoint());
         disk.settle();
     }
-    let without_the_root = disk.rig.disk().snapshot();
+    let without_the_superblock = disk.rig.disk().snapshot();
     disk.rig.crash(Crash::Power);
-    disk.rig.disk().roll_back(without_the_root);
+    disk.rig.disk().roll_back(without_the_superblock);
     disk.rig.release();
     disk.flip(record);
     disk.restart(Crash::Power).unwrap();
     assert!(disk.get(NAME).unwrap().is_none_or(|found| found == bytes));
 }
 
-/// A merge runs out of room while its writes are still in flight, and they stay so for as long as
-/// the store can do anything else. They must not land on what was written meanwhile.
-fn abandon_a_merge(seed: u64, omit: Option<Edge>) {
+/// A compaction runs out of room while its writes are still in flight, and they stay so for as long
+/// as the store can do anything else. They must not land on what was written meanwhile.
+fn abandon_a_compaction(seed: u64, omit: Option<Edge>) {
     let mut disk = Fixture::with(Geometry::tiny(128), Config { omit, ..Config::default() }, seed);
-    // Keys this long each have a leaf, and are in the directory too. So a merge takes twice the
-    // room that it expects.
+    // Keys this long each have a leaf, and are in the directory too. So a compaction takes twice
+    // the room that it expects.
     (0..200).for_each(|n| drop(disk.store.delete(body(n, 1_200), version(1))));
     disk.settle();
     let put = |n: u64| disk.store.put(header(n, 1), blocks(&body(n, 9_000)));
     let mut stored = 0;
-    while disk.store.stats().abandoned_merges == 0 {
+    while disk.store.stats().abandoned_compactions == 0 {
         disk.rig.release();
-        disk.wait(put(stored)).expect("a merge is abandoned before the disk is full");
+        disk.wait(put(stored)).expect("a compaction is abandoned before the disk is full");
         disk.settle();
         stored += 1;
         disk.rig.hold_back(is_index_write);

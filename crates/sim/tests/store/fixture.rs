@@ -67,7 +67,7 @@ impl Fixture {
         while self.rig.step() {}
     }
 
-    /// Has everything so far vouched for.
+    /// Has everything so far confirmed.
     pub fn tick(&self) {
         self.store.tick();
         self.settle();

@@ -53,7 +53,7 @@ fn recovery_does_not_take_a_spell_of_bad_reads_for_the_end_of_the_log() {
 }
 
 #[test]
-fn reclamation_does_not_replace_an_object_with_zeros_in_a_spell_of_failed_reads() {
+fn gc_does_not_replace_an_object_with_zeros_in_a_spell_of_failed_reads() {
     for during in 1..20 {
         let mut disk = Fixture::new(32);
         disk.put("k", 1, &body(0, 900)).unwrap();

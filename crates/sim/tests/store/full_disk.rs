@@ -36,18 +36,18 @@ fn a_hard_disk_is_reluctant_to_read_only_while_it_is_short_of_free_extents() {
     let disk = Fixture::new(256);
     disk.rig.seek();
     let (mut random, mut counter) = (Xoshiro256PlusPlus::seed_from_u64(1), 0);
-    let mut most_reluctance = |objects: u64, overwrites: u64| {
+    let mut most_penalty = |objects: u64, overwrites: u64| {
         let names = (0..objects).chain((0..overwrites).map(|_| random.random_range(0..objects)));
         let write_and_read = |name| {
             counter += 1;
             disk.put(name, counter, &body(name, 8_000)).unwrap();
             disk.get(name).unwrap();
-            disk.store.read_wait(0).map(|wait| wait.reluctance)
+            disk.store.read_wait(0).map(|wait| wait.penalty)
         };
         names.filter_map(write_and_read).max().expect("it seeks")
     };
-    assert!(most_reluctance(100, 2_000).is_zero());
-    assert!(!most_reluctance(disk.store.stats().capacity_bytes / 9_000, 2_000).is_zero());
+    assert!(most_penalty(100, 2_000).is_zero());
+    assert!(!most_penalty(disk.store.stats().capacity_bytes / 9_000, 2_000).is_zero());
 }
 
 #[test]
@@ -60,11 +60,12 @@ fn tombstones_for_keys_that_were_never_here_cannot_wedge_it() {
 }
 
 /// Tiny objects are the hard case: moving one takes more room in the log and the index than it
-/// has itself. Quick crashes add half-finished moves and merges.
+/// has itself. Quick crashes add half-finished moves and compactions.
 #[test]
 fn a_disk_kept_full_through_crashes_keeps_every_promise_of_room() {
     const SEEKING: std::ops::Range<u64> = 200..208;
-    // With 12, 44 and these, moves or other merges once took the room of the merge that was due.
+    // With 12, 44 and these, moves or other compactions once took the room of the compaction that
+    // was due.
     let seeds: Vec<u64> = (0..48).chain([100, 120, 172]).chain(SEEKING).collect();
     let summary = Campaign::new(0, seeds.len() as u64).run(|nth: Run| {
         let run = Run { seed: seeds[nth.seed as usize], ..nth };

@@ -1,4 +1,4 @@
-//! One flipped bit in the last commit, and then a kill. No later batch vouches for that commit, so
+//! One flipped bit in the last commit, and then a kill. No later batch confirms that commit, so
 //! it looks torn. The cluster relies on losing no more than it, and on a flush count that says so.
 
 use std::ops::Range;

@@ -1,16 +1,16 @@
 //! One store on a simulated disk.
 #![cfg(test)]
 
+mod compaction;
 mod conformance;
 mod damage;
 mod edges;
 mod fixture;
 mod flaky;
 mod full_disk;
+mod gc;
 mod last_commit;
-mod merging;
 mod opening;
-mod reclamation;
 mod recovery;
 mod requests;
 mod rollback;

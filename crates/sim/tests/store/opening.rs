@@ -12,7 +12,7 @@ use crate::fixture::*;
 
 const AREA_BYTES: u64 = 8192;
 
-fn root_areas(disk: &Fixture) -> [u64; 2] {
+fn superblock_areas(disk: &Fixture) -> [u64; 2] {
     [0, disk.geometry.disk_bytes - AREA_BYTES]
 }
 
@@ -63,8 +63,8 @@ impl Device for Glitch {
 fn a_byte_that_is_misread_twice_costs_nothing_even_where_there_is_no_other_copy() {
     let mut disk = Fixture::new(32);
     (0..3).for_each(|n| assert_eq!(disk.put(n, 1, &body(n, 700)), Ok(Written::Applied)));
-    // Leave one root, and one copy of the manifest. Nothing vouches for the last batch.
-    disk.find(b"CairnExt")[1..].iter().for_each(|root| disk.flip(root + 100));
+    // Leave one superblock, and one copy of the manifest. Nothing confirms the last batch.
+    disk.find(b"CairnExt")[1..].iter().for_each(|superblock| disk.flip(superblock + 100));
     let first_extent = 2 * AREA_BYTES;
     disk.flip(first_extent + 3 * u64::from(disk.geometry.extent_bytes) + 5);
     let image = disk.rig.disk().snapshot();
@@ -107,10 +107,10 @@ fn writes_and_flushes_of_opening(disk: &Fixture) -> Vec<Option<u64>> {
 }
 
 #[test]
-fn a_root_area_that_missed_its_writes_is_outranked_and_is_mended_first() {
+fn a_superblock_area_that_missed_its_writes_is_outranked_and_is_mended_first() {
     for nth in 0..2 {
         let mut disk = Fixture::new(32);
-        let areas = root_areas(&disk);
+        let areas = superblock_areas(&disk);
         let stale = disk.rig.disk().peek(areas[nth], AREA_BYTES as usize);
         (0..40)
             .for_each(|n| assert_eq!(disk.put("k", n + 1, &body(n, 30_000)), Ok(Written::Applied)));
@@ -119,8 +119,8 @@ fn a_root_area_that_missed_its_writes_is_outranked_and_is_mended_first() {
 
         assert_eq!(writes_and_flushes_of_opening(&disk)[..3], [None, Some(areas[nth]), None]);
         let undamaged = writes_and_flushes_of_opening(&disk);
-        let root_writes = undamaged.iter().flatten().filter(|offset| areas.contains(offset));
-        assert_eq!((undamaged[0], root_writes.count()), (None, 2));
+        let superblock_writes = undamaged.iter().flatten().filter(|offset| areas.contains(offset));
+        assert_eq!((undamaged[0], superblock_writes.count()), (None, 2));
         disk.restart(Crash::Power).unwrap();
         assert_eq!(disk.get("k"), Ok(Some(body(39, 30_000))));
     }
@@ -141,9 +141,10 @@ fn recovery_does_not_reuse_an_extent_that_only_the_uncertain_tail_emptied() {
             disk.find(NAME.as_bytes()).into_iter().rfind(|at| !before.contains(at)).unwrap();
         disk.rig.crash(Crash::Power);
 
-        let roots = root_areas(&disk).map(|at| (at, disk.rig.disk().peek(at, AREA_BYTES as usize)));
+        let superblocks =
+            superblock_areas(&disk).map(|at| (at, disk.rig.disk().peek(at, AREA_BYTES as usize)));
         disk.restart(Crash::Power).unwrap();
-        roots.into_iter().for_each(|(at, root)| overwrite(&disk, at, root));
+        superblocks.into_iter().for_each(|(at, superblock)| overwrite(&disk, at, superblock));
         disk.flip(record);
         disk.restart(Crash::Power).unwrap();
         assert_eq!(disk.get(NAME), Ok(Some(body(0, 40_000))));

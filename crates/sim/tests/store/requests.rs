@@ -199,16 +199,16 @@ fn a_version_that_is_asked_for_again_and_again_follows_every_write() {
 }
 
 #[test]
-fn a_merge_goes_in_shorter_slices_while_there_are_readers_and_still_ends() {
-    let steps_of_a_merge = |with_readers: bool| {
+fn a_compaction_goes_in_shorter_slices_while_there_are_readers_and_still_ends() {
+    let steps_of_a_compaction = |with_readers: bool| {
         let config = Config { slice_entries: 16, ..Config::default() };
         let disk = Fixture::with(Geometry::tiny(256), config, 0);
         (0..2_000).for_each(|n| assert_eq!(disk.delete(n, 1), Ok(Written::Applied)));
         disk.wait(disk.store.checkpoint()).unwrap();
         disk.settle();
         disk.store.compact();
-        let (merges, mut steps) = (disk.store.stats().merges, 0);
-        while disk.store.stats().merges == merges {
+        let (compactions, mut steps) = (disk.store.stats().compactions, 0);
+        while disk.store.stats().compactions == compactions {
             if with_readers {
                 drop(disk.store.open(key(0)));
             }
@@ -217,6 +217,6 @@ fn a_merge_goes_in_shorter_slices_while_there_are_readers_and_still_ends() {
         }
         steps
     };
-    let [alone, beside_readers] = [false, true].map(steps_of_a_merge);
+    let [alone, beside_readers] = [false, true].map(steps_of_a_compaction);
     assert!(beside_readers > 4 * alone, "{beside_readers} steps against {alone}");
 }

@@ -45,22 +45,22 @@ impl Churn {
 }
 
 #[test]
-fn the_room_for_a_merge_is_lent_while_there_is_garbage_enough_and_saved_up_when_one_is_due() {
+fn the_room_for_a_compaction_is_lent_while_there_is_garbage_enough_and_saved_up_when_one_is_due() {
     let mean_free = [3_000, 4_100].map(|keys| {
         let mut churn = Churn::new(Fixture::new(EXTENTS), keys, 3_000);
         let before = churn.turn_over(3).pop().unwrap();
         let steady = churn.turn_over(2);
         let after = churn.disk.store.stats();
-        assert!(after.merges > before.merges + 5 && after.index_runs < 10);
-        assert_eq!(after.abandoned_merges, 0);
+        assert!(after.compactions > before.compactions + 5 && after.index_runs < 10);
+        assert_eq!(after.abandoned_compactions, 0);
         steady.iter().map(|stats| stats.free_extents).sum::<u32>() / steady.len() as u32
     });
-    // A merge of everything takes about 20 extents of the first and 27 of the second.
+    // A compaction of everything takes about 20 extents of the first and 27 of the second.
     assert!(mean_free[0] < 16 && mean_free[1] > 27, "{mean_free:?}");
 }
 
 #[test]
-fn with_the_room_for_a_merge_lent_extents_of_tiny_objects_are_left_alone() {
+fn with_the_room_for_a_compaction_lent_extents_of_tiny_objects_are_left_alone() {
     const TINY: u64 = 12_000;
     let disk = Fixture::new(EXTENTS);
     // One at a time, so that they are mostly padding, and are packed together at once.
@@ -80,18 +80,18 @@ fn with_the_room_for_a_merge_lent_extents_of_tiny_objects_are_left_alone() {
 }
 
 #[test]
-fn reclamation_goes_on_while_the_next_victims_are_surveyed() {
+fn gc_goes_on_while_the_next_victims_are_indexed() {
     let config = Config { slice_entries: 32, ..Config::default() };
     let mut churn = Churn::new(Fixture::with(Geometry::tiny(EXTENTS), config, 0), 3_600, 3_000);
     let mut before = churn.turn_over(2).pop().unwrap();
-    let mut surveys = 0;
+    let mut reverse_index_builds = 0;
     for _ in 0..churn.keys {
         let mut put = churn.submit();
         loop {
             let now = churn.disk.store.stats();
-            if now.surveys > before.surveys {
+            if now.reverse_index_builds > before.reverse_index_builds {
                 assert!(now.reclaimed_extents > before.reclaimed_extents);
-                surveys += 1;
+                reverse_index_builds += 1;
             }
             before = now;
             if (&mut put).now_or_never().is_some() {
@@ -100,7 +100,7 @@ fn reclamation_goes_on_while_the_next_victims_are_surveyed() {
             assert!(churn.disk.rig.step());
         }
     }
-    assert!(surveys > 10);
+    assert!(reverse_index_builds > 10);
 }
 
 #[test]

@@ -25,13 +25,13 @@ fn setup(seed: u64, extent_bytes: u32, keys: u32, largest_bytes: u32, config: Co
 }
 
 #[test]
-fn f1_reclamation_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
+fn f1_gc_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
     overwrite_a_full_disk(1);
 }
 
-/// With this seed, checkpoints leave so little room that neither a move nor a merge can go on.
+/// With this seed, checkpoints leave so little room that neither a move nor a compaction can go on.
 #[test]
-fn a_disk_whose_checkpoints_ate_into_the_room_for_a_merge_goes_on_taking_writes() {
+fn a_disk_whose_checkpoints_ate_into_the_room_for_a_compaction_goes_on_taking_writes() {
     overwrite_a_full_disk(5);
 }
 

@@ -17,7 +17,7 @@ fn stores_and_recovers(geometry: Geometry, config: Config) {
     disk.store.compact();
     disk.tick();
     assert_eq!(disk.wait(disk.store.scrub(u64::MAX)), Ok(true));
-    assert_eq!(disk.store.picture(8).len(), 8);
+    assert_eq!(disk.store.extent_map(8).len(), 8);
     assert_eq!(disk.get("k"), Ok(Some(bytes)));
     disk.audit();
 }

@@ -16,7 +16,7 @@ const THUMBNAIL_BYTES: Range<u64> = 4 * KIB..32 * KIB;
 /// Cold data takes several turnovers to sort itself out, so those do not count.
 pub const AGEING_TURNOVERS: u64 = 6;
 const MEASURED_TURNOVERS: u64 = 3;
-const PUTS_BETWEEN_PICTURES: u64 = 1000;
+const PUTS_BETWEEN_SAMPLES: u64 = 1000;
 
 pub fn run(subject: Subject) -> Result<()> {
     println!("Bytes written per byte put: 85% live, index and log records included");
@@ -65,8 +65,8 @@ fn measure(
         let (before, mut cells) = (store.stats(), Vec::new());
         let puts = MEASURED_TURNOVERS * population.objects;
         closed_loop(0..puts, IN_FLIGHT, |nth| {
-            if nth % PUTS_BETWEEN_PICTURES == 0 {
-                cells.extend(store.picture(usize::MAX));
+            if nth % PUTS_BETWEEN_SAMPLES == 0 {
+                cells.extend(store.extent_map(usize::MAX));
             }
             population.overwrite(&store)
         })

@@ -29,8 +29,8 @@ pub fn run(subject: Subject) -> Result<()> {
         println!("  {}", if barriers { "barriers" } else { "chained" });
         commits(subject, Config { barriers, ..Config::default() })?;
     }
-    println!("Reclamation policies: hdd profile, aged at 85% live, 20 to 40 KiB");
-    compare_policies(|policy, skew| reclamation(subject, policy, skew))
+    println!("Garbage collection policies: hdd profile, aged at 85% live, 20 to 40 KiB");
+    compare_policies(|policy, skew| gc(subject, policy, skew))
 }
 
 fn commits(subject: Subject, config: Config) -> Result<()> {
@@ -53,7 +53,7 @@ fn commits(subject: Subject, config: Config) -> Result<()> {
     })
 }
 
-fn reclamation(subject: Subject, policy: Policy, skew: Skew) -> Result<String> {
+fn gc(subject: Subject, policy: Policy, skew: Skew) -> Result<String> {
     let disk = subject.disk(subject.hard_disk());
     disk.block_on(async {
         let store = subject.format(&disk, Config { policy, ..Config::default() }).await?;

@@ -35,9 +35,10 @@ enum Section {
     Costs,
     /// Large puts against fio.
     Throughput,
-    /// Bytes written per byte put at 85% live, for each reclamation policy.
+    /// Bytes written per byte put at 85% live, for each garbage collection policy.
     Amplification(Subject),
-    /// Latency on a hard disk: chained commits against barriers, and each reclamation policy.
+    /// Latency on a hard disk: chained commits against barriers, and each garbage collection
+    /// policy.
     HardDisk(Subject),
     /// Memory and restart with 5 million objects. Needs 4 GB of disk.
     Index,

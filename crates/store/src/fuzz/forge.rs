@@ -9,7 +9,7 @@ use crate::geometry::COPY_BYTES;
 use crate::index::{LeafSummary, Mirrored, Side};
 use crate::log::{FRAME_BYTES, Frame, Position, Section};
 use crate::place::{ExtentId, Place};
-use crate::root::{self, Manifest, Root};
+use crate::superblock::{self, Manifest, Superblock};
 
 #[derive(Debug, TypeGenerator)]
 pub struct Edit {
@@ -28,7 +28,7 @@ impl Edit {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, TypeGenerator)]
 pub enum Part {
-    Root,
+    Superblock,
     Manifest,
     Directory,
     Leaf,
@@ -77,20 +77,20 @@ struct Forger<'a> {
 
 /// `image`, which must be sound, with `edits` made, and with whatever `tamper` does.
 pub fn forge(image: Image, edits: &[Edit], tamper: impl FnOnce(&mut Manifest)) -> Image {
-    let mut root = Root::decode(&image.read(0, COPY_BYTES)).unwrap();
+    let mut superblock = Superblock::decode(&image.read(0, COPY_BYTES)).unwrap();
     let spare = Place::start_of(ExtentId(GEOMETRY.extents() - 1));
     let mut forger = Forger { image, edits, spare };
-    let pieces: Vec<_> = root.manifest.iter().map(|piece| forger.load(piece)).collect();
+    let pieces: Vec<_> = superblock.manifest.iter().map(|piece| forger.load(piece)).collect();
     let mut manifest: Manifest = codec::decode(&pieces.concat()).unwrap();
 
     forger.log(manifest.log);
     let mut directories: Vec<_> = manifest.runs.iter_mut().flatten().collect();
     forger.index(&mut directories);
     tamper(&mut manifest);
-    root.manifest = vec![forger.store(Part::Manifest, (0, 1), codec::encode(&manifest))];
-    let root = forger.edit(Part::Root, (0, 1), codec::encode(&root));
-    for offset in root::area_offsets(GEOMETRY.disk_bytes) {
-        forger.image.write(offset, root::seal_area(&root));
+    superblock.manifest = vec![forger.store(Part::Manifest, (0, 1), codec::encode(&manifest))];
+    let superblock = forger.edit(Part::Superblock, (0, 1), codec::encode(&superblock));
+    for offset in superblock::area_offsets(GEOMETRY.disk_bytes) {
+        forger.image.write(offset, superblock::area_with(&superblock));
     }
     forger.image
 }

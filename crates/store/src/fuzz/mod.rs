@@ -19,7 +19,7 @@ use self::specimen::{GEOMETRY, Specimen};
 use crate::entry::Entry;
 use crate::index::{Leaf, LeafSummary};
 use crate::log::Record;
-use crate::root::{Manifest, Root};
+use crate::superblock::{Manifest, Superblock};
 use crate::{Label, OpenError, Start, Tail, codec};
 
 /// If a length on the disk ever decides an allocation, the tests crash.
@@ -103,7 +103,7 @@ fn no_zeroed_number_in_a_manifest_or_a_directory_does_harm() {
 fn an_extent_that_is_counted_as_live_and_holds_nothing_is_not_reclaimed_for_ever() {
     exercise_forgery(Specimen::pick(1), &[], |manifest| {
         manifest.usages[30].live_bytes = 100;
-        // An index this large leaves reclamation short of room, whatever it does.
+        // An index this large leaves garbage collection short of room, whatever it does.
         manifest.tally.bytes = 1 << 30;
     });
 }
@@ -131,7 +131,7 @@ fn a_forgery_that_changes_nothing_passes_for_the_original() {
 #[test]
 fn decoders() {
     bolero::check!().with_iterations(10 * QUICK_RUNS).for_each(|bytes: &[u8]| {
-        drop(Root::decode(bytes));
+        drop(Superblock::decode(bytes));
         drop(codec::decode::<Record>(bytes));
         if let Some(manifest) = codec::decode::<Manifest>(bytes) {
             manifest.is_plausible(&GEOMETRY);

@@ -19,7 +19,7 @@ pub struct Specimen {
 }
 
 impl Specimen {
-    /// Crashed and closed, young and after reclamation.
+    /// Crashed and closed, young and after garbage collection.
     pub fn all() -> &'static [Self] {
         static ALL: LazyLock<Vec<Specimen>> = LazyLock::new(|| {
             let kinds = [(70, false), (70, true), (430, false), (430, true)];

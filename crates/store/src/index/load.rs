@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Index, Mirrored, Miss, Pocket, Side};
+use super::{Index, Mirrored, Miss, PinnedLeaves, Side};
 use crate::Geometry;
 use crate::chunk::Sectors;
 use crate::place::Place;
@@ -47,7 +47,7 @@ impl Index {
         &mut self,
         mut load: Load,
         sectors: Option<&Sectors>,
-        pocket: &mut Pocket,
+        pinned: &mut PinnedLeaves,
         geometry: &Geometry,
     ) -> Loaded {
         let Miss { run, leaf: first, in_order } = &load.miss;
@@ -73,13 +73,13 @@ impl Index {
             };
         };
         if *in_order {
-            pocket.0.retain(|(id, _), _| *id != run.id && self.has_run(*id));
+            pinned.0.retain(|(id, _), _| *id != run.id && self.has_run(*id));
         }
         for (id, leaf) in (*first..).map(|leaf| run.leaf_id(leaf)).zip(leaves) {
             if !in_order || self.cache_has_room() {
                 self.cache.insert(id, leaf.clone());
             }
-            pocket.0.insert(id, leaf);
+            pinned.0.insert(id, leaf);
         }
         Loaded::Done
     }

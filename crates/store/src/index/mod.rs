@@ -1,7 +1,8 @@
 //! The index: an ordered LSM tree whose runs live in extents.
 //!
 //! Nothing here waits for the disk. A lookup that needs a leaf which is not in memory returns a
-//! [`Miss`]; the store loads the leaf into the caller's [`Pocket`] and the caller starts again.
+//! [`Miss`]; the store loads the leaf into the caller's [`PinnedLeaves`] and the caller starts
+//! again.
 
 mod filter;
 mod guide;
@@ -44,7 +45,7 @@ pub type LeafCache = quick_cache::unsync::Cache<LeafId, Arc<Leaf>, ByMemory, FxB
 
 /// Leaves that were loaded for one caller, and that no eviction can take before it is done.
 #[derive(Default)]
-pub struct Pocket(FxHashMap<LeafId, Arc<Leaf>>);
+pub struct PinnedLeaves(FxHashMap<LeafId, Arc<Leaf>>);
 
 /// A leaf that has to be loaded first.
 pub struct Miss {
@@ -88,7 +89,7 @@ impl Index {
         }
     }
 
-    pub fn get(&self, key: &[u8], pocket: &Pocket) -> Result<Found, Miss> {
+    pub fn get(&self, key: &[u8], pinned: &PinnedLeaves) -> Result<Found, Miss> {
         if let Some(Update { value, dependency }) = self.recent(key) {
             return Ok(Found { entry: Entry::decode(value), dependency: *dependency });
         }
@@ -96,7 +97,7 @@ impl Index {
         for run in &self.runs {
             let Some(leaf) = run.leaf_from(key) else { continue };
             if run.leaves[leaf].filter.may_contain(hash)
-                && let Some(value) = self.leaf(run, leaf, pocket, false)?.get(key)
+                && let Some(value) = self.leaf(run, leaf, pinned, false)?.get(key)
             {
                 return Ok(Found { entry: Entry::decode(value), dependency: Dependency::NONE });
             }
@@ -163,13 +164,13 @@ impl Index {
         &'a self,
         run: &Arc<Run>,
         leaf: usize,
-        pocket: &'a Pocket,
+        pinned: &'a PinnedLeaves,
         in_order: bool,
     ) -> Result<&'a Arc<Leaf>, Miss> {
         let id = run.leaf_id(leaf);
         // Going through every leaf says nothing about which are worth keeping.
         let cached = if in_order { self.cache.peek(&id) } else { self.cache.get(&id) };
-        cached.or_else(|| pocket.0.get(&id)).ok_or_else(|| Miss {
+        cached.or_else(|| pinned.0.get(&id)).ok_or_else(|| Miss {
             run: run.clone(),
             leaf,
             in_order,

@@ -1,14 +1,14 @@
 //! Going through the index in key order.
 //!
 //! Between calls a walk is nothing but the key to go on from, so it keeps no run from being
-//! merged away and no extent from being reset, however slow it is.
+//! compacted away and no extent from being reset, however slow it is.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::leaf::LeafCursor;
 use super::memtable::Ascending;
-use super::{Index, Memtable, Miss, Pocket, Run, Update};
+use super::{Index, Memtable, Miss, PinnedLeaves, Run, Update};
 use crate::scheduler::Dependency;
 
 /// Which part of the index to go through.
@@ -60,17 +60,17 @@ impl Index {
         &self,
         layers: Layers,
         from: &mut Vec<u8>,
-        pocket: &Pocket,
+        pinned: &PinnedLeaves,
         visit: impl FnMut(&[u8], &[u8], Dependency) -> ControlFlow<()>,
     ) -> Stop {
-        self.try_walk(layers, from, pocket, visit).unwrap_or_else(Stop::Missed)
+        self.try_walk(layers, from, pinned, visit).unwrap_or_else(Stop::Missed)
     }
 
     fn try_walk(
         &self,
         layers: Layers,
         from: &mut Vec<u8>,
-        pocket: &Pocket,
+        pinned: &PinnedLeaves,
         mut visit: impl FnMut(&[u8], &[u8], Dependency) -> ControlFlow<()>,
     ) -> Result<Stop, Miss> {
         let (memtables, runs) = match layers {
@@ -99,7 +99,7 @@ impl Index {
             .collect();
         for run in runs {
             if let Some(leaf) = run.leaf_from(from) {
-                cursors.extend(self.seek_run(run, leaf, from, pocket)?);
+                cursors.extend(self.seek_run(run, leaf, from, pinned)?);
             }
         }
 
@@ -114,7 +114,7 @@ impl Index {
             let shown = &from[..from.len() - 1];
             let mut next = 0;
             while let Some(cursor) = cursors.get_mut(next) {
-                if cursor.key() != shown || self.advance(cursor, pocket)? {
+                if cursor.key() != shown || self.advance(cursor, pinned)? {
                     next += 1;
                 } else {
                     cursors.remove(next);
@@ -129,14 +129,14 @@ impl Index {
         run: &'a Arc<Run>,
         leaf: usize,
         from: &[u8],
-        pocket: &Pocket,
+        pinned: &PinnedLeaves,
     ) -> Result<Option<Cursor<'a>>, Miss> {
-        let at = LeafCursor::seek(self.leaf(run, leaf, pocket, true)?.clone(), from);
+        let at = LeafCursor::seek(self.leaf(run, leaf, pinned, true)?.clone(), from);
         Ok(at.map(|at| Cursor::Run { run, leaf, at }))
     }
 
     /// Returns whether there was another entry.
-    fn advance(&self, cursor: &mut Cursor, pocket: &Pocket) -> Result<bool, Miss> {
+    fn advance(&self, cursor: &mut Cursor, pinned: &PinnedLeaves) -> Result<bool, Miss> {
         match cursor {
             Cursor::Memtable { key, update, rest } => {
                 let Some(next) = rest.next() else { return Ok(false) };
@@ -147,7 +147,7 @@ impl Index {
                     if *leaf + 1 == run.leaves.len() {
                         return Ok(false);
                     }
-                    let Some(next) = self.seek_run(run, *leaf + 1, &[], pocket)? else {
+                    let Some(next) = self.seek_run(run, *leaf + 1, &[], pinned)? else {
                         return Ok(false);
                     };
                     *cursor = next;

@@ -64,7 +64,7 @@ impl Section {
 pub struct Frame {
     pub sequence: u64,
     /// Batches up to this one were durable when this was written: if they are bad, it is rot.
-    pub vouches_through: u64,
+    pub confirms_through: u64,
     /// The checksum of the frame before.
     pub previous: u64,
     pub upcoming: [ExtentId; 2],
@@ -118,6 +118,6 @@ pub enum Record<'a> {
         /// What the old entry pointed at.
         released: SmallVec<[(ExtentId, u32); 2]>,
     },
-    /// Survivors have been written up to here.
-    Survivors(Place),
+    /// Garbage collection's copies have been written up to here.
+    GcHead(Place),
 }

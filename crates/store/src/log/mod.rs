@@ -26,11 +26,11 @@ struct Open {
     blocks: Vec<(Slot, Block)>,
     chunk_bytes: u32,
     records: Vec<u8>,
-    /// A promise, kept when the batch is sealed.
+    /// A promise, kept when the batch is submitted.
     dependency: Dependency,
 }
 
-/// What ends when a batch is sealed.
+/// What ends when a batch is submitted.
 #[derive(PartialEq, Eq)]
 enum Ending {
     Batch,
@@ -42,18 +42,18 @@ enum Ending {
 pub struct Log {
     position: Position,
     open: Option<Open>,
-    /// The records of the last batch sealed.
+    /// The records of the last batch submitted.
     echo: Vec<u8>,
-    /// Batches sealed and not yet durable, oldest first.
-    sealed: VecDeque<Dependency>,
-    /// The last batch that was sealed because somebody was waiting for it.
+    /// Batches submitted and not yet durable, oldest first.
+    submitted: VecDeque<Dependency>,
+    /// The last batch that was submitted because somebody was waiting for it.
     committing: Dependency,
-    /// The highest batch that a later one vouches for.
-    vouched_through: u64,
+    /// The highest batch that a later one confirms.
+    confirmed_through: u64,
     /// The highest batch that one should.
-    unvouched_through: u64,
-    /// Promises of a durable batch that vouches for the given one, oldest first.
-    awaiting_vouch: VecDeque<(u64, Dependency)>,
+    unconfirmed_through: u64,
+    /// Promises of a durable batch that confirms the given one, oldest first.
+    awaiting_confirm: VecDeque<(u64, Dependency)>,
     /// The extents filled since the last checkpoint began.
     filled: Vec<ExtentId>,
     /// The bytes written since then.
@@ -71,11 +71,11 @@ impl Log {
             position,
             open: None,
             echo: Vec::new(),
-            sealed: VecDeque::new(),
+            submitted: VecDeque::new(),
             committing: Dependency::NONE,
-            vouched_through: 0,
-            unvouched_through: 0,
-            awaiting_vouch: VecDeque::new(),
+            confirmed_through: 0,
+            unconfirmed_through: 0,
+            awaiting_confirm: VecDeque::new(),
             filled,
             grown_bytes: 0,
             written_bytes: 0,
@@ -86,13 +86,13 @@ impl Log {
 
     /// The highest batch that is durable.
     pub fn durable_through(&self) -> u64 {
-        self.position.sequence - 1 - self.sealed.len() as u64
+        self.position.sequence - 1 - self.submitted.len() as u64
     }
 
     /// Everything appended so far.
     pub fn dependency(&self) -> Dependency {
         let open = self.open.as_ref().map(|open| open.dependency);
-        open.or(self.sealed.back().copied()).unwrap_or(Dependency::NONE)
+        open.or(self.submitted.back().copied()).unwrap_or(Dependency::NONE)
     }
 
     pub fn grown_bytes(&self) -> u64 {
@@ -120,12 +120,12 @@ impl Log {
         body: impl IntoIterator<Item = Block>,
         body_bytes: u32,
         metadata: Option<Block>,
-        stamp: u32,
+        nonce: u32,
     ) -> Chunk {
         let geometry = medium.geometry;
         let trailer_bytes =
             metadata.as_ref().map_or(0, |m| m.bytes().len() as u32 + CHECKSUM_BYTES);
-        let mut chunk = Chunk { place: self.position.place, body_bytes, trailer_bytes, stamp };
+        let mut chunk = Chunk { place: self.position.place, body_bytes, trailer_bytes, nonce };
         let footprint = chunk.footprint(&geometry);
         let (start, open) = self.make_room(medium, footprint);
         chunk.place = start.plus(FRAME_BYTES + open.chunk_bytes);
@@ -138,33 +138,33 @@ impl Log {
         let (_, open) = self.make_room(medium, codec::encoded_len(record) as u32);
         codec::append(record, &mut open.records);
         let dependency = open.dependency;
-        self.unvouched_through = self.position.sequence;
+        self.unconfirmed_through = self.position.sequence;
         dependency
     }
 
-    /// Durable once a later batch vouches for everything appended so far. From then on, recovery
+    /// Durable once a later batch confirms everything appended so far. From then on, recovery
     /// cannot mistake rot in it for a torn tail, and so will never go back on it.
-    pub fn vouched<R>(&mut self, medium: &mut Medium<R>) -> Dependency {
+    pub fn confirmed<R>(&mut self, medium: &mut Medium<R>) -> Dependency {
         let through = self.position.sequence - u64::from(self.open.is_none());
-        self.unvouched_through = self.unvouched_through.max(through);
-        match self.awaiting_vouch.back() {
+        self.unconfirmed_through = self.unconfirmed_through.max(through);
+        match self.awaiting_confirm.back() {
             Some(&(awaited, promise)) if awaited == through => promise,
             _ => {
                 let promise = medium.scheduler.promise();
-                self.awaiting_vouch.push_back((through, promise));
+                self.awaiting_confirm.push_back((through, promise));
                 promise
             }
         }
     }
 
-    /// Takes the next step towards vouching for all records, with an empty batch if no other
+    /// Takes the next step towards confirming all records, with an empty batch if no other
     /// comes. Returns whether none are left.
-    pub fn vouch<R>(&mut self, medium: &mut Medium<R>) -> bool {
-        if self.vouched_through >= self.unvouched_through && self.awaiting_vouch.is_empty() {
+    pub fn confirm<R>(&mut self, medium: &mut Medium<R>) -> bool {
+        if self.confirmed_through >= self.unconfirmed_through && self.awaiting_confirm.is_empty() {
             medium.scheduler.want(self.dependency());
             return true;
         }
-        if self.sealed.is_empty() && medium.extents.free_count() > 0 {
+        if self.submitted.is_empty() && medium.extents.free_count() > 0 {
             self.make_room(medium, 0);
         }
         medium.scheduler.want(self.dependency());
@@ -173,10 +173,10 @@ impl Log {
 
     /// Notes which batches have become durable.
     pub fn settle<R>(&mut self, medium: &Medium<R>) {
-        while self.sealed.pop_front_if(|batch| medium.scheduler.is_durable(*batch)).is_some() {}
+        while self.submitted.pop_front_if(|batch| medium.scheduler.is_durable(*batch)).is_some() {}
     }
 
-    /// Group commit: seals the open batch if somebody waits for it, the last such is durable, and
+    /// Group commit: submits the open batch if somebody waits for it, the last such is durable, and
     /// the disk is ready to write it.
     pub fn commit<R>(&mut self, medium: &mut Medium<R>) {
         let Some(open) = &self.open else { return };
@@ -185,13 +185,13 @@ impl Log {
             && medium.scheduler.may_commit()
         {
             self.committing = open.dependency;
-            self.seal(medium, Ending::Batch);
+            self.submit(medium, Ending::Batch);
         }
     }
 
     /// Cuts the log for a checkpoint. Returns where replay would start, and the extents before it.
     pub fn cut<R>(&mut self, medium: &mut Medium<R>) -> (Position, Vec<ExtentId>) {
-        self.seal(medium, Ending::Batch);
+        self.submit(medium, Ending::Batch);
         self.grown_bytes = 0;
         (self.position, std::mem::take(&mut self.filled))
     }
@@ -206,9 +206,9 @@ impl Log {
         if let Some(open) = &self.open {
             let contents = open.chunk_bytes + open.records.len() as u32 + bytes;
             if !fits(self, contents) {
-                self.seal(medium, Ending::Extent);
+                self.submit(medium, Ending::Extent);
             } else if contents > self.batch_bytes {
-                self.seal(medium, Ending::Batch);
+                self.submit(medium, Ending::Batch);
             }
         }
         if self.open.is_none() && !fits(self, bytes) {
@@ -227,7 +227,7 @@ impl Log {
         (self.position.place, open)
     }
 
-    fn seal<R>(&mut self, medium: &mut Medium<R>, ending: Ending) {
+    fn submit<R>(&mut self, medium: &mut Medium<R>, ending: Ending) {
         let Some(open) = self.open.take() else { return };
         let Position { salt, place, upcoming, sequence, chain } = self.position;
         let used = FRAME_BYTES + open.chunk_bytes + (self.echo.len() + open.records.len()) as u32;
@@ -250,8 +250,8 @@ impl Log {
         batch.extend_from_slice(&self.echo);
         batch.extend_from_slice(&open.records);
         batch.resize(padded as usize);
-        let vouches_through = self.durable_through();
-        let frame = Frame { sequence, vouches_through, previous: chain, upcoming, sections };
+        let confirms_through = self.durable_through();
+        let frame = Frame { sequence, confirms_through, previous: chain, upcoming, sections };
         let chain = frame.encode(&mut batch, salt, place);
         batch.resize(written_bytes as usize);
 
@@ -269,13 +269,13 @@ impl Log {
         let earlier = medium.scheduler.edge(Edge::BatchBeforeBatch, self.dependency());
         medium.scheduler.keep(open.dependency, &[earlier, written]);
         while let Some((_, promise)) =
-            self.awaiting_vouch.pop_front_if(|(awaited, _)| *awaited <= vouches_through)
+            self.awaiting_confirm.pop_front_if(|(awaited, _)| *awaited <= confirms_through)
         {
             medium.scheduler.keep(promise, &[open.dependency]);
         }
 
-        self.sealed.push_back(open.dependency);
-        self.vouched_through = vouches_through;
+        self.submitted.push_back(open.dependency);
+        self.confirmed_through = confirms_through;
         self.echo = open.records;
         self.grown_bytes += u64::from(padded);
         self.written_bytes += u64::from(written_bytes);

@@ -1,8 +1,8 @@
 //! Reading the log back, and deciding where it ends.
 //!
-//! A batch that a later one vouches for was durable, so whatever is wrong with it is rot: its
+//! A batch that a later one confirms was durable, so whatever is wrong with it is rot: its
 //! records count, from its own copy or from the echo, and bad chunks are found when they are read.
-//! Beyond the last vouched batch, a bad one may be a torn write, and the log is cut there.
+//! Beyond the last confirmed batch, a bad one may be a torn write, and the log is cut there.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ const GAP_BATCHES: u32 = 8;
 
 /// The part of the log that counts.
 pub struct Replayed {
-    /// The encoded records of each batch, and whether a later batch vouches for it.
+    /// The encoded records of each batch, and whether a later batch confirms it.
     pub batches: Vec<(Bytes, bool)>,
     /// The extents that lie wholly before `end`.
     pub filled: Vec<ExtentId>,
@@ -55,21 +55,21 @@ pub async fn replay(
     let found = search.find_batches().await?;
     let path = search.path;
 
-    let vouched_through =
-        found.values().map(|batch| batch.frame.vouches_through).max().unwrap_or(0);
+    let confirmed_through =
+        found.values().map(|batch| batch.frame.confirms_through).max().unwrap_or(0);
     let mut batches = Vec::new();
     let (mut end, mut step) = (start, 0);
     loop {
         let own = found.get(&end.sequence).filter(|own| own.frame.previous == end.chain);
         let next = found.get(&(end.sequence + 1));
-        let vouched = end.sequence <= vouched_through;
-        if !vouched && !own.is_some_and(Found::is_whole) {
+        let confirmed = end.sequence <= confirmed_through;
+        if !confirmed && !own.is_some_and(Found::is_whole) {
             break;
         }
         let records = own.and_then(|own| own.records.clone()).or(next.and_then(|n| n.echo.clone()));
         // The last batch known to be durable has its echo in one that the crash may have torn.
         // Rot in it is then the uncertain tail, just as if no later batch had landed at all.
-        if records.is_none() && end.sequence == vouched_through {
+        if records.is_none() && end.sequence == confirmed_through {
             break;
         }
         (step, end.place, end.chain) = match (own, next) {
@@ -77,7 +77,7 @@ pub async fn replay(
             (None, Some(next)) => (next.step, next.place, next.frame.previous),
             (None, None) => return Err(OpenError::Damaged("log")),
         };
-        batches.push((records.ok_or(OpenError::Damaged("log"))?, vouched));
+        batches.push((records.ok_or(OpenError::Damaged("log"))?, confirmed));
         end.sequence += 1;
     }
     end.upcoming = [path[step + 1], path[step + 2]];
@@ -251,7 +251,7 @@ mod tests {
         let place = Place { extent: ExtentId(extent), offset: if extent == 0 { 512 } else { 0 } };
         let sections = [chunk_bytes, 0, 0].map(|bytes| Section::of(&vec![0; bytes]));
         let upcoming = upcoming.map(ExtentId);
-        let frame = Frame { sequence: 1, vouches_through: 0, previous: 0, upcoming, sections };
+        let frame = Frame { sequence: 1, confirms_through: 0, previous: 0, upcoming, sections };
         let mut disk = Memory(vec![0; geometry.disk_bytes as usize]);
         frame.encode(&mut disk.0[geometry.device_offset(place) as usize..], START.salt, place);
         let replayed = futures::executor::block_on(replay(&mut Probe::new(&disk), geometry, START));

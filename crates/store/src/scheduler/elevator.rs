@@ -16,7 +16,7 @@ use bytes::Bytes;
 use cairn_disk::{Command, Completion, Io, IoId, Priority};
 use rustc_hash::FxHashMap;
 
-use super::gauge::{Gauge, transfer_time};
+use super::seek_detector::{SeekDetector, transfer_time};
 
 /// The longest from one turn until the next has written its bytes. The rest of the 100 ms that a
 /// put may take is for a seek, the flush, and first bytes that cut in.
@@ -27,7 +27,8 @@ const MARGIN: Duration = Duration::from_millis(15);
 const TURN_BYTES: u64 = 2560 << 10;
 /// A longer run of reads would hold up a first byte for more than three seeks' time.
 const RUN_BYTES: u64 = 2700 << 10;
-/// Lazy writes let background reads pass until there are this many bytes of them, which go as one run.
+/// Lazy writes let background reads pass until there are this many bytes of them, which go as one
+/// run.
 const GATHER_BYTES: u64 = 4 << 20;
 /// Reading through a gap this short is quicker than seeking over it.
 pub const GAP_BYTES: u32 = 768 << 10;
@@ -48,19 +49,19 @@ enum Class {
     Bulk,
     /// Short reads that no client waits for, which come by the hundred from a rebuild.
     Background,
-    /// Long ones, for reclamation, scrub and copies. They alternate with the short.
-    Sweep,
+    /// Long ones, for garbage collection, scrub and copies. They alternate with the short.
+    Scan,
     /// Writes that no client waits for.
     Lazy,
 }
 
 /// For how long each class may be passed over, so that none starves. A run that has waited so long
 /// overtakes first bytes that were told of no such wait, so for long runs it has to be rare.
-const PATIENCE: [(Class, Duration); 5] = [
+const DEADLINES: [(Class, Duration); 5] = [
     (Class::Commit, Duration::from_millis(10)),
     (Class::Lazy, Duration::from_millis(800)),
     (Class::Background, Duration::from_millis(250)),
-    (Class::Sweep, Duration::from_millis(600)),
+    (Class::Scan, Duration::from_millis(600)),
     (Class::Bulk, Duration::from_millis(300)),
 ];
 
@@ -70,7 +71,7 @@ impl Class {
             (Priority::Foreground, true) => Self::First,
             (Priority::Bulk, true) => Self::Bulk,
             (Priority::Foreground | Priority::Bulk, false) => Self::Commit,
-            (Priority::Background, true) if bytes > GAP_BYTES.into() => Self::Sweep,
+            (Priority::Background, true) if bytes > GAP_BYTES.into() => Self::Scan,
             (Priority::Background, true) => Self::Background,
             (Priority::Background, false) => Self::Lazy,
         }
@@ -118,7 +119,7 @@ impl Queue {
 #[derive(Default)]
 pub struct Elevator {
     pub now: Duration,
-    gauge: Gauge,
+    detector: SeekDetector,
     /// By [`Class`].
     queues: [Queue; 6],
     /// Chosen, and about to be submitted.
@@ -136,11 +137,11 @@ pub struct Elevator {
 
 impl Elevator {
     pub fn set_rotational(&mut self, rotational: bool) {
-        self.gauge.rotational = rotational;
+        self.detector.rotational = rotational;
     }
 
     pub fn seeks(&self) -> bool {
-        self.gauge.seeks()
+        self.detector.seeks()
     }
 
     pub fn push(&mut self, io: Io) {
@@ -162,7 +163,7 @@ impl Elevator {
             let follows = span.as_ref().is_some_and(|span| span.start == self.head);
             self.head = span.as_ref().map_or(self.head, |span| span.end);
             let bytes = span.map_or(0, |span| span.end - span.start);
-            self.gauge.submitted(self.gauge.price(usize::from(!follows), bytes), self.now);
+            self.detector.submitted(self.detector.price(usize::from(!follows), bytes), self.now);
         }
         Some(io)
     }
@@ -170,7 +171,7 @@ impl Elevator {
     /// Takes the completion of anything but a yield. For a merged read, gives those of its parts.
     pub fn complete(&mut self, completion: &Completion) -> Option<Vec<Completion>> {
         let sought = self.seeks();
-        self.gauge.completed(completion.result.as_ref().map_or(0, Bytes::len) as u64, self.now);
+        self.detector.completed(completion.result.as_ref().map_or(0, Bytes::len) as u64, self.now);
         self.turn_awaited = false;
         if sought && !self.seeks() {
             let queues = std::mem::take(&mut self.queues).into_iter();
@@ -198,7 +199,7 @@ impl Elevator {
         }
         // It is due if it could not wait for the next run to end.
         let is_due = |next: Class| {
-            let run = self.gauge.price(1, self.queue(next).next_run_bytes(next));
+            let run = self.detector.price(1, self.queue(next).next_run_bytes(next));
             let margin = if self.has(Class::Bulk) { MARGIN } else { Duration::ZERO };
             let writing = transfer_time(self.queue(Class::Commit).bytes);
             self.now + run + writing >= self.next_turn_at + margin
@@ -216,12 +217,12 @@ impl Elevator {
     pub fn read_wait(&self, long: bool) -> Duration {
         let [first, commit, bulk] =
             [Class::First, Class::Commit, Class::Bulk].map(|c| self.queue(c));
-        let mut wait =
-            self.gauge.remaining(self.now) + self.gauge.price(first.waiting.len(), first.bytes);
+        let mut wait = self.detector.remaining(self.now)
+            + self.detector.price(first.waiting.len(), first.bytes);
         if self.turn.is_some() {
-            wait += self.gauge.price(1 + usize::from(commit.bytes > 0), commit.bytes);
+            wait += self.detector.price(1 + usize::from(commit.bytes > 0), commit.bytes);
         } else if self.turn_awaited && self.now + wait >= self.next_turn_at {
-            wait += self.gauge.price(2, commit.bytes);
+            wait += self.detector.price(2, commit.bytes);
         }
         wait + transfer_time(if long { bulk.bytes / 2 } else { 0 })
     }
@@ -254,7 +255,7 @@ impl Elevator {
     }
 
     fn is_free(&self) -> bool {
-        self.gauge.is_idle()
+        self.detector.is_idle()
             && self.leaving.iter().all(|io| matches!(io.command, Command::Yield(_)))
     }
 
@@ -275,11 +276,11 @@ impl Elevator {
             };
             Some(ready_at.max(self.queue(class).served_at))
         };
-        let starved = PATIENCE.into_iter().find_map(|(class, patience)| {
-            (passed_over_since(class)? + patience <= self.now).then_some(class)
+        let starved = DEADLINES.into_iter().find_map(|(class, deadline)| {
+            (passed_over_since(class)? + deadline <= self.now).then_some(class)
         });
         let gathering = self.queue(Class::Lazy).bytes < GATHER_BYTES;
-        let mut background = [Class::Sweep, Class::Background];
+        let mut background = [Class::Scan, Class::Background];
         background.sort_by_key(|&class| self.queue(class).served_at);
         let background = background.into_iter().filter(|_| gathering);
         let ranks = [Class::First, Class::Commit, Class::Bulk].into_iter().chain(background);

@@ -163,10 +163,10 @@ fn joining_with_what_is_durable_adds_nothing_and_wanting_visits_each_node_once()
 
 #[test]
 fn only_the_edge_that_is_omitted_is_left_out() {
-    let mut scheduler = Scheduler::<(), ()>::new(1, Some(Edge::RunBeforeRoot));
+    let mut scheduler = Scheduler::<(), ()>::new(1, Some(Edge::RunBeforeSuperblock));
     let promise = scheduler.promise();
-    assert_eq!(scheduler.edge(Edge::RunBeforeRoot, promise), Dependency::NONE);
-    assert_eq!(scheduler.edge(Edge::LogBeforeRoot, promise), promise);
+    assert_eq!(scheduler.edge(Edge::RunBeforeSuperblock, promise), Dependency::NONE);
+    assert_eq!(scheduler.edge(Edge::LogBeforeSuperblock, promise), promise);
 }
 
 #[test]

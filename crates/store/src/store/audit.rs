@@ -56,7 +56,7 @@ impl Store {
         }
         let log: BTreeSet<_> =
             self.log.filled().iter().copied().chain(self.log.extents()).collect();
-        let survivors: BTreeSet<_> = self.reclaim.survivor_extents().collect();
+        let gc_output: BTreeSet<_> = self.gc.output_extents().collect();
         let runs: BTreeSet<ExtentId> =
             self.index.runs.iter().flat_map(|run| run.extents.clone()).collect();
 
@@ -67,19 +67,19 @@ impl Store {
             let role = extent.role;
             let checks = [
                 (
-                    live + held == 0 || matches!(role, Role::Log | Role::Survivors | Role::Sealed),
+                    live + held == 0 || matches!(role, Role::Log | Role::GcOutput | Role::Closed),
                     "is pointed into",
                 ),
                 (live == extent.usage.live_bytes, "has its live bytes miscounted"),
                 (held == extent.held_bytes, "has its held bytes miscounted"),
                 (
-                    role != Role::Sealed || live + held > 0 || extent.pins > 0,
+                    role != Role::Closed || live + held > 0 || extent.pins > 0,
                     "is empty and not being reset",
                 ),
                 (log.contains(&id) == (role == Role::Log), "is not where the log thinks"),
                 (
-                    survivors.contains(&id) == (role == Role::Survivors),
-                    "is not where reclamation thinks",
+                    gc_output.contains(&id) == (role == Role::GcOutput),
+                    "is not where garbage collection thinks",
                 ),
                 (!runs.contains(&id) || role == Role::Index, "holds a run"),
             ];

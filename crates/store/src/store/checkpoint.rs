@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! the log so far ──┐
-//! the new run ─────┼─> first root area ─> second root area ─> resets of what the root replaced
+//! the new run ─────┼─> first superblock area ─> second area ─> resets of what it replaced
 //! the manifest ────┘
 //! ```
 
@@ -16,8 +16,8 @@ use super::{Outcome, Output, Phase, Store};
 use crate::extent::Role;
 use crate::index::{Mirrored, Run, RunBuilder};
 use crate::place::ExtentId;
-use crate::root::{self, Manifest, Root};
 use crate::scheduler::Dependency;
+use crate::superblock::{self, Manifest, Superblock};
 use crate::{Edge, Error, Label, Opened, codec};
 
 struct Checkpoint {
@@ -26,9 +26,9 @@ struct Checkpoint {
     /// The log up to the cut.
     logged: Dependency,
     builder: RunBuilder,
-    /// A promise of the root, durable in both areas.
-    rooted: Dependency,
-    root_written: bool,
+    /// A promise of the superblock, durable in both areas.
+    published: Dependency,
+    superblock_written: bool,
     replies: Vec<Reply<()>>,
 }
 
@@ -64,7 +64,7 @@ impl Checkpoints {
         self.running.is_some()
     }
 
-    /// Until a root with this opening's salt is durable, nothing may be appended to the log.
+    /// Until a superblock with this opening's salt is durable, nothing may be appended to the log.
     pub fn has_opened(&self) -> bool {
         self.completed > 0
     }
@@ -103,7 +103,7 @@ impl Store {
     /// Returns whether a checkpoint began or ended.
     pub(super) fn advance_checkpoint(&mut self) -> bool {
         if self.checkpoints.is_running() {
-            self.write_root();
+            self.write_superblock();
             return self.end_checkpoint();
         }
         let due = self.checkpoints.next.is_some()
@@ -112,7 +112,7 @@ impl Store {
         match self.phase {
             Phase::Draining if !self.queues.has_writes() => {
                 self.phase = Phase::Closing;
-                self.stop_housekeeping();
+                self.stop_background_work();
             }
             Phase::Running | Phase::Draining if due => {}
             Phase::Closing if self.medium.scheduler.is_idle() => {
@@ -133,16 +133,16 @@ impl Store {
 
     fn begin_checkpoint(&mut self) {
         let (log, filled) = self.log.cut(&mut self.medium);
-        let rooted = self.medium.scheduler.promise();
+        let published = self.medium.scheduler.promise();
         for extent in filled {
-            self.medium.extents.seal(extent, rooted);
+            self.medium.extents.close(extent, published);
             self.medium.extents.weigh(extent, self.medium.geometry.padded_below_bytes());
         }
         let manifest = Manifest {
             openings: self.checkpoints.openings,
             closed: self.phase == Phase::Closing,
             log,
-            survivors: self.reclaim.logged_survivors,
+            gc_head: self.gc.logged_gc_head,
             tally: self.index.tally,
             usages: self.medium.extents.iter().map(|(_, extent)| extent.usage).collect(),
             runs: Vec::new(),
@@ -153,18 +153,19 @@ impl Store {
             manifest,
             logged: self.log.dependency(),
             builder: RunBuilder::new(run, self.config.leaf_bytes),
-            rooted,
-            root_written: false,
+            published,
+            superblock_written: false,
             replies: self.checkpoints.next.take().unwrap_or_default(),
         });
         self.walks.start(Job::Checkpoint);
     }
 
-    /// Writes what there is of the run and, once that is all of it, the manifest and the root.
-    /// Gives up, to be called again, if there is no free extent.
-    fn write_root(&mut self) -> Option<()> {
+    /// Writes what there is of the run and, once that is all of it, the manifest and the
+    /// superblock. Gives up, to be called again, if there is no free extent.
+    fn write_superblock(&mut self) -> Option<()> {
         let Self { checkpoints, medium, index, index_stream, .. } = self;
-        let checkpoint = checkpoints.running.as_mut().filter(|running| !running.root_written)?;
+        let checkpoint =
+            checkpoints.running.as_mut().filter(|running| !running.superblock_written)?;
         checkpoint.builder.store(index_stream, medium, &mut index.cache, 0)?;
         checkpoint.builder.finished.then_some(())?;
 
@@ -178,43 +179,45 @@ impl Store {
         let named = runs.iter().flat_map(|run| run.extents.iter().copied());
         let named: BTreeSet<ExtentId> = named
             .chain(manifest.iter().map(|piece| piece.place.extent))
-            .chain(self.merges.extents_in_use())
+            .chain(self.compactions.extents_in_use())
             .collect();
 
         let written = index_stream.write_out(medium);
         let scheduler = &mut medium.scheduler;
-        let abandoned =
-            scheduler.edge(Edge::AbandonedMergeBeforeRoot, self.merges.abandoned_writes);
-        let written = scheduler.and(scheduler.edge(Edge::RunBeforeRoot, written), abandoned);
-        let ready = scheduler.and(written, scheduler.edge(Edge::LogBeforeRoot, checkpoint.logged));
+        let abandoned = scheduler
+            .edge(Edge::AbandonedCompactionBeforeSuperblock, self.compactions.abandoned_writes);
+        let written = scheduler.and(scheduler.edge(Edge::RunBeforeSuperblock, written), abandoned);
+        let ready =
+            scheduler.and(written, scheduler.edge(Edge::LogBeforeSuperblock, checkpoint.logged));
 
         checkpoints.generation += 1;
         let (label, geometry, generation) =
             (checkpoints.label, medium.geometry, checkpoints.generation);
-        let area = Root { label, geometry, generation, manifest }.encode_area();
-        let [first, second] = root::area_offsets(geometry.disk_bytes);
+        let area = Superblock { label, geometry, generation, manifest }.encode_area();
+        let [first, second] = superblock::area_offsets(geometry.disk_bytes);
         let first =
             scheduler.write(first, area.clone(), Priority::Background, Activity::Index, ready);
-        let after = if scheduler.keeps(Edge::RootBeforeRoot) { first } else { ready };
+        let after = if scheduler.keeps(Edge::SuperblockBeforeSuperblock) { first } else { ready };
         let second = scheduler.write(second, area, Priority::Background, Activity::Index, after);
-        scheduler.keep(checkpoint.rooted, &[first, second]);
-        scheduler.want(checkpoint.rooted);
-        checkpoint.root_written = true;
+        scheduler.keep(checkpoint.published, &[first, second]);
+        scheduler.want(checkpoint.published);
+        checkpoint.superblock_written = true;
 
-        let after = scheduler.edge(Edge::RootBeforeReset, checkpoint.rooted);
+        let after = scheduler.edge(Edge::SuperblockBeforeReset, checkpoint.published);
         let unnamed =
             medium.extents.iter().filter(|(id, e)| e.role == Role::Index && !named.contains(id));
         for extent in unnamed.map(|(id, _)| id).collect::<Vec<_>>() {
             medium.extents.begin_reset(extent);
             medium.scheduler.reset(extent, &[after]);
         }
-        self.merges.retired = false;
+        self.compactions.retired = false;
         Some(())
     }
 
     fn end_checkpoint(&mut self) -> bool {
         let scheduler = &self.medium.scheduler;
-        let done = self.checkpoints.running.take_if(|running| scheduler.is_durable(running.rooted));
+        let done =
+            self.checkpoints.running.take_if(|running| scheduler.is_durable(running.published));
         let Some(Checkpoint { builder, replies, .. }) = done else { return false };
         let grew = !builder.run.leaves.is_empty();
         self.index.install(builder.run, &[]);
@@ -224,7 +227,7 @@ impl Store {
         self.checkpoints.completed += 1;
         self.stats.checkpoints += 1;
         self.review_index(grew);
-        self.review_merge_room();
+        self.review_compaction_room();
         for reply in replies {
             self.answer(reply, Ok(()), Dependency::NONE);
         }

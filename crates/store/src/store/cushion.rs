@@ -1,4 +1,4 @@
-//! How far ahead of its writers reclamation keeps on flash.
+//! How far ahead of its writers garbage collection keeps on flash.
 //!
 //! Free extents absorb bursts, but what is free is not garbage, so they make every victim fuller.
 //! Even traffic needs none. So the cushion grows only when writers have had to wait, and then wears

@@ -1,8 +1,8 @@
 //! Chunks that are needed although the index may not say so: those of uploads not yet committed,
 //! and those of objects that were replaced while somebody was reading them.
 //!
-//! A hold keeps bytes alive, but does not keep them in place. Reclamation moves held chunks like
-//! any others and tells the hold, so a slow client cannot stop an extent from being reset.
+//! A hold keeps bytes alive, but does not keep them in place. Garbage collection moves held chunks
+//! like any others and tells the hold, so a slow client cannot stop an extent from being reset.
 
 use std::collections::VecDeque;
 
@@ -34,7 +34,7 @@ pub struct Upload {
     pub committed_bytes: u64,
     /// Its last chunk, with the metadata, is in the log.
     pub complete: bool,
-    /// Reclamation found that one of its chunks had rotted.
+    /// Garbage collection found that one of its chunks had rotted.
     pub damaged: bool,
 }
 
@@ -106,10 +106,10 @@ impl Holds {
         let Some(snapshot) = self.current.get(key).and_then(|id| self.snapshots.get_mut(id)) else {
             return;
         };
-        let stamps =
-            |entry: &Entry| entry.chunks().iter().map(|chunk| chunk.stamp).collect::<Vec<_>>();
+        let nonces =
+            |entry: &Entry| entry.chunks().iter().map(|chunk| chunk.nonce).collect::<Vec<_>>();
         let old = &snapshot.entry;
-        match new.filter(|new| new.version == old.version && stamps(new) == stamps(old)) {
+        match new.filter(|new| new.version == old.version && nonces(new) == nonces(old)) {
             Some(new) => snapshot.entry = new.clone(),
             None => {
                 snapshot.orphaned = true;

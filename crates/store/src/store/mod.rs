@@ -9,20 +9,20 @@
 
 mod audit;
 mod checkpoint;
+mod compaction;
+mod compaction_room;
 mod cushion;
+mod extent_map;
+mod extent_scan;
+mod gc;
 mod holds;
-mod merge;
-mod merge_room;
 mod operation;
 mod peak;
-mod picture;
 mod read;
-mod reclaim;
 pub mod replaced;
+mod reverse_index;
 mod scrub;
 mod space;
-mod survey;
-mod sweep;
 mod walks;
 mod write;
 
@@ -34,17 +34,17 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::checkpoint::Checkpoints;
+use self::compaction::Compactions;
+use self::compaction_room::CompactionRoom;
+use self::extent_scan::Purpose;
+use self::gc::Gc;
 pub use self::holds::HoldId;
 use self::holds::Holds;
-use self::merge::Merges;
-use self::merge_room::MergeRoom;
 pub use self::operation::Outcome;
 use self::operation::{Kind, Operation, Queues};
 use self::read::ObjectRead;
-use self::reclaim::Reclaim;
 use self::replaced::Replacements;
 use self::scrub::Scrub;
-use self::sweep::Purpose;
 use self::walks::{WalkId, Walks};
 use crate::chunk::Sectors;
 use crate::index::{Index, IndexStream, Load, Loaded};
@@ -62,7 +62,7 @@ pub enum Reading {
     Leaves(Load, Loader),
     /// After a read of leaves has failed, the start of this one of the log's extents.
     Control(Load, Loader, usize),
-    Sweep(Purpose),
+    ExtentScan(Purpose),
     IndexScrub,
 }
 
@@ -72,8 +72,8 @@ impl ReadTag for Reading {
             Self::Object(_) if priority == Priority::Background => Activity::Repair,
             Self::Object(_) => Activity::Get,
             Self::Leaves(..) | Self::Control(..) => Activity::Index,
-            Self::Sweep(Purpose::Reclaim) => Activity::Reclaim,
-            Self::Sweep(Purpose::Scrub) | Self::IndexScrub => Activity::Scrub,
+            Self::ExtentScan(Purpose::Gc) => Activity::Gc,
+            Self::ExtentScan(Purpose::Scrub) | Self::IndexScrub => Activity::Scrub,
         }
     }
 }
@@ -100,7 +100,7 @@ enum Phase {
     /// Writes its last checkpoint.
     Closing,
     /// Part of the index is lost. It can no longer tell what is live, so it only reads.
-    Crippled,
+    ReadOnly,
     /// The disk has failed. Nothing more is done, or concluded from what is not.
     Failed,
 }
@@ -117,15 +117,15 @@ pub struct Store {
     queues: Queues,
     walks: Walks,
     checkpoints: Checkpoints,
-    merges: Merges,
-    merge_room: MergeRoom,
-    reclaim: Reclaim,
+    compactions: Compactions,
+    compaction_room: CompactionRoom,
+    gc: Gc,
     scrub: Scrub,
-    /// The records so far are to be vouched for even if no other batch comes.
-    vouch_due: bool,
+    /// The records so far are to be confirmed even if no other batch comes.
+    confirm_due: bool,
     /// The next request for room is granted whatever the reserves. See `relieve_stall`.
     last_resort: bool,
-    stamps: Xoshiro256PlusPlus,
+    nonces: Xoshiro256PlusPlus,
     outputs: VecDeque<Output>,
     stats: Stats,
 }
@@ -141,13 +141,13 @@ impl Store {
         // What recovery read may be only in a cache that the last process left behind.
         let inherited = scheduler.inherited();
         let mut settled = scheduler.edge(Edge::RecoveryBeforeWrite, inherited);
-        for (offset, area) in recovered.root_repairs {
+        for (offset, area) in recovered.superblock_repairs {
             settled = scheduler.write(offset, area, Priority::Foreground, Activity::Index, settled);
         }
         scheduler.want(settled);
 
-        let mut stamps = Xoshiro256PlusPlus::seed_from_u64(seed ^ opened.openings.rotate_right(16));
-        let position = Position { salt: stamps.random(), ..recovered.log };
+        let mut nonces = Xoshiro256PlusPlus::seed_from_u64(seed ^ opened.openings.rotate_right(16));
+        let position = Position { salt: nonces.random(), ..recovered.log };
         let mut store = Self {
             phase: Phase::Running,
             medium: Medium::new(geometry, extents, scheduler),
@@ -159,13 +159,13 @@ impl Store {
             queues: Queues::default(),
             walks: Walks::default(),
             checkpoints: Checkpoints::new(&opened, recovered.generation, settled),
-            merges: Merges::new(recovered.index_worn),
-            merge_room: MergeRoom::default(),
-            reclaim: Reclaim::new(recovered.survivors),
+            compactions: Compactions::new(recovered.index_worn),
+            compaction_room: CompactionRoom::default(),
+            gc: Gc::new(recovered.gc_head),
             scrub: Scrub::default(),
-            vouch_due: false,
+            confirm_due: false,
             last_resort: false,
-            stamps,
+            nonces,
             outputs: VecDeque::new(),
             stats: Stats::default(),
             config,
@@ -191,8 +191,8 @@ impl Store {
 
     /// Marks the passing of about a second.
     pub fn handle_tick(&mut self) {
-        self.vouch_due = true;
-        self.reclaim.tick();
+        self.confirm_due = true;
+        self.gc.tick();
         self.advance();
     }
 
@@ -209,7 +209,7 @@ impl Store {
         match self.phase {
             Phase::Running => None,
             Phase::Draining | Phase::Closing | Phase::Failed => Some(Error::Closed),
-            Phase::Crippled => Some(Error::Unknown),
+            Phase::ReadOnly => Some(Error::Unknown),
         }
     }
 
@@ -237,7 +237,7 @@ impl Store {
             queued_bytes: self.queued_bytes(),
             seeks: scheduler.seeks(),
             checkpointing: self.checkpoints.is_running(),
-            moving: self.reclaim.is_moving(),
+            moving: self.gc.is_moving(),
             scrubbed_percent: self.scrub.percent(extents.live_bytes),
             io: scheduler.stats,
             logged_bytes: self.log.written_bytes,
@@ -256,7 +256,7 @@ impl Store {
             if self.phase == Phase::Failed {
                 return;
             }
-            let progressed = self.keep_house();
+            let progressed = self.advance_background_work();
             self.log.commit(&mut self.medium);
             if !progressed && !self.medium.scheduler.has_notices() && !self.relieve_stall() {
                 break;
@@ -265,11 +265,11 @@ impl Store {
     }
 
     /// One round of everything that waits for something. Returns whether another may do more.
-    fn keep_house(&mut self) -> bool {
+    fn advance_background_work(&mut self) -> bool {
         let mut progressed = self.advance_checkpoint();
         if matches!(self.phase, Phase::Running | Phase::Draining) && self.checkpoints.has_opened() {
-            progressed |= self.advance_merges();
-            progressed |= self.advance_reclaim();
+            progressed |= self.advance_compactions();
+            progressed |= self.advance_gc();
             self.advance_scrub();
             progressed |= self.resume_waiting();
             self.reset_empty_extents();
@@ -301,7 +301,7 @@ impl Store {
                     }
                     Reading::Leaves(load, loader) => self.handle_leaves(load, loader, sectors),
                     Reading::Control(load, loader, _) => self.handle_leaves(load, loader, None),
-                    Reading::Sweep(purpose) => self.handle_sweep_read(purpose, sectors),
+                    Reading::ExtentScan(purpose) => self.handle_scan_read(purpose, sectors),
                     Reading::IndexScrub => self.handle_index_scrub(sectors),
                 }
             }
@@ -330,50 +330,50 @@ impl Store {
         let priority = match loader {
             Loader::Operation(Operation { kind: Kind::Browse, .. }) => Priority::Background,
             Loader::Operation(_) => Priority::Foreground,
-            Loader::Walk(_) => self.housekeeping_priority(),
+            Loader::Walk(_) => self.background_priority(),
         };
         let span = load.span(&self.medium.geometry);
         self.medium.read(span, priority, Dependency::NONE, Reading::Leaves(load, loader));
     }
 
     fn handle_leaves(&mut self, load: Load, mut loader: Loader, sectors: Option<Sectors>) {
-        let pocket = match &mut loader {
-            Loader::Operation(operation) => &mut operation.pocket,
-            Loader::Walk(walk) => match self.walks.pocket(*walk) {
-                Some(pocket) => pocket,
+        let pinned = match &mut loader {
+            Loader::Operation(operation) => &mut operation.pinned,
+            Loader::Walk(walk) => match self.walks.pinned(*walk) {
+                Some(pinned) => pinned,
                 None => return,
             },
         };
-        let loaded = self.index.handle_load(load, sectors.as_ref(), pocket, &self.medium.geometry);
+        let loaded = self.index.handle_load(load, sectors.as_ref(), pinned, &self.medium.geometry);
         match (loaded, loader) {
             (Loaded::Done, Loader::Operation(operation)) => self.resume(operation),
             (Loaded::Done, Loader::Walk(walk)) => self.walks.wake(walk),
             (Loaded::Again(load), loader) => {
                 self.stats.rereads += 1;
-                self.merges.rewrite_all();
+                self.compactions.rewrite_all();
                 self.load_leaves(load, loader);
             }
             (Loaded::Lost, loader) => {
                 if let Loader::Operation(operation) = loader {
                     self.refuse(operation, Error::Unknown);
                 }
-                self.cripple();
+                self.become_read_only();
             }
         }
     }
 
-    fn cripple(&mut self) {
-        if std::mem::replace(&mut self.phase, Phase::Crippled) != Phase::Crippled {
-            self.stop_housekeeping();
+    fn become_read_only(&mut self) {
+        if std::mem::replace(&mut self.phase, Phase::ReadOnly) != Phase::ReadOnly {
+            self.stop_background_work();
             self.checkpoints.abandon();
             self.refuse_waiting(&Error::Unknown);
             self.outputs.push_back(Output::Event(Event::Failed(Error::Unknown)));
         }
     }
 
-    fn stop_housekeeping(&mut self) {
+    fn stop_background_work(&mut self) {
         self.walks.clear();
-        self.merges.clear();
+        self.compactions.clear();
         self.scrub = Scrub::default();
     }
 }

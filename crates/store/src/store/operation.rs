@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use super::space::Need;
 use super::{HoldId, Loader, Phase, Store};
 use crate::Error;
-use crate::index::{Load, Miss, Pocket};
+use crate::index::{Load, Miss, PinnedLeaves};
 use crate::scheduler::Dependency;
 
 pub type Reply<T> = oneshot::Sender<Result<T, Error>>;
@@ -41,7 +41,7 @@ pub type Attempt<T> = Result<(T, Dependency), Halt>;
 /// Why an attempt did not finish.
 pub enum Halt {
     Missed(Miss),
-    Cramped(Need),
+    NoRoom(Need),
     Refused(Error),
 }
 
@@ -70,12 +70,12 @@ pub enum Kind {
 }
 
 /// Tries a request again, or with an error gives it up. Answers unless it returns what it lacks.
-type Step = dyn FnMut(&mut Store, Result<&Pocket, Error>) -> Result<(), Halt> + Send;
+type Step = dyn FnMut(&mut Store, Result<&PinnedLeaves, Error>) -> Result<(), Halt> + Send;
 
 /// A request that could not finish at once.
 pub struct Operation {
     step: Box<Step>,
-    pub pocket: Pocket,
+    pub pinned: PinnedLeaves,
     pub kind: Kind,
     ticket: u64,
 }
@@ -83,7 +83,7 @@ pub struct Operation {
 #[derive(Default)]
 pub struct Queues {
     /// For each [`Need`], those that wait for it, oldest first.
-    cramped: [VecDeque<Operation>; Need::ALL.len()],
+    waiting_for_room: [VecDeque<Operation>; Need::ALL.len()],
     /// The tickets of writes that are not in the log yet.
     unaccepted: BTreeSet<u64>,
     /// Flushes, each waiting for the writes with lower tickets.
@@ -92,8 +92,8 @@ pub struct Queues {
 }
 
 impl Queues {
-    pub fn is_cramped(&self) -> bool {
-        self.cramped.iter().any(|queue| !queue.is_empty())
+    pub fn has_waiters(&self) -> bool {
+        self.waiting_for_room.iter().any(|queue| !queue.is_empty())
     }
 
     pub fn has_writes(&self) -> bool {
@@ -106,11 +106,11 @@ impl Store {
     pub(super) fn request<T: Send + 'static>(
         &mut self,
         kind: Kind,
-        attempt: impl FnMut(&mut Self, &Pocket) -> Attempt<T> + Send + 'static,
+        attempt: impl FnMut(&mut Self, &PinnedLeaves) -> Attempt<T> + Send + 'static,
     ) -> Outcome<T> {
         let refusal = self.refusal();
         let still_reads =
-            matches!((kind, self.phase), (Kind::Read | Kind::Browse, Phase::Crippled));
+            matches!((kind, self.phase), (Kind::Read | Kind::Browse, Phase::ReadOnly));
         if let Some(error) = refusal.filter(|_| !still_reads) {
             self.finish(kind, None);
             return Outcome::Now(Err(error));
@@ -126,9 +126,9 @@ impl Store {
     pub(super) fn start<T: Send + 'static>(
         &mut self,
         kind: Kind,
-        mut attempt: impl FnMut(&mut Self, &Pocket) -> Attempt<T> + Send + 'static,
+        mut attempt: impl FnMut(&mut Self, &PinnedLeaves) -> Attempt<T> + Send + 'static,
     ) -> Outcome<T> {
-        let halt = match attempt(self, &Pocket::default()) {
+        let halt = match attempt(self, &PinnedLeaves::default()) {
             Ok((value, after)) => {
                 self.finish(kind, None);
                 if self.medium.scheduler.is_durable(after) {
@@ -147,8 +147,8 @@ impl Store {
 
         let (reply, outcome) = Outcome::later();
         let mut reply = Some(reply);
-        let step = Box::new(move |store: &mut Self, pocket: Result<&Pocket, Error>| {
-            let attempted = pocket.map_err(Halt::Refused).and_then(|pocket| attempt(store, pocket));
+        let step = Box::new(move |store: &mut Self, pinned: Result<&PinnedLeaves, Error>| {
+            let attempted = pinned.map_err(Halt::Refused).and_then(|pinned| attempt(store, pinned));
             let (result, after) = match attempted {
                 Ok((value, after)) => (Ok(value), after),
                 Err(Halt::Refused(error)) => (Err(error), Dependency::NONE),
@@ -162,7 +162,7 @@ impl Store {
         if !matches!(kind, Kind::Read | Kind::Browse) {
             self.queues.unaccepted.insert(ticket);
         }
-        self.park(Operation { step, pocket: Pocket::default(), kind, ticket }, halt);
+        self.park(Operation { step, pinned: PinnedLeaves::default(), kind, ticket }, halt);
         outcome
     }
 
@@ -205,7 +205,7 @@ impl Store {
     }
 
     pub(super) fn resume(&mut self, mut operation: Operation) {
-        match (operation.step)(self, Ok(&operation.pocket)) {
+        match (operation.step)(self, Ok(&operation.pinned)) {
             Ok(()) => self.finish(operation.kind, Some(operation.ticket)),
             Err(halt) => self.park(operation, halt),
         }
@@ -222,7 +222,7 @@ impl Store {
     pub(super) fn resume_waiting(&mut self) -> bool {
         let mut progressed = false;
         for need in Need::ALL {
-            while !self.queues.cramped[need as usize].is_empty() && self.has_room(need) {
+            while !self.queues.waiting_for_room[need as usize].is_empty() && self.has_room(need) {
                 progressed |= self.resume_first(need);
             }
         }
@@ -231,12 +231,12 @@ impl Store {
 
     /// Returns whether there was one.
     pub(super) fn resume_first(&mut self, need: Need) -> bool {
-        let first = self.queues.cramped[need as usize].pop_front();
+        let first = self.queues.waiting_for_room[need as usize].pop_front();
         first.map(|operation| self.resume(operation)).is_some()
     }
 
     pub(super) fn refuse_waiting(&mut self, error: &Error) {
-        for operation in std::mem::take(&mut self.queues.cramped).into_iter().flatten() {
+        for operation in std::mem::take(&mut self.queues.waiting_for_room).into_iter().flatten() {
             self.refuse(operation, error.clone());
         }
     }
@@ -245,8 +245,8 @@ impl Store {
         match halt {
             Halt::Missed(miss) => self.load_leaves(Load::new(miss), Loader::Operation(operation)),
             Halt::Refused(error) => self.refuse(operation, error),
-            Halt::Cramped(need) => {
-                let queue = &mut self.queues.cramped[need as usize];
+            Halt::NoRoom(need) => {
+                let queue = &mut self.queues.waiting_for_room[need as usize];
                 let behind = queue.partition_point(|other| other.ticket < operation.ticket);
                 queue.insert(behind, operation);
             }

@@ -16,7 +16,7 @@ const RESERVE_SHARE: u32 = 8;
 /// A disk is not short while this share of its extents is free.
 const AMPLE_SHARE: u32 = 16;
 /// How much longer a get should rather wait elsewhere than be read from a disk that has no room.
-const MOST_RELUCTANCE: Duration = Duration::from_millis(30);
+const MOST_PENALTY: Duration = Duration::from_millis(30);
 
 impl Store {
     /// How many of its `spare` extents a hard disk keeps free, even while it is busy.
@@ -28,9 +28,9 @@ impl Store {
     pub(super) fn shortage(&self) -> f64 {
         let share = self.medium.geometry.extents() / AMPLE_SHARE;
         let ample = share.clamp(self.low_water(), self.room_for_a_burst());
-        let (free, floor) = (self.medium.extents.free_count(), self.floor(Need::Chunk));
+        let (free, reserve_for) = (self.medium.extents.free_count(), self.reserve_for(Need::Chunk));
         match self.medium.scheduler.seeks() && free < ample {
-            true => f64::from(ample - free) / f64::from(ample - floor.min(free)),
+            true => f64::from(ample - free) / f64::from(ample - reserve_for.min(free)),
             false => 0.0,
         }
     }
@@ -38,13 +38,13 @@ impl Store {
     /// Whether a shortage is young enough to be a peak. One that outlasts the reserve twice over
     /// is how the disk is used, and the cheapest victims are then the dearer choice under skew.
     pub(super) fn is_in_a_peak(&self) -> bool {
-        let filled = self.medium.extents.clock - self.reclaim.ample_at;
+        let filled = self.medium.extents.clock - self.gc.ample_at;
         self.shortage() > 0.0 && filled < 2 * u64::from(self.room_for_a_burst())
     }
 
     /// How much longer a get had better wait at another replica, so that this one can reclaim.
-    pub(super) fn reluctance(&self) -> Duration {
-        MOST_RELUCTANCE.mul_f64(if self.reclaim.is_moving() { self.shortage() } else { 0.0 })
+    pub(super) fn penalty(&self) -> Duration {
+        MOST_PENALTY.mul_f64(if self.gc.is_moving() { self.shortage() } else { 0.0 })
     }
 
     fn room_for_a_burst(&self) -> u32 {

@@ -34,18 +34,18 @@ pub struct ObjectRead {
     reply: Reply<Piece>,
 }
 
-/// A block, and the stamp of its chunk.
+/// A block, and the nonce of its chunk.
 struct Part {
     slot: Slot,
-    stamp: u32,
+    nonce: u32,
     /// Where in the body it starts, or `None` for the metadata.
     offset: Option<u64>,
 }
 
 impl Store {
     pub fn stat(&mut self, key: Key, sight: Sight) -> Outcome<Option<Stat>> {
-        self.request(Kind::Read, move |store, pocket| {
-            let found = store.index.get(&key, pocket)?;
+        self.request(Kind::Read, move |store, pinned| {
+            let found = store.index.get(&key, pinned)?;
             if let Some((_, stat)) = store.look_past(&key, &found, sight) {
                 return Ok((Some(stat), Dependency::NONE));
             }
@@ -59,8 +59,8 @@ impl Store {
     pub fn open(&mut self, key: Key, sight: Sight) -> (HoldId, Outcome<Option<Stat>>) {
         let reader = self.holds.new_reader();
         self.walks.make_way();
-        let outcome = self.request(Kind::Read, move |store, pocket| {
-            let found = store.index.get(&key, pocket)?;
+        let outcome = self.request(Kind::Read, move |store, pinned| {
+            let found = store.index.get(&key, pinned)?;
             if let Some((keeper, stat)) = store.look_past(&key, &found, sight) {
                 store.holds.join(reader, keeper);
                 return Ok((Some(stat), Dependency::NONE));
@@ -102,10 +102,10 @@ impl Store {
         limit: usize,
         wanted: impl Fn(&[u8]) -> bool + Send + 'static,
     ) -> Outcome<Page> {
-        self.request(kind, move |store, pocket| {
+        self.request(kind, move |store, pinned| {
             let (mut entries, mut from, mut passed) = (Vec::new(), start.to_vec(), 0);
             let (mut visited, mut newest, mut past_end) = (0, Dependency::NONE, false);
-            let stop = store.index.walk(layers, &mut from, pocket, |key, value, dependency| {
+            let stop = store.index.walk(layers, &mut from, pinned, |key, value, dependency| {
                 past_end = end.as_ref().is_some_and(|end| key >= &end[..]);
                 if past_end {
                     return ControlFlow::Break(());
@@ -155,7 +155,7 @@ impl Store {
 
     pub fn read_wait(&self, bytes: u64) -> ReadWait {
         let queued = self.medium.scheduler.read_wait(bytes > READ_BYTES.into());
-        ReadWait { queued, reluctance: self.reluctance() }
+        ReadWait { queued, penalty: self.penalty() }
     }
 
     /// Where within `range` one read of a disk that seeks would end, and the next begin.
@@ -206,7 +206,7 @@ impl Store {
 
     pub(super) fn handle_object_read(&mut self, mut read: ObjectRead, sectors: Option<Sectors>) {
         let verify =
-            |part: &Part| sectors.as_ref().and_then(|s| part.slot.verify(s)).ok_or(part.stamp);
+            |part: &Part| sectors.as_ref().and_then(|s| part.slot.verify(s)).ok_or(part.nonce);
         match read.parts.iter().map(verify).collect::<Result<Vec<_>, _>>() {
             Ok(blocks) => {
                 for (part, block) in read.parts.iter().zip(blocks) {
@@ -224,10 +224,10 @@ impl Store {
                 }
                 read.failures = 0;
             }
-            Err(stamp) if read.failures == ATTEMPTS => {
+            Err(nonce) if read.failures == ATTEMPTS => {
                 if let Some(snapshot) = self.holds.snapshot(read.reader) {
                     let (key, version) = (snapshot.key.clone(), snapshot.entry.version);
-                    return self.condemn(key, version, stamp, Some(read.reply));
+                    return self.record_damage(key, version, nonce, Some(read.reply));
                 }
             }
             Err(_) => {
@@ -238,22 +238,22 @@ impl Store {
         self.read_on(read);
     }
 
-    /// Records that the chunk with `stamp` has lost bytes, if the entry of `key` still has it. The
+    /// Records that the chunk with `nonce` has lost bytes, if the entry of `key` still has it. The
     /// reader is told only then, or the repair that it asks for would be taken for a duplicate.
-    pub(super) fn condemn(
+    pub(super) fn record_damage(
         &mut self,
         key: Key,
         version: Version,
-        stamp: u32,
+        nonce: u32,
         reader: Option<Reply<Piece>>,
     ) {
-        let mut reader = reader.map(|reply| Condolence(Some(reply), version));
+        let mut reader = reader.map(|reply| DamageNotice(Some(reply), version));
         if self.refusal().is_some() {
             return;
         }
-        self.start(Kind::Write, move |store, pocket| {
-            let found = store.index.get(&key, pocket)?.entry;
-            let has_chunk = |entry: &Entry| entry.chunks().iter().any(|chunk| chunk.stamp == stamp);
+        self.start(Kind::Write, move |store, pinned| {
+            let found = store.index.get(&key, pinned)?.entry;
+            let has_chunk = |entry: &Entry| entry.chunks().iter().any(|chunk| chunk.nonce == nonce);
             if let Some(old) = found.filter(|entry| entry.version == version && has_chunk(entry)) {
                 store.mark_damaged(&key, &old)?;
             }
@@ -274,9 +274,9 @@ impl Store {
 }
 
 /// Tells a reader that its bytes are lost when it is dropped, however the recording of that ends.
-struct Condolence(Option<Reply<Piece>>, Version);
+struct DamageNotice(Option<Reply<Piece>>, Version);
 
-impl Drop for Condolence {
+impl Drop for DamageNotice {
     fn drop(&mut self) {
         if let Some(reply) = self.0.take() {
             drop(reply.send(Err(Error::Damaged(self.1))));
@@ -305,7 +305,7 @@ fn plan(chunks: &[Chunk], span: &Span, gap_bytes: u32, geometry: &Geometry) -> V
                 break 'body;
             }
             if offset + u64::from(slot.bytes) > span.range.start {
-                parts.push(Part { slot, stamp: chunk.stamp, offset: Some(offset) });
+                parts.push(Part { slot, nonce: chunk.nonce, offset: Some(offset) });
             }
             offset += u64::from(slot.bytes);
         }
@@ -316,7 +316,7 @@ fn plan(chunks: &[Chunk], span: &Span, gap_bytes: u32, geometry: &Geometry) -> V
         if !follows(&parts, &slot) {
             parts.clear();
         }
-        parts.push(Part { slot, stamp: last.stamp, offset: None });
+        parts.push(Part { slot, nonce: last.nonce, offset: None });
     }
     parts
 }

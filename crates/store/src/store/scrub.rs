@@ -2,14 +2,14 @@
 //!
 //! The caller sets the pace, by asking for so many bytes at a time. A pass goes through the chunks
 //! in disk order and then through both copies of the index. It ends with a checkpoint, which
-//! rewrites the manifest and the roots.
+//! rewrites the manifest and the superblocks.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use cairn_disk::Priority;
 
+use super::extent_scan::{ExtentScanner, Purpose};
 use super::operation::Reply;
-use super::sweep::{Purpose, Sweeper};
 use super::{Outcome, Reading, Store};
 use crate::chunk::Sectors;
 use crate::index::{Mirrored, RunId, Side};
@@ -18,8 +18,8 @@ use crate::scheduler::Dependency;
 
 #[derive(Default)]
 pub struct Scrub {
-    pub sweeper: Sweeper,
-    /// Extents before this one have been surveyed in this pass.
+    pub scanner: ExtentScanner,
+    /// Extents before this one have been taken on in this pass.
     next_extent: u32,
     /// What is left of the index, once the chunks are done.
     index: Option<VecDeque<(RunId, Side, Mirrored)>>,
@@ -48,20 +48,20 @@ impl Store {
 
     pub(super) fn advance_scrub(&mut self) {
         while !self.scrub.replies.is_empty()
-            && !self.scrub.sweeper.is_busy()
+            && !self.scrub.scanner.is_busy()
             && self.scrub.index_read.is_empty()
         {
-            let Scrub { sweeper, allowance_bytes, index, .. } = &self.scrub;
-            if !sweeper.stretch.is_empty() {
-                self.judge_stretch();
+            let Scrub { scanner, allowance_bytes, index, .. } = &self.scrub;
+            if !scanner.stretch.is_empty() {
+                self.record_damage_in_stretch();
             } else if *allowance_bytes == 0 {
                 self.end_scrub(false);
-            } else if sweeper.at.is_some() {
-                self.sweep_on(Purpose::Scrub);
-            } else if let Some(&extent) = sweeper.unswept.first() {
-                self.begin_sweep(Purpose::Scrub, extent);
+            } else if scanner.at.is_some() {
+                self.continue_scan(Purpose::Scrub);
+            } else if let Some(&extent) = scanner.unscanned.first() {
+                self.begin_scan(Purpose::Scrub, extent);
             } else if index.is_none() {
-                self.survey_next_extents();
+                self.index_next_extents();
             } else if !self.scrub_index() {
                 self.end_scrub(true);
                 self.scrub = Scrub::default();
@@ -81,21 +81,23 @@ impl Store {
         self.scrub.done_bytes += u64::from(bytes);
     }
 
-    fn judge_stretch(&mut self) {
+    fn record_damage_in_stretch(&mut self) {
         let mut damaged = BTreeMap::new();
-        for swept in std::mem::take(&mut self.scrub.sweeper.stretch) {
-            self.spend(swept.chunk.footprint(&self.medium.geometry));
-            let survey = self.scrub.sweeper.survey.iter().filter(|_| !swept.intact);
-            for (key, entry) in survey.flat_map(|survey| survey.owners_of(swept.chunk)) {
-                damaged.insert(key.clone(), (entry.version, swept.chunk.stamp));
+        for scanned in std::mem::take(&mut self.scrub.scanner.stretch) {
+            self.spend(scanned.chunk.footprint(&self.medium.geometry));
+            let reverse_index = self.scrub.scanner.reverse_index.iter().filter(|_| !scanned.intact);
+            for (key, entry) in
+                reverse_index.flat_map(|reverse_index| reverse_index.owners_of(scanned.chunk))
+            {
+                damaged.insert(key.clone(), (entry.version, scanned.chunk.nonce));
             }
         }
-        for (key, (version, stamp)) in damaged {
-            self.condemn(key, version, stamp, None);
+        for (key, (version, nonce)) in damaged {
+            self.record_damage(key, version, nonce, None);
         }
     }
 
-    fn survey_next_extents(&mut self) {
+    fn index_next_extents(&mut self) {
         let ahead = self.medium.extents.iter().skip(self.scrub.next_extent as usize);
         let live: Vec<ExtentId> =
             ahead.filter(|(_, e)| e.usage.live_bytes > 0).map(|(id, _)| id).collect();
@@ -105,9 +107,9 @@ impl Store {
                 [Side::First, Side::Second].into_iter().flat_map(copies)
             });
             self.scrub.index = Some(copies.collect());
-            self.scrub.sweeper = Sweeper::default();
+            self.scrub.scanner = ExtentScanner::default();
         } else {
-            let taken = self.begin_survey(Purpose::Scrub, live, &[]);
+            let taken = self.begin_indexing(Purpose::Scrub, live, &[]);
             self.scrub.next_extent = taken.last().map_or(0, |last| last.0 + 1);
         }
     }
@@ -133,7 +135,7 @@ impl Store {
             if sectors.as_ref().and_then(|sectors| stored.verify(side, sectors, geometry)).is_none()
             {
                 self.stats.rereads += 1;
-                self.merges.rewrite_all();
+                self.compactions.rewrite_all();
             }
         }
     }

@@ -5,19 +5,20 @@
 //! the store several times, and holds up its thread meanwhile, so with readers about the slices are
 //! short, and the store rests between them.
 //!
-//! Checkpoints and merges make leaves faster than a disk takes them. They get no slice while the
-//! index has its share of the write window, or their output would fill memory and stop every put.
+//! Checkpoints and compactions make leaves faster than a disk takes them. They get no slice while
+//! the index has its share of the write window, or their output would fill memory and stop every
+//! put.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use super::audit::Audit;
+use super::extent_scan::Purpose;
 use super::operation::Reply;
-use super::sweep::Purpose;
 use super::{Loader, Medium, Outcome, Store};
 use crate::entry::Entry;
-use crate::index::{Layers, Load, Pocket, Stop};
+use crate::index::{Layers, Load, PinnedLeaves, Stop};
 use crate::scheduler::Dependency;
 use crate::{Geometry, Observer};
 
@@ -41,23 +42,23 @@ pub enum Job {
     /// Recounts everything, likewise.
     Audit(Audit),
     /// Of extents that were taken into use no earlier than this, by their clock.
-    Survey(Purpose, u64),
+    ReverseIndex(Purpose, u64),
     Checkpoint,
-    /// Feeds the merge that has this walk's id.
-    Merge,
+    /// Feeds the compaction that has this walk's id.
+    Compaction,
 }
 
 struct Walk {
     job: Job,
     /// Everything before this key has been visited.
     from: Vec<u8>,
-    pocket: Pocket,
+    pinned: PinnedLeaves,
     loading: bool,
 }
 
 impl Walk {
     fn is_ready(&self, medium: &Medium) -> bool {
-        let writes = matches!(self.job, Job::Checkpoint | Job::Merge);
+        let writes = matches!(self.job, Job::Checkpoint | Job::Compaction);
         !(self.loading || (writes && medium.is_index_backlogged()))
     }
 }
@@ -75,7 +76,7 @@ pub struct Walks {
 impl Walks {
     pub fn start(&mut self, job: Job) -> WalkId {
         self.next_id += 1;
-        let walk = Walk { job, from: Vec::new(), pocket: Pocket::default(), loading: false };
+        let walk = Walk { job, from: Vec::new(), pinned: PinnedLeaves::default(), loading: false };
         self.walks.insert(WalkId(self.next_id), walk);
         WalkId(self.next_id)
     }
@@ -97,8 +98,8 @@ impl Walks {
         self.walks.clear();
     }
 
-    pub fn pocket(&mut self, id: WalkId) -> Option<&mut Pocket> {
-        self.walks.get_mut(&id).map(|walk| &mut walk.pocket)
+    pub fn pinned(&mut self, id: WalkId) -> Option<&mut PinnedLeaves> {
+        self.walks.get_mut(&id).map(|walk| &mut walk.pinned)
     }
 
     pub fn wake(&mut self, id: WalkId) {
@@ -184,13 +185,13 @@ impl Store {
         self.walks.gentle_slices = self.walks.gentle_slices.saturating_sub(1);
     }
 
-    fn walk_slice(&mut self, id: WalkId, Walk { job, from, pocket, .. }: &mut Walk) -> Stop {
+    fn walk_slice(&mut self, id: WalkId, Walk { job, from, pinned, .. }: &mut Walk) -> Stop {
         let share = if self.walks.gentle_slices > 0 { GENTLE_SHARE } else { 1 };
         let Self { index, config, medium, .. } = self;
         let geometry = &medium.geometry;
         let mut slice = |layers: Layers, visit: &mut dyn FnMut(&[u8], &[u8])| {
             let (mut left, mut bytes) = (config.slice_entries.div_ceil(share), 0);
-            index.walk(layers, from, pocket, |key, value, _| {
+            index.walk(layers, from, pinned, |key, value, _| {
                 visit(key, value);
                 (left, bytes) = (left - 1, bytes + key.len() + value.len());
                 let is_over = left == 0 || bytes >= SLICE_BYTES;
@@ -206,25 +207,25 @@ impl Store {
             Job::Audit(audit) => slice(Layers::All, &mut |key, value| {
                 audit.count(key, None, Entry::decode(value).as_ref(), geometry);
             }),
-            Job::Survey(purpose, born) => {
-                let sweeper = match purpose {
-                    Purpose::Reclaim => &mut self.reclaim.sweeper,
-                    Purpose::Scrub => &mut self.scrub.sweeper,
+            Job::ReverseIndex(purpose, born) => {
+                let scanner = match purpose {
+                    Purpose::Gc => &mut self.gc.scanner,
+                    Purpose::Scrub => &mut self.scrub.scanner,
                 };
                 slice(Layers::Since(*born), &mut |key, value| {
-                    sweeper.visit(key, Entry::decode(value).as_ref())
+                    scanner.visit(key, Entry::decode(value).as_ref())
                 })
             }
             Job::Checkpoint => {
                 let builder = self.checkpoints.builder();
                 slice(Layers::Frozen, &mut |key, value| builder.push(key, value))
             }
-            Job::Merge => {
-                let merge = self.merges.get(id);
-                slice(Layers::Runs(&merge.inputs), &mut |key, value| {
-                    // The mark of a forgotten key can go once there is nothing older under it.
-                    if !(value.is_empty() && merge.is_bottom) {
-                        merge.builder.push(key, value);
+            Job::Compaction => {
+                let compaction = self.compactions.get(id);
+                slice(Layers::Runs(&compaction.inputs), &mut |key, value| {
+                    // The empty value of a forgotten key can go once there is nothing older under it.
+                    if !(value.is_empty() && compaction.is_bottom) {
+                        compaction.builder.push(key, value);
                     }
                 })
             }
@@ -239,9 +240,9 @@ impl Store {
                 self.answer(reply, Ok(()), Dependency::NONE);
             }
             Job::Audit(audit) => self.end_audit(audit),
-            Job::Survey(purpose, _) => self.sweeper(purpose).end_survey(),
+            Job::ReverseIndex(purpose, _) => self.scanner(purpose).end_indexing(),
             Job::Checkpoint => self.checkpoints.builder().finish(),
-            Job::Merge => self.merges.get(id).builder.finish(),
+            Job::Compaction => self.compactions.get(id).builder.finish(),
         }
     }
 }

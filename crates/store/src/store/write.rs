@@ -10,7 +10,7 @@ use super::operation::{Attempt, Halt, Kind};
 use super::space::Need;
 use super::{HoldId, Outcome, Store};
 use crate::entry::{Chunks, Entry, Object, body_bytes};
-use crate::index::{Found, Pocket};
+use crate::index::{Found, PinnedLeaves};
 use crate::log::Record;
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
@@ -75,8 +75,8 @@ impl Store {
             state.committed_bytes = state.buffer_bytes;
             self.holds.committed_bytes += state.committed_bytes;
         }
-        self.request(Kind::Commit(upload), move |store, pocket| {
-            store.try_commit(upload, &header, &parts, pocket)
+        self.request(Kind::Commit(upload), move |store, pinned| {
+            store.try_commit(upload, &header, &parts, pinned)
         })
     }
 
@@ -85,7 +85,7 @@ impl Store {
         upload: HoldId,
         header: &Header,
         parts: &[(Key, Version)],
-        pocket: &Pocket,
+        pinned: &PinnedLeaves,
     ) -> Attempt<Written> {
         let Header { key, version, attributes, metadata } = header;
         let geometry = self.medium.geometry;
@@ -97,11 +97,11 @@ impl Store {
         } else if metadata.len() > geometry.metadata_bytes() {
             return Err(Error::TooLarge.into());
         }
-        let found = self.look_up(key, pocket)?;
+        let found = self.look_up(key, pinned)?;
         if let Some(superseded) = self.superseded(&found, *version) {
             return superseded;
         }
-        let mut chunks = self.chunks_of_parts(parts, pocket)?;
+        let mut chunks = self.chunks_of_parts(parts, pinned)?;
         self.admit(upload, key.len() + metadata.len())?;
 
         // A link needs metadata of its own even if it is empty, or the last part's would show.
@@ -121,8 +121,8 @@ impl Store {
 
     /// Writes an entry that has no chunks: a tombstone, or an object whose bytes are lost.
     pub fn put_entry(&mut self, key: Key, entry: Entry) -> Outcome<Written> {
-        self.request(Kind::Write, move |store, pocket| {
-            let found = store.look_up(&key, pocket)?;
+        self.request(Kind::Write, move |store, pinned| {
+            let found = store.look_up(&key, pinned)?;
             // A loss is on record whether or not the bytes of what supersedes it are intact.
             let known = found.entry.as_ref().filter(|old| old.version >= entry.version);
             if let Some(old) = known.filter(|_| entry.is_damaged()) {
@@ -138,8 +138,8 @@ impl Store {
     }
 
     pub fn forget(&mut self, key: Key, version: Version) -> Outcome<bool> {
-        self.request(Kind::Write, move |store, pocket| {
-            let found = store.look_up(&key, pocket)?;
+        self.request(Kind::Write, move |store, pinned| {
+            let found = store.look_up(&key, pinned)?;
             if found.entry.as_ref().is_none_or(|entry| entry.version != version) {
                 return Ok(store.acknowledge(false, found.dependency));
             }
@@ -150,7 +150,8 @@ impl Store {
 
     /// Whether a write of `version` needs nothing more than a flush. Never reads the disk.
     pub fn has_accepted(&self, key: &[u8], version: Version) -> bool {
-        let entry = self.index.get(key, &Pocket::default()).ok().and_then(|found| found.entry);
+        let entry =
+            self.index.get(key, &PinnedLeaves::default()).ok().and_then(|found| found.entry);
         entry.is_some_and(|entry| entry.version >= version && !entry.is_damaged())
     }
 
@@ -182,8 +183,8 @@ impl Store {
             self.medium.extents.remove_live(extent, bytes.into());
         }
         self.index.tally.count(key, old_value_bytes, value.len());
-        self.reclaim.sweeper.note(key, new);
-        self.scrub.sweeper.note(key, new);
+        self.gc.scanner.note(key, new);
+        self.scrub.scanner.note(key, new);
         self.walks.entry_changed(key, old, new, &geometry);
 
         let old_value_bytes = old_value_bytes as u32;
@@ -215,11 +216,11 @@ impl Store {
         (answer, self.medium.scheduler.edge(Edge::BatchBeforeAcknowledgement, after))
     }
 
-    fn look_up(&self, key: &[u8], pocket: &Pocket) -> Result<Found, Halt> {
+    fn look_up(&self, key: &[u8], pinned: &PinnedLeaves) -> Result<Found, Halt> {
         if key.len() > MAX_KEY_BYTES {
             return Err(Error::TooLarge.into());
         }
-        Ok(self.index.get(key, pocket)?)
+        Ok(self.index.get(key, pinned)?)
     }
 
     /// The answer to a write of `version`, if what was found makes the write needless.
@@ -234,10 +235,14 @@ impl Store {
         }
     }
 
-    fn chunks_of_parts(&self, parts: &[(Key, Version)], pocket: &Pocket) -> Result<Chunks, Halt> {
+    fn chunks_of_parts(
+        &self,
+        parts: &[(Key, Version)],
+        pinned: &PinnedLeaves,
+    ) -> Result<Chunks, Halt> {
         let mut chunks = Chunks::new();
         for (nth, (key, version)) in parts.iter().enumerate() {
-            let entry = self.index.get(key, pocket)?.entry;
+            let entry = self.index.get(key, pinned)?.entry;
             let part = entry.filter(|entry| entry.version == *version && !entry.is_damaged());
             let object = part.and_then(|part| part.object).ok_or(Error::MissingPart(nth))?;
             chunks.extend(object.chunks.into_iter().filter(|chunk| chunk.body_bytes > 0));
@@ -313,11 +318,11 @@ impl Store {
             return Err(Error::TooLarge.into());
         }
         state.buffer_bytes -= u64::from(bytes);
-        let (body, stamp) = (state.buffer.drain(..blocks), rand::Rng::random(&mut self.stamps));
-        let chunk = self.log.append_chunk(&mut self.medium, body, bytes, metadata, stamp);
+        let (body, nonce) = (state.buffer.drain(..blocks), rand::Rng::random(&mut self.nonces));
+        let chunk = self.log.append_chunk(&mut self.medium, body, bytes, metadata, nonce);
         self.holds.add_chunk(upload, chunk, &mut self.medium);
         self.stats.put_bytes += u64::from(bytes);
-        self.reclaim.disturb();
+        self.gc.disturb();
         Ok(())
     }
 }

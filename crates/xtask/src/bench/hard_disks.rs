@@ -226,7 +226,7 @@ pub fn watch(cluster: &Cluster, shape: (usize, usize), period: Duration) -> Resu
         });
         format!("{activity} {:.0}+{:.0}+{:.0}", parts[0], parts[1], parts[2])
     };
-    let activities = ["get", "commit", "reclaim", "scrub", "index", "repair"];
+    let activities = ["get", "commit", "gc", "scrub", "index", "repair"];
     Ok(Verdict::figure(
         "ms of a disk's second, as seek+rotation+transfer",
         activities.iter().map(spent).collect::<Vec<_>>().join(", "),

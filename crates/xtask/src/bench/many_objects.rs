@@ -142,7 +142,7 @@ fn workload(objects: u64) -> String {
     format!("--size 64 --popularity uniform --seed 1 --objects {objects} --filled")
 }
 
-/// For each disk. A small index needs room for its merges, which is a larger share of it.
+/// For each disk. A small index needs room for its compactions, which is a larger share of it.
 fn index_mib(objects: u64) -> u64 {
     ((objects / DISKS * INDEX_BYTES) >> 20).max(256)
 }

@@ -58,9 +58,9 @@ struct Args {
     /// Do not scrub. Otherwise one pass follows another, as it does on a large disk
     #[arg(long)]
     no_scrub: bool,
-    /// Merge each disk's whole index this often, beside the merges that fall due
+    /// Compact each disk's whole index this often, beside the compactions that fall due
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-    merge_every_seconds: Option<u64>,
+    compact_every_seconds: Option<u64>,
     /// All caches together, as a share of the live bytes, each object counted once
     #[arg(long, default_value_t = 2.0)]
     cache_percent: f64,
@@ -144,8 +144,8 @@ async fn run(mut args: Args) -> Result<(), Violation> {
     if let Err(Violation(trouble)) = world.until_whole().await {
         println!("not whole: {trouble}");
     }
-    if let Some(seconds) = args.merge_every_seconds {
-        executor::spawn(keep_merging(world.clone(), Duration::from_secs(seconds)));
+    if let Some(seconds) = args.compact_every_seconds {
+        executor::spawn(keep_compacting(world.clone(), Duration::from_secs(seconds)));
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
         strike(&args, &world, nth);
@@ -169,7 +169,7 @@ async fn watch(world: &World, duration: Duration) -> Vec<Reading> {
     readings
 }
 
-async fn keep_merging(world: Rc<World>, every: Duration) {
+async fn keep_compacting(world: Rc<World>, every: Duration) {
     loop {
         executor::sleep(every).await;
         for machine in world.machines() {

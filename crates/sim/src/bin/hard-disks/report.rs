@@ -1,4 +1,4 @@
-//! What clients saw in one phase, what reclamation cost, and where the disks' time went.
+//! What clients saw in one phase, what garbage collection cost, and where the disks' time went.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -110,9 +110,9 @@ pub fn print_disks(world: &World, disk_bytes: u64, readings: &[Reading]) {
     let events = after.events.iter().filter(|(name, count)| **count > before.events[*name]);
     let events = events.map(|(name, count)| format!("; {} {name}", count - before.events[name]));
     println!(
-        "  {:.0} checkpoints and {:.0} merges a disk; {} partitions moving{}",
+        "  {:.0} checkpoints and {:.0} compactions a disk; {} partitions moving{}",
         gained(|it| it.checkpoints),
-        gained(|it| it.merges),
+        gained(|it| it.compactions),
         world.map().moving().count(),
         events.collect::<String>()
     );

@@ -44,7 +44,7 @@ impl Bench {
         self.push(Command::Read { offset, len: SECTOR as usize }, priority)
     }
 
-    fn sweep(&mut self, offset: u64) -> IoId {
+    fn scan(&mut self, offset: u64) -> IoId {
         self.push(Command::Read { offset, len: 4 * MIB as usize }, Priority::Background)
     }
 
@@ -149,7 +149,7 @@ fn a_commit_goes_ahead_of_a_run_that_would_make_it_late_and_of_no_other() {
         assert!(bench.elevator.admit_flush());
         for nth in 1..20 {
             let offset = nth * 10 * MIB;
-            _ = if long { bench.sweep(offset) } else { bench.read(offset, Priority::Background) };
+            _ = if long { bench.scan(offset) } else { bench.read(offset, Priority::Background) };
         }
         let mut runs = 0;
         while !bench.elevator.take_turn() {
@@ -161,17 +161,17 @@ fn a_commit_goes_ahead_of_a_run_that_would_make_it_late_and_of_no_other() {
 }
 
 #[test]
-fn reclamation_does_not_queue_behind_a_rebuild_of_small_objects() {
+fn gc_does_not_queue_behind_a_rebuild_of_small_objects() {
     let mut bench = Bench::seeking();
     (1..100).for_each(|nth| _ = bench.read(nth * 10 * MIB, Priority::Background));
-    let sweep = bench.sweep(5000 * MIB);
-    assert!((0..2).any(|_| bench.serve()[0].id == sweep));
+    let scan = bench.scan(5000 * MIB);
+    assert!((0..2).any(|_| bench.serve()[0].id == scan));
 }
 
 #[test]
 fn first_bytes_without_end_starve_nobody() {
     let mut bench = Bench::seeking();
-    let long_runs = [bench.write(10 * MIB, Priority::Background), bench.sweep(24 * MIB)];
+    let long_runs = [bench.write(10 * MIB, Priority::Background), bench.scan(24 * MIB)];
     let mut others = vec![
         bench.read(20 * MIB, Priority::Background),
         bench.read(30 * MIB, Priority::Bulk),
@@ -216,7 +216,7 @@ fn a_bad_sector_between_two_reads_fails_neither() {
 #[test]
 fn the_wait_quoted_to_a_get_is_for_the_run_in_flight_other_first_reads_and_a_commit_that_is_due() {
     let mut bench = Bench::seeking();
-    let [one, flush] = [SECTOR, 0].map(|bytes| bench.elevator.gauge.price(1, bytes));
+    let [one, flush] = [SECTOR, 0].map(|bytes| bench.elevator.detector.price(1, bytes));
     assert_eq!(bench.elevator.read_wait(true), Duration::ZERO);
     bench.read(100 * MIB, Priority::Foreground);
     bench.elevator.pop().unwrap();

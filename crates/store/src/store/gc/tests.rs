@@ -1,4 +1,4 @@
-//! The choices of reclamation, in states that a workload reaches only by luck.
+//! The choices of garbage collection, in states that a workload reaches only by luck.
 
 use std::time::Duration;
 
@@ -12,9 +12,9 @@ use crate::{Config, Geometry, Label, recovery};
 /// A store whose table of extents is made up, and that does no I/O of its own accord.
 struct Bench {
     store: Store,
-    /// Half live, and sealed long ago.
+    /// Half live, and closed long ago.
     old: ExtentId,
-    /// A quarter live, and sealed just now.
+    /// A quarter live, and closed just now.
     young: ExtentId,
 }
 
@@ -26,9 +26,9 @@ impl Bench {
         let extents = &mut store.medium.extents;
         let [old, young] = [2, 4].map(|share| {
             extents.clock += 1000;
-            let extent = extents.allocate(Role::Survivors).unwrap();
+            let extent = extents.allocate(Role::GcOutput).unwrap();
             extents.add_live(extent, (geometry.extent_bytes / share).into());
-            extents.seal(extent, Dependency::NONE);
+            extents.close(extent, Dependency::NONE);
             extent
         });
         Self { store, old, young }
@@ -60,10 +60,10 @@ impl Bench {
 #[test]
 fn with_no_room_even_for_deletes_the_emptiest_extent_goes_first() {
     let mut bench = Bench::new();
-    let floor = bench.store.floor(Need::Record);
-    bench.leave_free(floor);
+    let reserve_for = bench.store.reserve_for(Need::Record);
+    bench.leave_free(reserve_for);
     assert_eq!(bench.best(), bench.old);
-    bench.leave_free(floor - 1);
+    bench.leave_free(reserve_for - 1);
     assert_eq!(bench.best(), bench.young);
     bench.store.medium.extents.resetting += 1;
     assert_eq!(bench.best(), bench.old);
@@ -74,13 +74,13 @@ fn a_hard_disk_that_is_short_of_room_is_greedy_only_for_as_long_as_a_peak_can_la
     let mut bench = Bench::new();
     bench.show_that_it_seeks();
     bench.store.medium.extents.clock += 100_000;
-    bench.store.medium.extents.claim(bench.young, Role::Sealed);
-    bench.store.advance_reclaim();
+    bench.store.medium.extents.claim(bench.young, Role::Closed);
+    bench.store.advance_gc();
     assert_eq!(bench.best(), bench.old);
     bench.leave_free(bench.store.low_water());
     assert_eq!(bench.best(), bench.young);
     bench.store.medium.extents.clock += 100_000;
-    bench.store.medium.extents.claim(bench.young, Role::Sealed);
+    bench.store.medium.extents.claim(bench.young, Role::Closed);
     assert_eq!(bench.best(), bench.old);
 }
 
@@ -91,20 +91,20 @@ fn flash_keeps_more_extents_free_once_a_writer_has_waited_for_one() {
     bench.leave_free(bench.store.low_water());
     assert!(!bench.store.wants_room());
     for waited in [Duration::ZERO, Duration::from_secs(1)] {
-        bench.store.reclaim.cushion.observe(true, waited);
+        bench.store.gc.cushion.observe(true, waited);
     }
     bench.store.adapt_cushion();
-    assert!(bench.store.wants_room() && bench.store.reclaim.cushion.bytes == extent_bytes);
+    assert!(bench.store.wants_room() && bench.store.gc.cushion.bytes == extent_bytes);
     bench.store.medium.extents.resetting += 1;
     assert!(!bench.store.wants_room());
 
     for _ in 0..20 {
-        bench.store.reclaim.cushion.observe(true, Duration::ZERO);
-        bench.store.reclaim.cushion.observe(true, Duration::from_secs(1));
+        bench.store.gc.cushion.observe(true, Duration::ZERO);
+        bench.store.gc.cushion.observe(true, Duration::from_secs(1));
         bench.store.medium.extents.clock += 1;
         bench.store.adapt_cushion();
     }
-    assert_eq!(bench.store.reclaim.cushion.bytes / extent_bytes, 256 / CUSHION_SHARE);
+    assert_eq!(bench.store.gc.cushion.bytes / extent_bytes, 256 / CUSHION_SHARE);
 }
 
 #[test]
@@ -113,10 +113,10 @@ fn padding_is_squeezed_out_only_with_room_to_spare_and_then_to_the_end_of_the_su
     bench.store.medium.extents.padded.extend((0..40).map(ExtentId));
     assert_eq!(bench.store.low_water(), 8);
     bench.leave_free(18);
-    assert!(bench.store.wants_victim() && bench.store.survey_victims());
+    assert!(bench.store.wants_victim() && bench.store.index_victims());
     bench.leave_free(17);
     assert!(bench.store.wants_victim());
-    bench.store.reclaim.victims_left = 0;
+    bench.store.gc.victims_left = 0;
     assert!(!bench.store.wants_victim());
 }
 
@@ -124,40 +124,40 @@ fn padding_is_squeezed_out_only_with_room_to_spare_and_then_to_the_end_of_the_su
 fn moves_borrow_until_a_delete_has_room_again() {
     for (spare, loan) in [(0, Some(Loan::Most)), (1, None)] {
         let mut bench = Bench::new();
-        bench.leave_free(bench.store.floor(Need::Record) + spare);
-        bench.store.reclaim.borrows = Some(Loan::Most);
-        bench.store.advance_reclaim();
-        assert_eq!(bench.store.reclaim.borrows, loan);
+        bench.leave_free(bench.store.reserve_for(Need::Record) + spare);
+        bench.store.gc.borrows = Some(Loan::Most);
+        bench.store.advance_gc();
+        assert_eq!(bench.store.gc.borrows, loan);
     }
 }
 
 #[test]
-fn an_extent_that_is_dear_is_passed_over_while_room_is_owed_and_until_the_next_merge() {
+fn an_extent_that_is_dear_is_passed_over_while_room_is_owed_and_until_the_next_compaction() {
     let mut bench = Bench::new();
     bench.store.index.tally.bytes = 100_000;
-    bench.store.reclaim.dear.insert(bench.old);
+    bench.store.gc.dear.insert(bench.old);
     bench.leave_free(13);
     assert_eq!(bench.best(), bench.old);
     bench.leave_free(12);
     assert_eq!(bench.best(), bench.young);
-    bench.store.reclaim.reconsider();
+    bench.store.gc.reconsider();
     assert_eq!(bench.best(), bench.old);
 }
 
 #[test]
-fn a_merge_that_lacks_room_is_saved_for_at_half_the_pace_of_the_log() {
+fn a_compaction_that_lacks_room_is_saved_for_at_half_the_pace_of_the_log() {
     let mut bench = Bench::new();
     bench.store.index.tally.bytes = 100_000;
     let (low_water, needed) = (bench.store.low_water(), 8);
     bench.leave_free(low_water);
-    assert!(!bench.store.wants_room() && bench.store.kept_for_merges() == 1);
-    assert!(!bench.store.admit_merge(Some(needed)) && bench.store.wants_room());
+    assert!(!bench.store.wants_room() && bench.store.kept_for_compactions() == 1);
+    assert!(!bench.store.admit_compaction(Some(needed)) && bench.store.wants_room());
     for (filled, kept) in [(1, 1), (5, 3), (100, needed)] {
         bench.store.medium.extents.clock += filled;
-        let room = (bench.store.kept_for_merges(), bench.store.unsaved_for_merges());
+        let room = (bench.store.kept_for_compactions(), bench.store.unsaved_for_compactions());
         assert_eq!(room, (kept, needed - kept));
     }
-    bench.store.admit_merge(None);
-    assert!(bench.store.owes_merge_room() && bench.store.recall_merge_room());
-    assert!(bench.store.kept_for_merges() == needed && !bench.store.owes_merge_room());
+    bench.store.admit_compaction(None);
+    assert!(bench.store.owes_compaction_room() && bench.store.recall_compaction_room());
+    assert!(bench.store.kept_for_compactions() == needed && !bench.store.owes_compaction_room());
 }

@@ -14,7 +14,7 @@ use crate::entry::Entry;
 use crate::place::{ExtentId, Place};
 
 #[derive(Default)]
-pub struct Survey {
+pub struct ReverseIndex {
     extents: FxHashSet<ExtentId>,
     /// The entries that have a chunk in one of them.
     entries: FxHashMap<Key, Entry>,
@@ -22,28 +22,27 @@ pub struct Survey {
     owners: BTreeSet<(Chunk, Key)>,
 }
 
-impl Survey {
+impl ReverseIndex {
     /// Follows these extents and no others. Those that are new to it need a pass over the index.
     pub fn turn_to(&mut self, extents: FxHashSet<ExtentId>) {
-        let surveyed = |chunk: &Chunk| extents.contains(&chunk.place.extent);
-        self.owners.retain(|(chunk, _)| surveyed(chunk));
-        self.entries.retain(|_, entry| entry.chunks().iter().any(surveyed));
+        let covered = |chunk: &Chunk| extents.contains(&chunk.place.extent);
+        self.owners.retain(|(chunk, _)| covered(chunk));
+        self.entries.retain(|_, entry| entry.chunks().iter().any(covered));
         self.extents = extents;
     }
 
     /// Notes that this is now the entry of `key`.
     pub fn note(&mut self, key: &[u8], entry: Option<&Entry>) {
         let Self { extents, entries, owners } = self;
-        let surveyed = |chunk: &&Chunk| extents.contains(&chunk.place.extent);
+        let covered = |chunk: &&Chunk| extents.contains(&chunk.place.extent);
         if let Some((key, old)) = entries.remove_entry(key) {
-            for chunk in old.chunks().iter().filter(surveyed) {
+            for chunk in old.chunks().iter().filter(covered) {
                 owners.remove(&(*chunk, key.clone()));
             }
         }
-        if let Some(entry) = entry.filter(|entry| entry.chunks().iter().any(|c| surveyed(&c))) {
+        if let Some(entry) = entry.filter(|entry| entry.chunks().iter().any(|c| covered(&c))) {
             let key = Key::copy_from_slice(key);
-            owners
-                .extend(entry.chunks().iter().filter(surveyed).map(|chunk| (*chunk, key.clone())));
+            owners.extend(entry.chunks().iter().filter(covered).map(|chunk| (*chunk, key.clone())));
             entries.insert(key, entry.clone());
         }
     }
@@ -77,5 +76,5 @@ impl Survey {
 }
 
 fn least_at(place: Place) -> Chunk {
-    Chunk { place, body_bytes: 0, trailer_bytes: 0, stamp: 0 }
+    Chunk { place, body_bytes: 0, trailer_bytes: 0, nonce: 0 }
 }

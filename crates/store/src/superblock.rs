@@ -1,12 +1,12 @@
-//! The root, which recovery starts from, and the manifest that it names.
+//! The superblock, which recovery starts from, and the manifest that it names.
 //!
-//! There is a root area at each end of the disk, and each holds two copies. A new root goes to
-//! the first area and, once durable there, to the second. So a crash always leaves one area whole,
-//! and by the time anything is reset on the strength of a root, no older one is left to fall back
-//! on by mistake.
+//! There is a superblock area at each end of the disk, and each holds two copies. A new superblock
+//! goes to the first area and, once durable there, to the second. So a crash always leaves one area
+//! whole, and by the time anything is reset on the strength of a superblock, no older one is left
+//! to fall back on by mistake.
 //!
 //! ```text
-//! magic (8) | format (4) | Root | zeros | checksum (8)        4,096 bytes, twice
+//! magic (8) | format (4) | Superblock | zeros | checksum (8)        4,096 bytes, twice
 //! ```
 
 use bytes::Bytes;
@@ -24,28 +24,29 @@ use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
 const FORMAT: u32 = 2;
-/// Stands in for the root while a disk is being formatted, and says that nothing on it matters.
+/// Stands in for the superblock while a disk is being formatted, and says that nothing on it
+/// matters.
 pub const FORMATTING: [u8; 8] = *b"CairnNew";
 
-/// Where the two root areas of a disk of this size lie.
+/// Where the two superblock areas of a disk of this size lie.
 pub fn area_offsets(disk_bytes: u64) -> [u64; 2] {
     [0, disk_bytes - disk_bytes % COPY_BYTES as u64 - AREA_BYTES as u64]
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Root {
+pub struct Superblock {
     pub label: Label,
     pub geometry: Geometry,
-    /// Counts roots. Of those that are intact, the highest is the one.
+    /// Counts superblocks. Of those that are intact, the highest is the one.
     pub generation: u64,
     /// The pieces of the [`Manifest`]. The index stream goes on after the last.
     pub manifest: Vec<Mirrored>,
 }
 
-impl Root {
-    /// The contents of a root area.
+impl Superblock {
+    /// The contents of a superblock area.
     pub fn encode_area(&self) -> Bytes {
-        seal_area(&codec::encode(self))
+        area_with(&codec::encode(self))
     }
 
     /// Decodes one copy, or says what it looks like instead.
@@ -54,7 +55,7 @@ impl Root {
             let blank = copy.iter().all(|&byte| byte == 0);
             return Err(if blank { OpenError::Blank } else { OpenError::Foreign });
         };
-        let damaged = || OpenError::Damaged("root");
+        let damaged = || OpenError::Damaged("superblock");
         let (covered, stored) = copy.split_last_chunk().ok_or_else(damaged)?;
         let (format, mut contents) = after_magic.split_first_chunk().ok_or_else(damaged)?;
         if checksum(covered) != u64::from_le_bytes(*stored) {
@@ -67,17 +68,17 @@ impl Root {
     }
 }
 
-/// A root area with [`FORMATTING`] for each copy.
+/// A superblock area with [`FORMATTING`] for each copy.
 pub fn formatting_area() -> Bytes {
     let mut copy = FORMATTING.to_vec();
     copy.resize(COPY_BYTES, 0);
     copy.repeat(2).into()
 }
 
-/// The root area that holds an encoded root.
-pub fn seal_area(root: &[u8]) -> Bytes {
-    let mut copy = [&MAGIC[..], &FORMAT.to_le_bytes(), root].concat();
-    assert!(copy.len() <= COPY_BYTES - 8, "the geometry bounds the size of a root");
+/// The superblock area that holds an encoded superblock.
+pub fn area_with(superblock: &[u8]) -> Bytes {
+    let mut copy = [&MAGIC[..], &FORMAT.to_le_bytes(), superblock].concat();
+    assert!(copy.len() <= COPY_BYTES - 8, "the geometry bounds the size of a superblock");
     copy.resize(COPY_BYTES - 8, 0);
     copy.extend(checksum(&copy).to_le_bytes());
     let mut area = Buffer::with_capacity(AREA_BYTES);
@@ -94,8 +95,8 @@ pub struct Manifest {
     pub closed: bool,
     /// Where replay starts.
     pub log: Position,
-    /// Where the next survivors go.
-    pub survivors: Option<Place>,
+    /// Where the next copies go.
+    pub gc_head: Option<Place>,
     pub tally: Tally,
     pub usages: Vec<Usage>,
     /// The pieces of each run's directory, newest run first.
@@ -111,7 +112,7 @@ impl Manifest {
         self.usages.len() == geometry.extents() as usize
             && usages.chain(counters).all(|counter| counter < COUNTER_LIMIT)
             && self.log.is_plausible(geometry)
-            && self.survivors.is_none_or(|place| geometry.is_boundary(place, geometry.extent_bytes))
+            && self.gc_head.is_none_or(|place| geometry.is_boundary(place, geometry.extent_bytes))
     }
 }
 

@@ -1,13 +1,13 @@
-//! The extents at a glance, for people.
+//! How full each part of the disk is, for the console.
 
 use super::Store;
 use crate::Fill;
 use crate::extent::Role;
 
 impl Store {
-    pub fn picture(&self, cells: usize) -> Vec<Fill> {
+    pub fn extent_map(&self, cells: usize) -> Vec<Fill> {
         let extent_bytes = u64::from(self.medium.geometry.extent_bytes);
-        let heads = [Some(self.log.head()), self.reclaim.logged_survivors];
+        let heads = [Some(self.log.head()), self.gc.logged_gc_head];
         let upcoming = &self.log.extents()[1..];
         let bytes = self.medium.extents.iter().map(|(id, extent)| {
             let head = heads.iter().flatten().find(|head| head.extent == id);

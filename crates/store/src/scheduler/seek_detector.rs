@@ -1,8 +1,8 @@
 //! Telling a disk that seeks from one that does not, by how it behaves.
 //!
-//! Latency cannot tell: a deep queue makes flash slow too. But a hard disk does one thing at a time,
-//! so however much it is given, a read that needs a seek completes milliseconds after whatever
-//! completed before it. Writes are no evidence, as a cache hides their seeks.
+//! Latency cannot tell: a deep queue makes flash slow too. But a hard disk does one thing at a
+//! time, so however much it is given, a read that needs a seek completes milliseconds after
+//! whatever completed before it. Writes are no evidence, as a cache hides their seeks.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -24,7 +24,7 @@ pub fn transfer_time(bytes: u64) -> Duration {
     Duration::from_micros(bytes / BYTES_PER_MICROSECOND)
 }
 
-pub struct Gauge {
+pub struct SeekDetector {
     in_flight: usize,
     /// When the device last completed something, or was woken from idleness.
     working_since: Duration,
@@ -40,7 +40,7 @@ pub struct Gauge {
     due_in: Duration,
 }
 
-impl Default for Gauge {
+impl Default for SeekDetector {
     /// Undecided, so that a hard disk shows itself in four reads rather than under a long queue.
     fn default() -> Self {
         let (in_flight, working_since, seeks, due_in) = Default::default();
@@ -56,7 +56,7 @@ impl Default for Gauge {
     }
 }
 
-impl Gauge {
+impl SeekDetector {
     pub fn seeks(&self) -> bool {
         self.rotational || self.seeks
     }

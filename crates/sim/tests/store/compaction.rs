@@ -42,7 +42,7 @@ fn starve_the_index(disk: &Fixture) {
 }
 
 #[test]
-fn a_merge_that_outruns_the_disk_waits_for_it_and_puts_go_on() {
+fn a_compaction_that_outruns_the_disk_waits_for_it_and_puts_go_on() {
     let disk = with_a_large_index(KEYS / 3);
     disk.store.compact();
     starve_the_index(&disk);

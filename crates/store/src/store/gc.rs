@@ -1,20 +1,20 @@
-//! Reclamation: moving what is live out of an extent, so that it can be reset.
+//! Garbage collection: moving what is live out of an extent, so that it can be reset.
 //!
 //! ```text
-//! read ─> write to a survivors' extent ─> durable ─> index updates ─> vouched for ─> reset
+//! read ─> write to a GC output extent ─> durable ─> index updates ─> confirmed ─> reset
 //! ```
 //!
 //! Survivors are kept apart from new data, as what has lived this long is likely to live longer.
 //! An extent is reset when its count of needed bytes reaches zero, and for no other reason: if a
-//! sweep ever missed a chunk, the result would be an extent that stays, not one that goes.
+//! scan ever missed a chunk, the result would be an extent that stays, not one that goes.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use cairn_disk::{Activity, Buffer};
 
 use super::cushion::Cushion;
+use super::extent_scan::{ExtentScanner, Purpose, Scanned};
 use super::space::{Loan, Need};
-use super::sweep::{Purpose, Sweeper, Swept};
 use super::{Medium, Output, Store};
 use crate::chunk::Chunk;
 use crate::entry::Entry;
@@ -43,7 +43,7 @@ struct Move {
     chunks: Vec<(Chunk, Chunk, bool)>,
     /// How many of them no entry points at any more.
     done: usize,
-    /// Where the next survivors go.
+    /// Where the next copies go.
     end: Place,
     written: Dependency,
 }
@@ -60,42 +60,42 @@ impl Move {
 }
 
 #[derive(Default)]
-pub struct Reclaim {
-    pub sweeper: Sweeper,
-    /// How many more extents to take from this survey before making a fresh choice.
+pub struct Gc {
+    pub scanner: ExtentScanner,
+    /// How many more extents to take from this reverse index before making a fresh choice.
     victims_left: usize,
     moves: VecDeque<Move>,
-    /// Where the next survivors go.
-    survivors: Option<Place>,
+    /// Where the next copies go.
+    gc_head: Option<Place>,
     /// The same, as far as the log knows.
-    pub logged_survivors: Option<Place>,
+    pub logged_gc_head: Option<Place>,
     /// No chunk has been put since the last tick.
     quiet: bool,
-    /// Nor in the tick before, so the disk has time to build up slack.
+    /// Nor in the tick before, so the disk has time to build up headroom.
     idle: bool,
     /// One extent is to be reclaimed, needed or not.
     forced: bool,
-    /// The survey is of padded extents, which are all worth emptying.
+    /// The reverse index is of padded extents, which are all worth emptying.
     squeezing: bool,
     /// The chunks that it has moved in this second, beyond those that puts have paid for.
     squeezed: usize,
-    /// It may use the room that is kept for a merge, until clients can write again.
+    /// It may use the room that is kept for a compaction, until clients can write again.
     pub borrows: Option<Loan>,
     /// Nothing was worth reclaiming, after this many checkpoints and released bytes, and whether
     /// only padded extents were looked at.
     barren_at: Option<(u64, u64, bool)>,
-    /// Extents that the disk counts as live although nothing points into them. No sweep can help.
+    /// Extents that the disk counts as live although nothing points into them. No scan can help.
     miscounted: BTreeSet<ExtentId>,
-    /// Extents whose moves would take more than they free until the index is merged.
+    /// Extents whose moves would take more than they free until the index is compacted.
     dear: BTreeSet<ExtentId>,
     cushion: Cushion,
     /// The extents' clock when there was last no shortage.
     pub ample_at: u64,
 }
 
-impl Reclaim {
-    pub fn new(survivors: Option<Place>) -> Self {
-        Self { survivors, logged_survivors: survivors, ..Self::default() }
+impl Gc {
+    pub fn new(gc_head: Option<Place>) -> Self {
+        Self { gc_head, logged_gc_head: gc_head, ..Self::default() }
     }
 
     pub fn tick(&mut self) {
@@ -115,43 +115,42 @@ impl Reclaim {
     }
 
     pub fn is_reading(&self) -> bool {
-        self.sweeper.is_busy()
+        self.scanner.is_busy()
     }
 
     pub fn is_moving(&self) -> bool {
-        self.sweeper.at.is_some() || !self.moves.is_empty()
+        self.scanner.at.is_some() || !self.moves.is_empty()
     }
 
-    pub fn survivor_extents(&self) -> impl Iterator<Item = ExtentId> {
-        let places = self.moves.iter().map(|moved| moved.end).chain(self.survivors);
-        places.chain(self.logged_survivors).map(|place| place.extent)
+    pub fn output_extents(&self) -> impl Iterator<Item = ExtentId> {
+        let places = self.moves.iter().map(|moved| moved.end).chain(self.gc_head);
+        places.chain(self.logged_gc_head).map(|place| place.extent)
     }
 }
 
 impl Store {
     /// Reclaims one extent, if any has garbage enough.
     pub fn reclaim(&mut self) {
-        self.reclaim.forced = true;
+        self.gc.forced = true;
         self.advance();
     }
 
     /// Returns whether it got anywhere.
-    pub(super) fn advance_reclaim(&mut self) -> bool {
-        self.reclaim.borrows = self.reclaim.borrows.filter(|_| !self.has_room(Need::Record));
+    pub(super) fn advance_gc(&mut self) -> bool {
+        self.gc.borrows = self.gc.borrows.filter(|_| !self.has_room(Need::Record));
         self.adapt_cushion();
         if self.shortage() == 0.0 {
-            self.reclaim.ample_at = self.medium.extents.clock;
+            self.gc.ample_at = self.medium.extents.clock;
         }
         let mut progressed = false;
         while self.apply_move() {
             progressed = true;
         }
-        while !self.reclaim.sweeper.is_reading() && self.sweep_for_reclaim() {
+        while !self.gc.scanner.is_reading() && self.step_gc() {
             progressed = true;
         }
-        // While the sweep goes on, its writes can wait for somebody else's flush.
-        if let Some(last) = self.reclaim.moves.back().filter(|_| !self.reclaim.sweeper.is_reading())
-        {
+        // While the scan goes on, its writes can wait for somebody else's flush.
+        if let Some(last) = self.gc.moves.back().filter(|_| !self.gc.scanner.is_reading()) {
             self.medium.scheduler.want(last.written);
         }
         progressed
@@ -161,7 +160,7 @@ impl Store {
         let geometry = self.medium.geometry;
         let most_bytes = geometry.disk_bytes.saturating_sub(self.used_bytes()) / CUSHION_SHARE;
         let waiting = self.is_short_of_room();
-        let cushion = &mut self.reclaim.cushion;
+        let cushion = &mut self.gc.cushion;
         cushion.observe(waiting, self.medium.scheduler.now());
         cushion.adapt(self.medium.extents.clock, geometry.extent_bytes.into(), most_bytes);
     }
@@ -170,11 +169,11 @@ impl Store {
     pub(super) fn reset_empty_extents(&mut self) {
         let mind_holds = self.medium.scheduler.keeps(Edge::HoldBeforeReset);
         while let Some(extent) = self.medium.extents.poll_empty(mind_holds) {
-            self.reclaim.sweeper.forget(extent);
-            self.scrub.sweeper.forget(extent);
-            self.reclaim.dear.remove(&extent);
-            let released = match self.medium.scheduler.keeps(Edge::VouchBeforeReset) {
-                true => self.log.vouched(&mut self.medium),
+            self.gc.scanner.forget(extent);
+            self.scrub.scanner.forget(extent);
+            self.gc.dear.remove(&extent);
+            let released = match self.medium.scheduler.keeps(Edge::ConfirmBeforeReset) {
+                true => self.log.confirmed(&mut self.medium),
                 false => self.log.dependency(),
             };
             let (extents, scheduler) = (&mut self.medium.extents, &mut self.medium.scheduler);
@@ -186,52 +185,53 @@ impl Store {
         }
         // Otherwise resets ride on whatever batch comes next.
         let extents = &self.medium.extents;
-        if self.vouch_due || (extents.resetting > 0 && extents.free_count() < self.low_water()) {
-            self.vouch_due &= !self.log.vouch(&mut self.medium);
+        if self.confirm_due || (extents.resetting > 0 && extents.free_count() < self.low_water()) {
+            self.confirm_due &= !self.log.confirm(&mut self.medium);
         }
     }
 
     /// Takes one step, and returns whether there was one to take.
-    fn sweep_for_reclaim(&mut self) -> bool {
-        let Reclaim { sweeper, moves, .. } = &self.reclaim;
-        if !sweeper.stretch.is_empty() {
-            return self.write_survivors();
+    fn step_gc(&mut self) -> bool {
+        let Gc { scanner, moves, .. } = &self.gc;
+        if !scanner.stretch.is_empty() {
+            return self.copy_live_chunks();
         } else if moves.len() >= MOVES_IN_FLIGHT || self.has_squeezed_enough() {
             return false;
-        } else if sweeper.at.is_some() {
-            self.sweep_on(Purpose::Reclaim);
+        } else if scanner.at.is_some() {
+            self.continue_scan(Purpose::Gc);
             return true;
         } else if !self.wants_victim() {
             return false;
         }
-        let surveying = sweeper.is_surveying();
-        match self.rank(sweeper.unswept.iter().copied()).first() {
-            Some(&victim) if self.owes_merge_room() && !self.pays_for_its_moves(victim) => {
-                self.reclaim.dear.insert(victim)
+        let indexing = scanner.is_indexing();
+        match self.rank(scanner.unscanned.iter().copied()).first() {
+            Some(&victim) if self.owes_compaction_room() && !self.pays_for_its_moves(victim) => {
+                self.gc.dear.insert(victim)
             }
-            Some(&victim) if self.reclaim.victims_left > 0 || surveying => {
-                self.reclaim.victims_left = self.reclaim.victims_left.saturating_sub(1);
-                self.reclaim.forced = false;
+            Some(&victim) if self.gc.victims_left > 0 || indexing => {
+                self.gc.victims_left = self.gc.victims_left.saturating_sub(1);
+                self.gc.forced = false;
                 self.stats.reclaimed_extents += 1;
-                let survey = self.reclaim.sweeper.survey.iter();
-                let chunk = survey.flat_map(|it| it.chunks_from(Place::start_of(victim))).next();
+                let reverse_index = self.gc.scanner.reverse_index.iter();
+                let chunk =
+                    reverse_index.flat_map(|it| it.chunks_from(Place::start_of(victim))).next();
                 if chunk.is_none() && self.medium.extents[victim].usage.live_bytes > 0 {
-                    self.reclaim.miscounted.insert(victim);
+                    self.gc.miscounted.insert(victim);
                 }
-                self.begin_sweep(Purpose::Reclaim, victim);
+                self.begin_scan(Purpose::Gc, victim);
                 true
             }
-            _ => !surveying && self.survey_victims(),
+            _ => !indexing && self.index_victims(),
         }
     }
 
     fn wants_victim(&self) -> bool {
-        let Reclaim { squeezing, victims_left, .. } = self.reclaim;
+        let Gc { squeezing, victims_left, .. } = self.gc;
         self.wants_room() || (squeezing && victims_left > 0) || self.has_much_padding()
     }
 
     fn has_squeezed_enough(&self) -> bool {
-        self.reclaim.squeezed >= SQUEEZED_AT_ONCE && !self.reclaim.idle && !self.wants_room()
+        self.gc.squeezed >= SQUEEZED_AT_ONCE && !self.gc.idle && !self.wants_room()
     }
 
     fn has_much_padding(&self) -> bool {
@@ -247,28 +247,28 @@ impl Store {
         let extent_bytes = u64::from(geometry.extent_bytes);
         let needed = (self.used_bytes() / extent_bytes).min(geometry.extents().into()) as u32;
         let (spare, mut target) =
-            (geometry.extents() - needed, self.low_water() + self.unsaved_for_merges());
+            (geometry.extents() - needed, self.low_water() + self.unsaved_for_compactions());
         if self.medium.scheduler.seeks() {
             target = target.max(self.peak_reserve(spare));
         } else {
-            target += (self.reclaim.cushion.bytes / extent_bytes) as u32;
+            target += (self.gc.cushion.bytes / extent_bytes) as u32;
         }
-        if self.reclaim.idle {
+        if self.gc.idle {
             target = target.max((spare / 3).min(self.low_water() + geometry.extents() / 8));
         }
-        self.reclaim.forced || extents.free_count() + extents.resetting < target
+        self.gc.forced || extents.free_count() + extents.resetting < target
     }
 
     /// With so little room, only the extent that is quickest to empty will do.
     fn is_desperate(&self) -> bool {
         let extents = &self.medium.extents;
-        extents.free_count() + extents.resetting < self.floor(Need::Record)
+        extents.free_count() + extents.resetting < self.reserve_for(Need::Record)
     }
 
-    fn survey_victims(&mut self) -> bool {
+    fn index_victims(&mut self) -> bool {
         let (extents, squeezing) = (&self.medium.extents, !self.wants_room());
         let state = (self.stats.checkpoints, extents.released_bytes, squeezing);
-        let mut victims = if self.reclaim.barren_at == Some(state) {
+        let mut victims = if self.gc.barren_at == Some(state) {
             Vec::new()
         } else if !squeezing {
             self.rank(extents.iter().map(|e| e.0))
@@ -277,21 +277,22 @@ impl Store {
         } else {
             Vec::new()
         };
-        let being_left: Vec<_> = self.reclaim.moves.iter().map(Move::source).collect();
+        let being_left: Vec<_> = self.gc.moves.iter().map(Move::source).collect();
         victims.retain(|victim| !being_left.contains(victim));
-        self.reclaim.squeezing = squeezing && !victims.is_empty();
+        self.gc.squeezing = squeezing && !victims.is_empty();
         if victims.is_empty() {
-            // The moves in flight need the survey that they came from.
+            // The moves in flight need the reverse index that they came from.
             if being_left.is_empty() {
-                self.reclaim.sweeper = Sweeper::default();
+                self.gc.scanner = ExtentScanner::default();
             }
-            (self.reclaim.barren_at, self.reclaim.forced) = (Some(state), false);
+            (self.gc.barren_at, self.gc.forced) = (Some(state), false);
             return false;
         }
-        // By the time the better half is done, others may have overtaken the rest. That is swept
-        // while the next survey is made, so that writers never wait for a pass over the index.
-        let taken = self.begin_survey(Purpose::Reclaim, victims, &being_left).len();
-        self.reclaim.victims_left = if squeezing { taken } else { taken.div_ceil(2) };
+        // By the time the better half is done, others may have overtaken the rest. That is scanned
+        // while the next reverse index is made, so that writers never wait for a pass over the
+        // index.
+        let taken = self.begin_indexing(Purpose::Gc, victims, &being_left).len();
+        self.gc.victims_left = if squeezing { taken } else { taken.div_ceil(2) };
         true
     }
 
@@ -310,37 +311,37 @@ impl Store {
         };
         let gains =
             |extent: &Extent| (1..geometry.packed_bytes().into()).contains(&extent.needed_bytes());
-        let sealed = extents.filter(|&id| table[id].role == Role::Sealed && gains(&table[id]));
-        let sealed = sealed.filter(|id| !self.reclaim.miscounted.contains(id));
-        let choosy = self.owes_merge_room();
-        let sealed = sealed.filter(|id| !(choosy && self.reclaim.dear.contains(id)));
-        let mut ranked: Vec<_> = sealed.map(|id| (score(&table[id]), id)).collect();
+        let closed = extents.filter(|&id| table[id].role == Role::Closed && gains(&table[id]));
+        let closed = closed.filter(|id| !self.gc.miscounted.contains(id));
+        let choosy = self.owes_compaction_room();
+        let closed = closed.filter(|id| !(choosy && self.gc.dear.contains(id)));
+        let mut ranked: Vec<_> = closed.map(|id| (score(&table[id]), id)).collect();
         ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
         ranked.into_iter().map(|(_, id)| id).collect()
     }
 
-    /// Writes as much of the stretch that was read as fits in the survivors' extent, or takes a
+    /// Writes as much of the stretch that was read as fits in the GC output extent, or takes a
     /// new one. Returns whether there was room for either.
-    fn write_survivors(&mut self) -> bool {
+    fn copy_live_chunks(&mut self) -> bool {
         let geometry = self.medium.geometry;
-        let start = self.reclaim.survivors;
+        let start = self.gc.gc_head;
         let (room_bytes, mut bytes) = (start.map_or(0, |at| geometry.extent_bytes - at.offset), 0);
-        let fitting = self.reclaim.sweeper.stretch.extract_if(.., |swept| {
-            let with = bytes + swept.chunk.footprint(&geometry);
+        let fitting = self.gc.scanner.stretch.extract_if(.., |scanned| {
+            let with = bytes + scanned.chunk.footprint(&geometry);
             (with <= room_bytes).then(|| bytes = with).is_some()
         });
         let fitting: Vec<_> = fitting.collect();
         let Some(start) = start.filter(|_| !fitting.is_empty()) else {
-            let room = self.has_room(Need::Survivors);
-            let extent = room.then(|| self.medium.extents.allocate(Role::Survivors)).flatten();
-            self.reclaim.survivors = extent.map(Place::start_of).or(start);
+            let room = self.has_room(Need::GcOutput);
+            let extent = room.then(|| self.medium.extents.allocate(Role::GcOutput)).flatten();
+            self.gc.gc_head = extent.map(Place::start_of).or(start);
             return extent.is_some();
         };
 
         let padded = geometry.round_up(bytes);
         let mut buffer = Buffer::for_writing(padded as usize);
         let mut chunks = Vec::with_capacity(fitting.len());
-        for Swept { chunk, bytes, intact, .. } in fitting {
+        for Scanned { chunk, bytes, intact, .. } in fitting {
             let offset = buffer.len();
             chunks.push((chunk, Chunk { place: start.plus(offset as u32), ..chunk }, intact));
             // Even a damaged chunk moves as it is: its other blocks may be the last copy.
@@ -351,15 +352,15 @@ impl Store {
         let written = self.medium.write(
             start,
             buffer.freeze(),
-            self.housekeeping_priority(),
-            Activity::Reclaim,
+            self.background_priority(),
+            Activity::Gc,
             Dependency::NONE,
         );
-        let earlier = self.reclaim.moves.back().map_or(Dependency::NONE, |moved| moved.written);
+        let earlier = self.gc.moves.back().map_or(Dependency::NONE, |moved| moved.written);
         let written = self.medium.scheduler.and(earlier, written);
-        self.reclaim.squeezed += if self.reclaim.squeezing { chunks.len() } else { 0 };
-        self.reclaim.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
-        self.reclaim.survivors = Some(start.plus(padded));
+        self.gc.squeezed += if self.gc.squeezing { chunks.len() } else { 0 };
+        self.gc.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
+        self.gc.gc_head = Some(start.plus(padded));
         self.stats.moved_bytes += u64::from(bytes);
         true
     }
@@ -372,15 +373,15 @@ impl Store {
         let landed = |moved: &Move| {
             scheduler.is_durable(scheduler.edge(Edge::MoveBeforeIndex, moved.written))
         };
-        if !self.reclaim.moves.front().is_some_and(landed) || !self.has_room(Need::Move) {
+        if !self.gc.moves.front().is_some_and(landed) || !self.has_room(Need::Move) {
             return false;
         }
-        let Some(mut moved) = self.reclaim.moves.pop_front() else { return false };
-        if self.reclaim.logged_survivors != Some(moved.end) {
-            self.log.append_record(&mut self.medium, &Record::Survivors(moved.end));
-            let before = self.reclaim.logged_survivors.replace(moved.end);
+        let Some(mut moved) = self.gc.moves.pop_front() else { return false };
+        if self.gc.logged_gc_head != Some(moved.end) {
+            self.log.append_record(&mut self.medium, &Record::GcHead(moved.end));
+            let before = self.gc.logged_gc_head.replace(moved.end);
             if let Some(before) = before.filter(|before| before.extent != moved.end.extent) {
-                self.medium.extents.seal(before.extent, Dependency::NONE);
+                self.medium.extents.close(before.extent, Dependency::NONE);
             }
         }
         if self.medium.extents.held_bytes > 0 {
@@ -388,14 +389,14 @@ impl Store {
         }
         while let Some(&(chunk, ..)) = moved.chunks.get(moved.done) {
             let owner =
-                self.reclaim.sweeper.survey.as_ref().and_then(|s| s.owners_of(chunk).next());
+                self.gc.scanner.reverse_index.as_ref().and_then(|s| s.owners_of(chunk).next());
             match owner.map(|(key, entry)| (key.clone(), entry.clone())) {
                 None => moved.done += 1,
                 Some((key, entry)) if self.has_room(Need::Move) => {
                     self.repoint(key, &entry, &moved)
                 }
                 Some(_) => {
-                    self.reclaim.moves.push_front(moved);
+                    self.gc.moves.push_front(moved);
                     return false;
                 }
             }

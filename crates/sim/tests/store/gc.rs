@@ -1,4 +1,4 @@
-//! What reclamation chooses to do, and what that costs.
+//! What garbage collection chooses to do, and what that costs.
 
 use cairn_sim::store::Crash;
 use cairn_store::*;
@@ -29,7 +29,10 @@ fn moved_per_byte(policy: Policy) -> f64 {
         }
     }
     let after = disk.store.stats();
-    assert!(after.surveys * 4 < after.reclaimed_extents, "a survey serves several extents");
+    assert!(
+        after.reverse_index_builds * 4 < after.reclaimed_extents,
+        "a reverse_index serves several extents"
+    );
     (after.moved_bytes - before.moved_bytes) as f64 / (after.put_bytes - before.put_bytes) as f64
 }
 
@@ -83,8 +86,8 @@ fn with_room_to_spare_a_reset_waits_for_a_batch_that_comes_anyway() {
 }
 
 #[test]
-fn slack_is_built_up_only_while_nothing_is_put_and_is_a_third_of_what_could_be_free() {
-    for (keys, slack) in [(1_000, 38..48), (1_400, 18..30)] {
+fn headroom_is_built_up_only_while_nothing_is_put_and_is_a_third_of_what_could_be_free() {
+    for (keys, headroom) in [(1_000, 38..48), (1_400, 18..30)] {
         let disk = Fixture::new(256);
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
         for n in 1..6_000 {
@@ -95,7 +98,7 @@ fn slack_is_built_up_only_while_nothing_is_put_and_is_a_third_of_what_could_be_f
         (0..2).for_each(|_| disk.tick());
         let idle = disk.store.stats();
         println!("{busy} and then {}", idle.free_extents);
-        assert!(busy < 26 && slack.contains(&idle.free_extents));
+        assert!(busy < 26 && headroom.contains(&idle.free_extents));
         disk.tick();
         assert_eq!(disk.store.stats().moved_bytes, idle.moved_bytes);
     }

@@ -1,0 +1,260 @@
+//! Reading the live chunks of chosen extents in disk order, and verifying them. Garbage collection
+//! and scrub both do this, and differ in what they do next.
+//!
+//! A chunk that cannot be read is moved as zeros, and its extent reset. So after each failed read
+//! comes a *control read* elsewhere. If those fail too, the fault is not the chunk's, and the store
+//! stops rather than destroy everything that it scans.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use cairn_disk::Priority;
+
+use super::reverse_index::ReverseIndex;
+use super::walks::Job;
+use super::{Reading, Store};
+use crate::chunk::{Chunk, Sectors};
+use crate::entry::Entry;
+use crate::extent::Role;
+use crate::place::{ExtentId, Place};
+use crate::probe::ATTEMPTS;
+use crate::{Edge, Geometry};
+
+/// A reverse index takes on no more extents once it expects this many entries, as they stay in
+/// memory.
+const REVERSE_INDEX_ENTRIES: u64 = 128 * 1024;
+/// Nor more than this share of the disk.
+const REVERSE_INDEX_SHARE: u32 = 8;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Gc,
+    Scrub,
+}
+
+/// A chunk, and the best that could be read of it.
+pub struct Scanned {
+    pub chunk: Chunk,
+    /// `None` if no read succeeded.
+    pub bytes: Option<Bytes>,
+    pub intact: bool,
+    /// Reads of this chunk alone.
+    attempts: u8,
+}
+
+impl Scanned {
+    fn take_from(&mut self, sectors: &Sectors, geometry: &Geometry) {
+        self.bytes = sectors.slice(self.chunk.place, self.chunk.footprint(geometry));
+        self.intact = self.chunk.slots(geometry).all(|slot| slot.verify(sectors).is_some());
+    }
+}
+
+/// What a scan is reading.
+enum InFlight {
+    /// These chunks of the stretch.
+    Chunks(Range<usize>),
+    /// The start of this one of the log's extents. Any would do, but no one sector can be relied
+    /// on.
+    Control(usize),
+}
+
+#[derive(Default)]
+pub struct ExtentScanner {
+    pub reverse_index: Option<ReverseIndex>,
+    /// The extents that a pass over the index is at work on, if one is.
+    indexing: Option<BTreeSet<ExtentId>>,
+    /// Extents in the reverse index that have not been scanned.
+    pub unscanned: Vec<ExtentId>,
+    /// Where the scan goes on. Its extent is pinned.
+    pub at: Option<Place>,
+    /// The chunks of the current stretch. They are for the taking when no read is in flight.
+    pub stretch: Vec<Scanned>,
+    reading: Option<InFlight>,
+}
+
+impl ExtentScanner {
+    pub fn note(&mut self, key: &[u8], entry: Option<&Entry>) {
+        if let Some(reverse_index) = &mut self.reverse_index {
+            reverse_index.note(key, entry);
+        }
+    }
+
+    /// Takes an entry from the pass over the index.
+    pub fn visit(&mut self, key: &[u8], entry: Option<&Entry>) {
+        let sought =
+            |chunk: &Chunk| self.indexing.iter().any(|it| it.contains(&chunk.place.extent));
+        if entry.is_some_and(|entry| entry.chunks().iter().any(sought)) {
+            self.note(key, entry);
+        }
+    }
+
+    pub fn forget(&mut self, extent: ExtentId) {
+        self.indexing.iter_mut().for_each(|extents| _ = extents.remove(&extent));
+        self.unscanned.retain(|&other| other != extent);
+        if let Some(reverse_index) = &mut self.reverse_index {
+            reverse_index.forget(extent);
+        }
+    }
+
+    pub fn end_indexing(&mut self) {
+        self.unscanned.extend(self.indexing.take().into_iter().flatten());
+    }
+
+    pub fn is_indexing(&self) -> bool {
+        self.indexing.is_some()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.reading.is_some()
+    }
+
+    /// Whether it waits for the index or the disk.
+    pub fn is_busy(&self) -> bool {
+        self.is_indexing() || self.is_reading()
+    }
+}
+
+impl Store {
+    pub(super) fn scanner(&mut self, purpose: Purpose) -> &mut ExtentScanner {
+        match purpose {
+            Purpose::Gc => &mut self.gc.scanner,
+            Purpose::Scrub => &mut self.scrub.scanner,
+        }
+    }
+
+    /// Builds the reverse index for as many of `extents`, from the first on, as is worth one pass
+    /// over the index. Those that it has already can be scanned meanwhile, and those `being_left`
+    /// are still followed. Returns the ones that it took.
+    pub(super) fn begin_indexing(
+        &mut self,
+        purpose: Purpose,
+        mut extents: Vec<ExtentId>,
+        being_left: &[ExtentId],
+    ) -> Vec<ExtentId> {
+        let table = &self.medium.extents;
+        let bytes_per_entry = table.live_bytes / self.index.tally.entries.max(1);
+        let mut bytes = 0;
+        let fitting = extents.iter().take_while(|&&extent| {
+            bytes += table[extent].usage.live_bytes;
+            bytes <= REVERSE_INDEX_ENTRIES.saturating_mul(bytes_per_entry)
+        });
+        let most = (self.medium.geometry.extents() / REVERSE_INDEX_SHARE) as usize;
+        let count = fitting.count().clamp(1, most);
+        extents.truncate(count);
+
+        let scanner = self.scanner(purpose);
+        let mut sought: BTreeSet<_> = extents.iter().copied().collect();
+        scanner.unscanned.retain(|extent| sought.remove(extent));
+        let followed = extents.iter().chain(being_left).copied().collect();
+        scanner.reverse_index.get_or_insert_default().turn_to(followed);
+        let table = &self.medium.extents;
+        if let Some(born) = sought.iter().map(|&extent| table[extent].usage.born).min() {
+            self.scanner(purpose).indexing = Some(sought);
+            self.walks.start(Job::ReverseIndex(purpose, born));
+            self.stats.reverse_index_builds += 1;
+        }
+        extents
+    }
+
+    pub(super) fn begin_scan(&mut self, purpose: Purpose, extent: ExtentId) {
+        self.medium.extents.pin(extent);
+        let scanner = self.scanner(purpose);
+        scanner.unscanned.retain(|&other| other != extent);
+        scanner.at = Some(Place::start_of(extent));
+    }
+
+    /// Reads the next stretch of the extent being scanned, or ends the scan if there is none.
+    pub(super) fn continue_scan(&mut self, purpose: Purpose) {
+        let Some(at) = self.scanner(purpose).at.take() else { return };
+        let geometry = self.medium.geometry;
+        let mut chunks = Vec::new();
+        let reach_bytes = self.stretch_bytes(purpose);
+        if self.medium.extents[at.extent].held_bytes > 0 && purpose == Purpose::Gc {
+            let ahead = at..Place { offset: geometry.extent_bytes, ..at };
+            chunks.extend(self.holds.chunks().filter(|chunk| ahead.contains(&chunk.place)));
+        }
+        let scanner = self.scanner(purpose);
+        let indexed =
+            || scanner.reverse_index.iter().flat_map(|reverse_index| reverse_index.chunks_from(at));
+        let Some(first) = indexed().take(1).chain(chunks.iter().copied()).min() else {
+            return self.medium.extents.unpin(at.extent);
+        };
+        let limit = first.place.plus(reach_bytes);
+        chunks.extend(indexed().take_while(|chunk| chunk.place < limit));
+        chunks.sort_unstable();
+        chunks.dedup();
+        chunks.truncate(chunks.iter().take_while(|chunk| chunk.end(&geometry) <= limit).count());
+
+        scanner.at = chunks.last().map(|last| last.place.plus(1));
+        let unread = |chunk| Scanned { chunk, bytes: None, intact: false, attempts: 0 };
+        scanner.stretch = chunks.into_iter().map(unread).collect();
+        let all = 0..scanner.stretch.len();
+        self.read_stretch(purpose, all);
+    }
+
+    /// A hard disk reclaims in longer stretches, to seek less, unless they would go ahead of
+    /// clients.
+    fn stretch_bytes(&self, purpose: Purpose) -> u32 {
+        let long = purpose == Purpose::Gc
+            && self.medium.scheduler.seeks()
+            && self.background_priority() == Priority::Background;
+        self.medium.geometry.scan_bytes() * if long { 2 } else { 1 }
+    }
+
+    pub(super) fn handle_scan_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {
+        let geometry = self.medium.geometry;
+        let scanner = self.scanner(purpose);
+        match (scanner.reading.take(), &sectors) {
+            (None, _) => return,
+            (Some(InFlight::Chunks(read)), Some(sectors)) => {
+                scanner.stretch[read]
+                    .iter_mut()
+                    .for_each(|scanned| scanned.take_from(sectors, &geometry));
+            }
+            (Some(InFlight::Chunks(_)), None) => return self.control_scan(purpose, 0),
+            (Some(InFlight::Control(nth)), None) => return self.control_scan(purpose, nth + 1),
+            (Some(InFlight::Control(_)), Some(_)) => {}
+        }
+        // A fault that passes must not cost a chunk, and one bad sector must not cost its
+        // neighbours.
+        let doubtful = scanner
+            .stretch
+            .iter()
+            .position(|scanned| !scanned.intact && scanned.attempts < ATTEMPTS);
+        if let Some(nth) = doubtful {
+            scanner.stretch[nth].attempts += 1;
+            self.stats.rereads += 1;
+            self.read_stretch(purpose, nth..nth + 1);
+        }
+    }
+
+    fn control_scan(&mut self, purpose: Purpose, nth: usize) {
+        self.scanner(purpose).reading = Some(InFlight::Control(nth));
+        self.read_control(nth, self.scan_priority(purpose), Reading::ExtentScan(purpose));
+    }
+
+    fn read_stretch(&mut self, purpose: Purpose, which: Range<usize>) {
+        let geometry = self.medium.geometry;
+        let scanner = self.scanner(purpose);
+        let chunks = scanner.stretch[which.clone()].iter().map(|scanned| scanned.chunk);
+        let start = scanner.stretch[which.start].chunk.place;
+        let end = chunks.map(|chunk| chunk.end(&geometry)).max().unwrap_or(start);
+        scanner.reading = Some(InFlight::Chunks(which));
+
+        // Chunks that are still in the log may be on their way to the disk.
+        let extent = &self.medium.extents[start.extent];
+        let after =
+            if extent.role == Role::Log { self.log.dependency() } else { extent.replayed_until };
+        let after = self.medium.scheduler.edge(Edge::BatchBeforeScan, after);
+        let priority = self.scan_priority(purpose);
+        self.medium.read((start, end), priority, after, Reading::ExtentScan(purpose));
+    }
+
+    fn scan_priority(&self, purpose: Purpose) -> Priority {
+        match purpose {
+            Purpose::Gc => self.background_priority(),
+            Purpose::Scrub => Priority::Background,
+        }
+    }
+}
