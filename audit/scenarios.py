@@ -215,7 +215,7 @@ def a_crowd_is_turned_away(rig, client, _seconds):
         for node in rig.nodes:
             slow.enter_context(rig.misbehaving(rig.disks(node)[0], {"slowdown": 100}))
         puts = in_parallel(rig, put, keys, width=600)
-    turned_away = rig.counts(A)["s3_turned_away"]
+    turned_away = rig.counts(A)["s3_shed_requests"]
     slowed = sum(entry["node"] == A and entry["error"] == "SlowDown" for entry in history.load(rig.folder) if entry["op"] != "event")
     conclude(rig, client)
     landed = sum(client.get(B, put["key"])["outcome"] != "absent" for put in puts if put["error"] == "SlowDown")

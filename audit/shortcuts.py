@@ -212,7 +212,7 @@ def the_power_fails_while_a_surge_of_overwrites_is_being_refused(rig, client, _s
         return c.put(A, key, 1_200_000 if c.random.random() < 0.02 else 10_000)
 
     def cut_once_it_refuses():
-        while not rig.counts(A)["s3_turned_away"] and now() < deadline:
+        while not rig.counts(A)["s3_shed_requests"] and now() < deadline:
             time.sleep(0.2)
         rig.kill(*rig.nodes)
 

@@ -33,7 +33,7 @@ pub struct Config {
     /// The least time before a read turns to another replica. It adapts upwards from here.
     pub min_hedge: Duration,
     /// How long a disk that failed to answer is asked last, before it is tried again.
-    pub shun_for: Duration,
+    pub breaker_cooldown: Duration,
     /// Background copying slows down while clients' reads take a disk longer than this, or their
     /// writes twice as long.
     pub yield_above: Duration,
@@ -59,7 +59,7 @@ impl Default for Config {
             quorum_timeout: Duration::from_secs(5),
             behind_after: Duration::from_millis(200),
             min_hedge: Duration::from_millis(10),
-            shun_for: Duration::from_millis(500),
+            breaker_cooldown: Duration::from_millis(500),
             yield_above: Duration::from_millis(40),
             min_copy_bytes_per_second: 14 * MIB,
             lease: Duration::from_secs(60),

@@ -26,7 +26,7 @@ macro_rules! events {
 
 events! {
     Hedge "hedges" "Reads that asked a further replica because one was slow",
-    Occupied "occupied_disks" "Reads that looked for another replica because a hard disk had a queue",
+    Occupied "redirected_reads" "Reads that looked for another replica because a hard disk had a queue",
     WriteBack "write_backs" "Reads that first copied their answer to a quorum",
     Resume "resumed_streams" "Bodies that went on from another replica",
     Restart "epoch_restarts" "Requests that started over in a newer epoch",
@@ -35,7 +35,7 @@ events! {
     Adoption "adopted_claims" "Conditional writes that were finished by another coordinator",
     ExpiredClaim "expired_claims" "Interrupted conditional writes that the floor had overtaken",
     Fence "fenced_writes" "Epochs begun so that a failed put could not undo a conditional write",
-    Laggard "dropped_laggards" "Streamed puts that left a slow replica behind",
+    Straggler "dropped_stragglers" "Streamed puts that left a slow replica behind",
     Behind "behind_waits" "Requests that waited for a replica to be recorded as behind",
     Sealed "sealed_commits" "Commits refused because their version was older than the seal",
     Rescue "rescued_commits" "Commits that a replica took from a peer, having missed the body",

@@ -53,7 +53,7 @@ pub trait Runtime: Send + Sync + 'static {
 
     /// Background work has just had a processor for `worked`. Says how long it should now leave
     /// them all to clients. Where computing takes no time, it need not.
-    fn rest_after(&self, _worked: Duration) -> Option<Duration> {
+    fn pause_after(&self, _worked: Duration) -> Option<Duration> {
         None
     }
 }

@@ -4,10 +4,7 @@
 //! `coordinator/get` → `coordinator/inquiry` → `replica/read`. `docs/replication.md` says why each
 //! step is there.
 
-mod admission;
 mod api;
-mod backoff;
-mod budget;
 mod cache;
 mod clock;
 mod config;
@@ -15,15 +12,14 @@ mod coordinator;
 mod counters;
 mod env;
 mod follower;
-mod health;
 pub mod key;
 mod memory;
 mod message;
 mod node;
+mod policy;
 mod ratify;
 mod replica;
 mod route;
-mod spare_time;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -37,6 +33,7 @@ pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
 pub use follower::{Estranged, ProposeError};
 pub use message::{Call, Step};
 pub use node::Node;
+pub use policy::CpuThrottle;
 pub use replica::Replica;
 pub use upkeep::{
     Archive, DiskReport, DiskSpec, DiskState, FlushCounts, Format, Host, NodeReport, Operation,

@@ -159,7 +159,7 @@ pub(crate) enum Opener {
     /// A get that has yet to choose its version and its source.
     Get {
         /// If the disk would keep it waiting for longer, it will look for a better one.
-        patience: Option<Duration>,
+        max_wait: Option<Duration>,
         /// Whether gets of this key come here first, so that it is worth caching here.
         home: bool,
     },

@@ -11,15 +11,13 @@ use crossbeam_utils::CachePadded;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::admission::Admission;
-use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::coordinator::{Absentees, Committed};
 use crate::counters::Counters;
 use crate::follower::{Follower, ProposeError};
-use crate::health::Health;
 use crate::memory::Memory;
 use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
+use crate::policy::{AdmissionControl, Budget, DiskHealth};
 use crate::route::Route;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
 
@@ -32,14 +30,14 @@ pub struct Node {
     pub(crate) env: Env,
     pub(crate) config: Config,
     pub(crate) cache: Cache,
-    pub(crate) health: Health,
+    pub(crate) health: DiskHealth,
     pub(crate) counters: Counters,
     pub(crate) transfers: Budget,
     /// For the first windows that its disks are reading. No coordinator knows their sizes yet.
     pub(crate) first_windows: Budget,
     /// For the windows by which puts are ahead of their replicas.
     pub(crate) lead: Budget,
-    pub(crate) admission: CachePadded<Admission>,
+    pub(crate) admission: CachePadded<AdmissionControl>,
     pub(crate) absentees: Absentees,
     pub(crate) committed: Committed,
     pub(crate) follower: Arc<Follower>,
@@ -62,12 +60,12 @@ impl Node {
         Arc::new(Self {
             id,
             cache: Cache::new(config.cache_bytes, config.window_bytes),
-            health: Health::new(config.min_hedge / 2),
+            health: DiskHealth::new(config.min_hedge / 2),
             counters: Counters::default(),
             transfers: Budget::new(config.transfer_bytes),
             first_windows: Budget::new(config.transfer_bytes / 4),
             lead: Budget::new(config.lead_bytes),
-            admission: Admission::new().into(),
+            admission: AdmissionControl::new().into(),
             absentees: Absentees::default(),
             committed: Committed::new(config.cache_bytes),
             follower,

@@ -2,7 +2,7 @@
 //!
 //! A request goes one way:
 //!
-//! 1. `listener` accepts the connection, `clients` accounts for what it holds, and `door` names
+//! 1. `listener` accepts the connection, `clients` accounts for what it holds, and `frontend` names
 //!    and counts each request on it.
 //! 2. `guard` checks the signature and the key's rights, and refuses anything that would not be
 //!    honoured in full.
@@ -19,18 +19,18 @@ mod checksum;
 mod clients;
 mod config;
 mod cors;
-mod door;
 mod error;
+mod frontend;
 mod guard;
+mod keep_alive;
 mod listener;
 mod metadata;
 mod metrics;
 mod operations;
-mod overload;
 mod parts;
-mod patience;
 mod payload;
 mod server;
+mod shedding;
 mod tags;
 mod text;
 

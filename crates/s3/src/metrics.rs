@@ -20,7 +20,7 @@ pub struct Metrics {
     /// In the order of [`OPERATIONS`], and then one for requests that named none.
     by_operation: Vec<Series>,
     pub failed_authentications: Incidents,
-    pub turned_away: Counter,
+    pub shed_requests: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
 }
@@ -51,7 +51,7 @@ impl Metrics {
                 "an S3 request had a wrong signature, or a form broke its policy",
                 failures.clone(),
             ),
-            turned_away: Counter::default(),
+            shed_requests: Counter::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
         };
@@ -62,7 +62,7 @@ impl Metrics {
         let help = "Requests with a wrong signature, and forms that broke their policy";
         registry.register("failed_authentications", help, failures);
         let help = "Requests answered SlowDown unread, which are not among the others";
-        registry.register("turned_away", help, metrics.turned_away.clone());
+        registry.register("shed_requests", help, metrics.shed_requests.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());
         registry.register_with_unit(
             "received",

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use cairn_cluster::Node;
 use prometheus_client::registry::Registry;
 
-use crate::door::Door;
+use crate::frontend::Frontend;
 use crate::metrics::Metrics;
 use crate::{Clients, Config, Limits, Listener};
 
 /// Serves S3 for one node.
 pub struct Server {
-    door: Arc<Door>,
+    frontend: Arc<Frontend>,
     clients: Arc<Clients>,
 }
 
@@ -20,7 +20,7 @@ impl Server {
     pub fn new(node: Arc<Node>, config: &Config, limits: Limits, registry: &mut Registry) -> Self {
         let metrics = Arc::new(Metrics::register(registry));
         Self {
-            door: Arc::new(Door::new(node, config, metrics)),
+            frontend: Arc::new(Frontend::new(node, config, metrics)),
             clients: Clients::new("s3", limits, registry),
         }
     }
@@ -28,6 +28,6 @@ impl Server {
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        listener.serve(self.door, self.clients, stop).await;
+        listener.serve(self.frontend, self.clients, stop).await;
     }
 }

@@ -5,7 +5,6 @@ mod disks;
 mod errand;
 mod flush_notes;
 mod runtime;
-mod slack;
 mod transport;
 
 use std::path::PathBuf;

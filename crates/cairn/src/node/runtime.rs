@@ -2,25 +2,23 @@
 
 use std::time::{Duration, SystemTime};
 
-use cairn_cluster::{Instant, Runtime};
+use cairn_cluster::{CpuThrottle, Instant, Runtime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-
-use super::slack::Slack;
 
 /// Usable from any thread: a store's events arrive on its device's.
 pub struct TokioRuntime {
     handle: Handle,
     origin: std::time::Instant,
-    slack: Mutex<Slack>,
+    throttle: Mutex<CpuThrottle>,
 }
 
 impl TokioRuntime {
     pub fn current() -> Self {
         let handle = Handle::current();
-        let slack = Mutex::new(Slack::new(handle.metrics().num_workers()));
-        Self { handle, origin: std::time::Instant::now(), slack }
+        let throttle = Mutex::new(CpuThrottle::new(handle.metrics().num_workers()));
+        Self { handle, origin: std::time::Instant::now(), throttle }
     }
 }
 
@@ -46,11 +44,11 @@ impl Runtime for TokioRuntime {
         rand::random()
     }
 
-    fn rest_after(&self, worked: Duration) -> Option<Duration> {
+    fn pause_after(&self, worked: Duration) -> Option<Duration> {
         let busy = || {
             let metrics = self.handle.metrics();
             (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
         };
-        self.slack.lock().spend(worked, self.now(), busy)
+        self.throttle.lock().spend(worked, self.now(), busy)
     }
 }

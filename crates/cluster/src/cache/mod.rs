@@ -15,8 +15,8 @@ use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::shard::Shard;
-use crate::budget::{Budget, Share};
 use crate::message::{Contents, Window, length};
+use crate::policy::{Budget, Share};
 
 /// After this many hits an entry is offered to coordinators too. Each copy costs cache that could
 /// hold something else, so only keys busy enough to burden their replica are worth it.

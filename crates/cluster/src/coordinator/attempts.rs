@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use cairn_map::{BucketId, Epoch};
 
-use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::message::Refusal;
+use crate::policy::Backoff;
 use crate::route::Route;
 use crate::{Error, Instant, Node, key};
 

@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 
 use super::calls::{Calls, News};
 use crate::counters::Event;
-use crate::health::Cost;
 use crate::message::{Refusal, Response};
+use crate::policy::Cost;
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Instant, Node};
 
@@ -26,7 +26,7 @@ pub(crate) struct Absentees(Mutex<BTreeSet<(DiskId, PartitionId)>>);
 pub(super) type Lacking = SmallVec<[(Seat, Option<Refusal>); MAX_SEATS]>;
 
 /// The wait that begins when a quorum has a version, and some other seat does not.
-pub(super) struct Grace {
+pub(super) struct StragglerWait {
     /// When a member that is known to be slow or silent has had its time.
     short: Instant,
     /// When any other has.
@@ -36,7 +36,7 @@ pub(super) struct Grace {
     is_recording: bool,
 }
 
-impl Grace {
+impl StragglerWait {
     /// The quorum took `so_far`. When everything is slow, a record and the round that follows it
     /// only add to the load, so the rest get as long again.
     pub fn new(node: &Node, so_far: Duration, deadline: Instant) -> Self {
@@ -97,7 +97,7 @@ impl Grace {
         }
         for &(seat, refusal) in lacking {
             if refusal.is_none() {
-                calls.gauge(seat, Cost::Stream).failed(node.now());
+                calls.tracker(seat, Cost::Stream).failed(node.now());
             }
             node.record_behind(route.disks[seat].disk, route.partition);
         }
@@ -106,7 +106,7 @@ impl Grace {
 
 /// Whether `seat` has lately been silent, or too slow for a write.
 fn is_suspect(calls: &Calls, seat: Seat) -> bool {
-    calls.is_shunned(seat) || calls.gauge(seat, Cost::Stream).is_shunned()
+    calls.is_tripped(seat) || calls.tracker(seat, Cost::Stream).is_tripped()
 }
 
 fn answer(news: News) -> Option<(Seat, Response)> {

@@ -16,10 +16,9 @@ use futures::future::{BoxFuture, MaybeDone};
 use futures::{Stream, stream};
 
 use super::attempts::{Attempts, Verdict};
-use crate::budget::Share;
 use crate::counters::Event;
-use crate::health::Cost;
 use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Response, Window};
+use crate::policy::{Cost, Share};
 use crate::route::{Route, Seat};
 use crate::{ByteRange, Config, Error, Instant, Node};
 
@@ -282,7 +281,7 @@ impl Body {
         let is_fit = |standby: &&mut Source| {
             let disk = standby.route.disks[standby.seat].disk;
             node.replica(disk).is_some_and(|replica| !replica.store.seeks())
-                && !node.health.of(disk, Cost::Disk).is_shunned()
+                && !node.health.of(disk, Cost::Disk).is_tripped()
         };
         let (Some(own), Some(source)) = (self.standbys.iter_mut().find(is_fit), &mut self.source)
         else {

@@ -10,12 +10,12 @@ use cairn_map::{Map, Member, Presence, REPLICAS};
 use futures::future::{BoxFuture, Either, MaybeDone, select};
 use smallvec::SmallVec;
 
-use crate::health::{Cost, Gauge};
 use crate::message::{Contents, LeaseId, Op, Opener, Refusal, Reply, Request, Response};
+use crate::policy::{Cost, Tracker};
 use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Instant, Node};
 
-/// On a strained node a read is late only after so many times the mean wait.
+/// On a backlogged node a read is late only after so many times the mean wait.
 const LATE_IN_A_QUEUE: u32 = 3;
 
 /// Why a call was made.
@@ -58,7 +58,7 @@ struct Flight {
     due: Option<Instant>,
 }
 
-/// Runs in its request's own task and on one timer, and tells [`crate::health`] what it sees.
+/// Runs in its request's own task and on one timer, and tells [`crate::policy::DiskHealth`] what it sees.
 pub(super) struct Calls {
     pub node: Arc<Node>,
     pub route: Route,
@@ -74,7 +74,7 @@ impl Calls {
     /// The call leaves at the next poll.
     pub fn send(&mut self, seat: Seat, purpose: Purpose, op: Op) {
         let sent = self.node.now();
-        let due = purpose.cost().map(|cost| sent + self.patience(seat, cost, sent));
+        let due = purpose.cost().map(|cost| sent + self.hedge_delay(seat, cost, sent));
         let answer = MaybeDone::Future(self.node.ask(&self.route, seat, op));
         self.flights.push(Flight { seat, purpose, answer, sent, due });
     }
@@ -91,23 +91,23 @@ impl Calls {
     ///
     /// When everything queues, asking twice only lengthens the queues. In a large cluster the node
     /// knows that long before it has heard enough of any one disk.
-    fn patience(&self, seat: Seat, cost: Cost, now: Instant) -> Duration {
+    fn hedge_delay(&self, seat: Seat, cost: Cost, now: Instant) -> Duration {
         let others = self.route.seats().filter(|&other| other != seat);
         let disks = others.map(|other| self.route.disks[other].disk);
-        let best = disks.map(|disk| self.node.health.usual_limit(disk, cost)).min();
+        let best = disks.map(|disk| self.node.health.tail_latency(disk, cost)).min();
         let config = &self.node.config;
         let usual = best.unwrap_or_default().max(self.node.queueing(now) * LATE_IN_A_QUEUE);
         usual.min(config.quorum_timeout / 4).max(config.min_hedge)
     }
 
-    pub fn gauge(&self, seat: Seat, cost: Cost) -> &Gauge {
+    pub fn tracker(&self, seat: Seat, cost: Cost) -> &Tracker {
         self.node.health.of(self.route.disks[seat].disk, cost)
     }
 
     /// Whether `seat` is unlikely to answer.
-    pub fn is_shunned(&self, seat: Seat) -> bool {
+    pub fn is_tripped(&self, seat: Seat) -> bool {
         self.route.disks[seat].presence != Presence::Up
-            || self.gauge(seat, Cost::Memory).is_shunned()
+            || self.tracker(seat, Cost::Memory).is_tripped()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -130,7 +130,7 @@ impl Calls {
         for flight in self.flights.iter().filter(|flight| flight.due.is_none()) {
             if let Some(cost) = flight.purpose.cost() {
                 let now = self.node.now();
-                self.gauge(flight.seat, cost).outrun(now - flight.sent, now);
+                self.tracker(flight.seat, cost).outrun(now - flight.sent, now);
             }
         }
     }
@@ -159,13 +159,13 @@ impl Calls {
         let Flight { seat, purpose, mut answer, sent, .. } = self.flights.remove(done?);
         let response = Pin::new(&mut answer).take_output()?;
         let response = self.node.heed_warning(self.route.disks[seat].disk, response);
-        let presence = self.gauge(seat, Cost::Memory);
+        let presence = self.tracker(seat, Cost::Memory);
         match (&response, purpose.cost()) {
             (Err(Refusal::Unreachable), _) => presence.failed(self.node.now()),
             // Counting hits would make every miss on a hard disk look late, and cost a second seek.
             (Ok(Reply::Opened(_, Some(Contents { cached: true, .. }))), Some(cost)) => {
                 presence.recovered();
-                self.gauge(seat, cost).recovered();
+                self.tracker(seat, cost).recovered();
             }
             (Ok(Reply::Occupied(..)), _) => presence.recovered(),
             (Ok(_), Some(cost)) => {
@@ -283,8 +283,9 @@ impl Node {
         let trusted = |seat: Seat| {
             let member = &route.disks[seat];
             let well = |cost| {
-                let gauge = self.health.of(member.disk, cost);
-                !gauge.is_shunned() || gauge.take_turn(self.now(), self.config.shun_for)
+                let tracker = self.health.of(member.disk, cost);
+                !tracker.is_tripped()
+                    || tracker.allows_request(self.now(), self.config.breaker_cooldown)
             };
             member.presence == Presence::Up
                 && member.votes

@@ -6,7 +6,7 @@ use cairn_map::{Epoch, Rule};
 use cairn_store::{Key, Version};
 
 use super::attempts::{Access, Attempts, Verdict};
-use super::behind::{Grace, Lacking};
+use super::behind::{Lacking, StragglerWait};
 use super::calls::{Calls, News, Purpose};
 use super::reserve::Author;
 use crate::counters::Event;
@@ -134,7 +134,7 @@ impl Commit<'_> {
             // A member that missed the body is worth a copy only if the quorum may need it.
             let hopeful = |seat| match self.progress[seat] {
                 Progress::Refused(_) => false,
-                progress => progress == Progress::Flushed || !self.calls.is_shunned(seat),
+                progress => progress == Progress::Flushed || !self.calls.is_tripped(seat),
             };
             if !self.calls.route.can_hold(hopeful) {
                 self.rescue(&mut rescued);
@@ -174,7 +174,7 @@ impl Commit<'_> {
     /// Any seat may become the last survivor, and must then have this write or know that it may not.
     async fn await_the_rest(&mut self, sent: Instant) -> Result<(), Refusal> {
         let node = &self.calls.node;
-        let mut grace = Grace::new(node, node.now() - sent, self.deadline);
+        let mut grace = StragglerWait::new(node, node.now() - sent, self.deadline);
         loop {
             let lacks = |seat: Seat| match self.progress[seat] {
                 Progress::Sent => Some((seat, None)),

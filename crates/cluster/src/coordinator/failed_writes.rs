@@ -12,9 +12,9 @@ use cairn_store::{Key, Stat, Version};
 
 use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
-use crate::backoff::Backoff;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Unfinished};
+use crate::policy::Backoff;
 use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Error, Instant, Node};
 

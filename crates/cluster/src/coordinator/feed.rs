@@ -12,10 +12,9 @@ use cairn_store::{Block, Key};
 
 use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
-use crate::budget::Share;
 use crate::counters::Event;
-use crate::health::Cost;
 use crate::message::{LeaseId, Op, Refusal, length};
+use crate::policy::{Cost, Share};
 use crate::route::{MAX_SEATS, Seat, home_seat};
 use crate::{Error, Instant, Node, key};
 
@@ -29,9 +28,9 @@ const MOST_IN_FLIGHT: usize = 2;
 /// A client that takes longer over a window gains little by a lead, and would keep it from others.
 const BRISK_WINDOW: Duration = Duration::from_millis(100);
 
-/// A laggard may cause this share of a put's time. Healthy hard disks under uneven load differ in
+/// A straggler may cause this share of a put's time. Healthy hard disks under uneven load differ in
 /// speed several times over, and leaving one behind costs far more than waiting for it.
-const LAGGARD_SHARE: f64 = 0.75;
+const STRAGGLER_SHARE: f64 = 0.75;
 
 pub(super) struct Feed {
     calls: Calls,
@@ -71,8 +70,8 @@ impl Feed {
         let mut taken = [None; MAX_SEATS];
         let mut lagging = [false; MAX_SEATS];
         for seat in route.seats() {
-            let gauge = node.health.of(route.disks[seat].disk, Cost::Stream);
-            lagging[seat] = !gauge.take_turn(node.now(), node.config.shun_for);
+            let tracker = node.health.of(route.disks[seat].disk, Cost::Stream);
+            lagging[seat] = !tracker.allows_request(node.now(), node.config.breaker_cooldown);
             taken[seat] = Some(0);
         }
         Ok(Self {
@@ -122,13 +121,13 @@ impl Feed {
     pub async fn finish(&mut self) -> Result<LeaseId, Error> {
         self.pump(0).await?;
         for seat in self.calls.route.seats().filter(|&seat| self.taken[seat].is_some()) {
-            self.calls.gauge(seat, Cost::Stream).recovered();
+            self.calls.tracker(seat, Cost::Stream).recovered();
         }
         Ok(self.lease)
     }
 
-    /// Sends until no member lacks more than `slack` windows.
-    async fn pump(&mut self, slack: u64) -> Result<(), Error> {
+    /// Sends until no member lacks more than `lead` windows.
+    async fn pump(&mut self, lead: u64) -> Result<(), Error> {
         let node = self.calls.node.clone();
         loop {
             self.send();
@@ -137,25 +136,26 @@ impl Feed {
                 continue;
             }
             let (route, taken, pushed) = (&self.calls.route, self.taken, self.pushed);
-            let abreast = |seat: Seat| taken[seat].is_some_and(|taken| pushed - taken <= slack);
+            let abreast = |seat: Seat| taken[seat].is_some_and(|taken| pushed - taken <= lead);
             if !route.can_hold(|seat| taken[seat].is_some()) {
                 return Err(self.verdict.refusal().into());
             }
-            let Some(laggard) = route.seats().find(|&seat| taken[seat].is_some() && !abreast(seat))
+            let Some(straggler) =
+                route.seats().find(|&seat| taken[seat].is_some() && !abreast(seat))
             else {
                 return Ok(());
             };
             let (needed, since) = (!route.can_hold(abreast), node.now());
             let limit =
-                if needed { node.config.quorum_timeout } else { self.grace(laggard, since) };
+                if needed { node.config.quorum_timeout } else { self.grace(straggler, since) };
             match self.calls.next(since + limit).await {
                 News::Alarm if needed => return Err(node.excuse()),
                 News::Alarm => {
-                    node.counters.note(Event::Laggard);
-                    if !self.lagging[laggard] {
-                        self.calls.gauge(laggard, Cost::Stream).failed(node.now());
+                    node.counters.note(Event::Straggler);
+                    if !self.lagging[straggler] {
+                        self.calls.tracker(straggler, Cost::Stream).failed(node.now());
                     }
-                    self.dismiss(laggard);
+                    self.dismiss(straggler);
                 }
                 answer => self.record(answer),
             }
@@ -165,24 +165,25 @@ impl Feed {
         }
     }
 
-    fn grace(&self, laggard: Seat, now: Instant) -> Duration {
+    fn grace(&self, straggler: Seat, now: Instant) -> Duration {
         let Calls { node, route, .. } = &self.calls;
-        let shunned = self.calls.is_shunned(laggard);
+        let tripped = self.calls.is_tripped(straggler);
         // A record alone is no reason to leave it. A healthy disk that every stream left would be
         // recorded again as soon as its round began, and so never catch up.
-        if route.disks[laggard].excused && (shunned || self.lagging[laggard]) {
+        if route.disks[straggler].excused && (tripped || self.lagging[straggler]) {
             return Duration::ZERO;
         }
         // On hard disks a window waits for the other streams, and each member has different ones.
-        let others = route.seats().filter(|&seat| seat != laggard);
-        let queueing = others.map(|seat| self.calls.gauge(seat, Cost::Stream).usual_limit()).max();
+        let others = route.seats().filter(|&seat| seat != straggler);
+        let queueing =
+            others.map(|seat| self.calls.tracker(seat, Cost::Stream).tail_latency()).max();
         let at_once = match node.config.behind_after {
-            limit if shunned => limit / 4,
+            limit if tripped => limit / 4,
             limit => limit + (queueing.unwrap_or_default() * 2).min(limit * 4),
         };
         // When every member is slow, a record and the round that follows it only add to the load.
         let usual = (now - self.began).saturating_sub(self.indulged) / self.pushed as u32;
-        (at_once + (now - self.began).mul_f64(LAGGARD_SHARE))
+        (at_once + (now - self.began).mul_f64(STRAGGLER_SHARE))
             .saturating_sub(self.indulged)
             .min(at_once * 2 + usual * 4)
     }
@@ -211,14 +212,14 @@ impl Feed {
 
     /// A window for a disk that has a queue would only wait there.
     fn is_prompt(&self, seat: Seat) -> bool {
-        self.calls.gauge(seat, Cost::Stream).usual_limit() < self.calls.node.config.min_hedge
+        self.calls.tracker(seat, Cost::Stream).tail_latency() < self.calls.node.config.min_hedge
     }
 
     fn record(&mut self, news: News) {
         match news {
             News::Answer(seat, Ok(_)) => {
                 if let Some(sent_at) = self.sent_at[seat].pop_front() {
-                    self.calls.gauge(seat, Cost::Stream).sample(self.calls.node.now() - sent_at);
+                    self.calls.tracker(seat, Cost::Stream).sample(self.calls.node.now() - sent_at);
                 }
                 self.taken[seat] = self.taken[seat].map(|taken| taken + 1);
             }

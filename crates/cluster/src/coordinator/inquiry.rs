@@ -12,12 +12,12 @@ use cairn_store::{Key, Stat, Version};
 use smallvec::SmallVec;
 
 use super::attempts::Verdict;
-use super::behind::{Grace, Lacking};
+use super::behind::{Lacking, StragglerWait};
 use super::calls::{Calls, News, Purpose};
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
-use crate::health::Cost;
 use crate::message::{Contents, Op, Opener, Refusal, Reply, Reservation, Response};
+use crate::policy::Cost;
 use crate::route::{MAX_SEATS, Route, Seat, home_seat};
 use crate::{ByteRange, Instant, Node, key};
 
@@ -166,7 +166,7 @@ impl<'a> Inquiry<'a> {
     /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other
     /// seat must get it too, or be put on record as behind.
     async fn await_the_rest(&mut self, stat: Stat) -> Result<(), Refusal> {
-        let mut grace = Grace::new(&self.calls.node, Duration::ZERO, self.deadline);
+        let mut grace = StragglerWait::new(&self.calls.node, Duration::ZERO, self.deadline);
         loop {
             let (route, holding) = (&self.calls.route, Some(stat));
             let lacking = self.tally.lacking(route, &holding);
@@ -290,14 +290,14 @@ impl<'a> Inquiry<'a> {
         let mut ranked: SmallVec<[_; MAX_SEATS]> =
             untried.map(|&seat| (self.promise(seat, least), seat)).collect();
         ranked.sort_by_key(|&(promise, _)| promise);
-        let patience = match ranked[..] {
+        let max_wait = match ranked[..] {
             [] => return,
             [_, (Promise::Holds | Promise::Likely, _), ..] => Some(ABOUT_FREE),
             [(Promise::Holds | Promise::Likely, _), (Promise::Occupied(wait), _), ..] => Some(wait),
             _ => None,
         };
         let seat = ranked[0].1;
-        self.open(seat, range, patience, seat == order[0]);
+        self.open(seat, range, max_wait, seat == order[0]);
     }
 
     fn promise(&self, seat: Seat, least: &Holding) -> Promise {
@@ -307,7 +307,7 @@ impl<'a> Inquiry<'a> {
                 false => self.asked[seat].wait.map_or(Promise::Holds, Promise::Occupied),
             },
             _ if self.tally.has_answered(seat) => Promise::Lagged,
-            _ if self.calls.is_shunned(seat) || !self.calls.route.disks[seat].votes => {
+            _ if self.calls.is_tripped(seat) || !self.calls.route.disks[seat].votes => {
                 Promise::Doubtful
             }
             _ => Promise::Likely,
@@ -353,7 +353,7 @@ impl<'a> Inquiry<'a> {
     }
 
     fn vote_once_more(&mut self) {
-        let unasked = self.unasked().find(|&seat| !self.calls.is_shunned(seat));
+        let unasked = self.unasked().find(|&seat| !self.calls.is_tripped(seat));
         if let Some(seat) = unasked {
             self.vote(seat);
         }
@@ -381,15 +381,15 @@ impl<'a> Inquiry<'a> {
             && key::is_in_closing_bucket(&self.calls.node.peek_map(), self.key)
     }
 
-    fn open(&mut self, seat: Seat, range: ByteRange, patience: Option<Duration>, home: bool) {
+    fn open(&mut self, seat: Seat, range: ByteRange, max_wait: Option<Duration>, home: bool) {
         self.asked[seat].open = true;
         let open =
-            Op::Open { key: self.key.clone(), range, opener: Opener::Get { patience, home } };
+            Op::Open { key: self.key.clone(), range, opener: Opener::Get { max_wait, home } };
         self.calls.send(seat, Purpose::Open, open);
         self.calls.allow(
             self.asked[seat]
                 .wait
-                .or(patience)
+                .or(max_wait)
                 .filter(|&wait| wait > ABOUT_FREE)
                 .unwrap_or_default()
                 * 2,

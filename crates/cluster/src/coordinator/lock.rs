@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cairn_store::Key;
 
 use super::attempts::{Access, Attempts};
-use crate::health::Cost;
 use crate::message::{LeaseId, Op, Refusal, Reply};
+use crate::policy::Cost;
 use crate::route::{Route, Seat, home_seat};
 use crate::{Error, Node};
 

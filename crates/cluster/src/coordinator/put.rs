@@ -8,9 +8,9 @@ use cairn_map::Bucket;
 use cairn_store::{Attributes, BLOCK_BYTES, Block, Key, Version};
 
 use super::feed::Feed;
-use crate::budget::Share;
 use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, Source};
+use crate::policy::Share;
 use crate::{Condition, Error, Instant, Node, ObjectInfo};
 
 /// What a put is charged at most: a window here, and one more for its copies on their way to the disks.

@@ -13,8 +13,8 @@ use cairn_store::Key;
 use futures::future::join_all;
 
 use super::attempts::Verdict;
-use crate::health::Cost;
 use crate::message::{Op, Refusal, Reply, Response};
+use crate::policy::Cost;
 use crate::replica::Room;
 use crate::route::{Route, Seat};
 use crate::{Error, Node};
@@ -54,7 +54,7 @@ impl Node {
     ) -> Result<Room, Refusal> {
         let (disk, presence) = (route.disks[seat].disk, route.disks[seat].presence);
         let mut answer = None;
-        if presence == Presence::Up && !self.health.of(disk, Cost::Memory).is_shunned() {
+        if presence == Presence::Up && !self.health.of(disk, Cost::Memory).is_tripped() {
             let asked = self.ask(route, seat, Op::Room { size_bytes });
             answer = self.env.runtime.within(self.config.behind_after, asked).await;
         }

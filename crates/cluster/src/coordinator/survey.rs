@@ -10,8 +10,8 @@ use futures::stream::FuturesUnordered;
 
 use super::attempts::Verdict;
 use super::tally::{Holding, Tally};
-use crate::health::Cost;
 use crate::message::{Op, Page, Refusal, Reply, Request, Scan, Target};
+use crate::policy::Cost;
 use crate::replica::counts;
 use crate::route::Route;
 use crate::{Instant, Node, key};
@@ -155,7 +155,7 @@ impl Pass {
         for disk in disks.iter().filter(|disk| !disk.is_lost()) {
             let (id, epoch) = (disk.id, map.epoch());
             let well =
-                disk.presence == Presence::Up && !node.health.of(id, Cost::Memory).is_shunned();
+                disk.presence == Presence::Up && !node.health.of(id, Cost::Memory).is_tripped();
             awaited += usize::from(well);
             let request = Request::Replica(
                 Target { disk: id, epoch, basis: map.landmark(epoch) },

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use self::current::Current;
 use self::divergence::descends;
 use crate::Env;
-use crate::backoff::Backoff;
+use crate::policy::Backoff;
 
 pub use identity::Estranged;
 pub use propose::ProposeError;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::{FIRST_RETRY, Follower, LONGEST_RETRY};
-use crate::backoff::Backoff;
+use crate::policy::Backoff;
 
 /// Why a change was not made, or may not have been.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

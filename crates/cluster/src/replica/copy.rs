@@ -13,8 +13,8 @@ use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 
 use super::{Replica, Visit, holds};
 use crate::coordinator::Body;
-use crate::health::Cost;
 use crate::message::{Op, Refusal, Reply, Response};
+use crate::policy::Cost;
 use crate::route::Route;
 use crate::{ByteRange, Node};
 

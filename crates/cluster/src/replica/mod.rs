@@ -1,12 +1,10 @@
 //! One disk's side of the protocol: its store, behind the fence of the map.
 
-mod backlog;
 mod copy;
 mod fence;
 mod leases;
 mod locks;
 mod loss;
-mod pace;
 mod read;
 mod repair;
 mod reservations;
@@ -25,10 +23,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use self::leases::Leases;
-pub(crate) use self::pace::Way;
 pub(crate) use self::room::Room;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
+use crate::policy::{CopyThrottle, DiskQueue};
 use crate::route::Route;
 use crate::turns::Turns;
 use crate::{Config, Node, key};
@@ -41,8 +39,8 @@ pub struct Replica {
     pub store: Handle,
     fence: fence::Fence,
     noted_flush_count: Mutex<u64>,
-    pub(crate) pace: pace::Pace,
-    backlog: backlog::Backlog,
+    pub(crate) copy_throttle: CopyThrottle,
+    queue: DiskQueue,
     reservations: reservations::Reservations,
     pub(crate) unfinished: unfinished::UnfinishedWrites,
     locks: locks::Locks,
@@ -62,8 +60,8 @@ impl Replica {
             store,
             fence: fence::Fence::new(),
             noted_flush_count: Mutex::new(0),
-            pace: pace::Pace::default(),
-            backlog: backlog::Backlog::new(config),
+            copy_throttle: CopyThrottle::default(),
+            queue: DiskQueue::new(config),
             reservations: reservations::Reservations::default(),
             unfinished: unfinished::UnfinishedWrites::default(),
             locks: locks::Locks::default(),
@@ -125,7 +123,7 @@ impl Visit<'_> {
         let writes = matches!(op, Op::Append { .. } | Op::Commit { .. });
         let _waiting = match &op {
             Op::Release { .. } | Op::Lock { .. } | Op::Unlock { .. } => None,
-            op => Some(replica.backlog.enter(length(op.blocks()), began)?),
+            op => Some(replica.queue.enter(length(op.blocks()), began)?),
         };
         // Most requests are votes. The rest are boxed, so that a vote does not carry their state.
         let reply = match op {
@@ -164,7 +162,7 @@ impl Visit<'_> {
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
         if writes {
-            replica.backlog.wrote(began, self.node.now());
+            replica.queue.wrote(began, self.node.now());
         }
         Ok(reply)
     }

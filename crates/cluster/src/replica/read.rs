@@ -10,12 +10,12 @@ use cairn_store::{Handle, Key, ReadWait, Reader, Sight, Span, Version};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
-use super::{Visit, Way};
+use super::Visit;
 use crate::ByteRange;
-use crate::budget::Share;
 use crate::message::{
     Contents, LeaseId, Opener, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
 };
+use crate::policy::{Direction, Share};
 
 /// How much longer a get waits at its key's home, if the cache there would keep what it reads.
 const WORTH_CACHING: Duration = Duration::from_millis(15);
@@ -33,8 +33,8 @@ pub(super) struct Opened {
 
 impl Visit<'_> {
     pub(super) async fn open(&self, key: Key, range: ByteRange, opener: Opener) -> Response {
-        let (sight, patience, home) = match opener {
-            Opener::Get { patience, home } => (self.prompt_sight(), patience, home),
+        let (sight, max_wait, home) = match opener {
+            Opener::Get { max_wait, home } => (self.prompt_sight(), max_wait, home),
             Opener::Foreground => (Sight::Latest, None, true),
             Opener::Background => (Sight::Latest, None, false),
         };
@@ -56,7 +56,7 @@ impl Visit<'_> {
         let first = self.node.config.first_window(&range);
         let contents = match self.cached(&opened, &first, true) {
             Some(contents) => Ok(contents),
-            None => match self.too_long_a_wait(&opened, &range, patience) {
+            None => match self.too_long_a_wait(&opened, &range, max_wait) {
                 Some(wait) => return Ok(Reply::Occupied(stat, wait)),
                 None => {
                     let _share = self.charge_first_window(&first, priority)?;
@@ -115,20 +115,20 @@ impl Visit<'_> {
             .map(|stat| Reply::Opened(Some(stat), Some(Contents { hot: entry.hit(), ..contents }))))
     }
 
-    /// How long `range` would wait for the disk, if that is beyond a get's `patience`.
+    /// How long `range` would wait for the disk, if that is beyond a get's `max_wait`.
     fn too_long_a_wait(
         &self,
         opened: &Opened,
         range: &Range<u64>,
-        patience: Option<Duration>,
+        max_wait: Option<Duration>,
     ) -> Option<Duration> {
-        let patience = patience.filter(|_| !range.is_empty())?;
+        let max_wait = max_wait.filter(|_| !range.is_empty())?;
         let ReadWait { queued, penalty } = self.replica.store.read_wait(range.end - range.start)?;
         let wait = queued + penalty;
         // What is read elsewhere is not cached, and so will be missed again.
         let first = self.node.config.first_window(range);
         let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);
-        if wait <= patience || (queued <= patience + WORTH_CACHING && keeps()) {
+        if wait <= max_wait || (queued <= max_wait + WORTH_CACHING && keeps()) {
             return None;
         }
         if opened.home {
@@ -187,12 +187,17 @@ impl Visit<'_> {
         range: Range<u64>,
         with_metadata: bool,
     ) -> Result<Contents, Refusal> {
-        let (pace, read) = (&self.replica.pace, opened.read_disk(&range, with_metadata));
+        let (throttle, read) =
+            (&self.replica.copy_throttle, opened.read_disk(&range, with_metadata));
         let (metadata, window) = match opened.priority {
-            Priority::Foreground if with_metadata => pace.time(self.node, Way::Out, read).await?,
+            Priority::Foreground if with_metadata => {
+                throttle.time(self.node, Direction::Out, read).await?
+            }
             Priority::Foreground | Priority::Bulk => read.await?,
             Priority::Background => {
-                self.replica.pace_copy(self.node, Way::Out, range.end - range.start).await;
+                self.replica
+                    .throttle_copy(self.node, Direction::Out, range.end - range.start)
+                    .await;
                 read.await?
             }
         };

@@ -9,8 +9,8 @@ use cairn_store::Key;
 use parking_lot::Mutex;
 
 use super::Replica;
-use crate::backoff::Backoff;
 use crate::counters::Event;
+use crate::policy::Backoff;
 use crate::{Node, key};
 
 /// A disk with more damage than this is mended over several scrubs, which report the rest again.

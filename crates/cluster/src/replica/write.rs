@@ -10,10 +10,10 @@ use cairn_store::{
 use futures::StreamExt;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use super::{Replica, Visit, Way, holds};
-use crate::budget::Share;
+use super::{Replica, Visit, holds};
 use crate::counters::Event;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
+use crate::policy::{Direction, Share};
 use crate::route::{Route, home_seat};
 use crate::{Node, key};
 
@@ -216,7 +216,7 @@ impl Visit<'_> {
         };
         let written = self.admit(key, submit).await??;
         if self.node.peek_map().obeys(Rule::DurableVersions) {
-            self.replica.pace.time(self.node, Way::In, written).await?;
+            self.replica.copy_throttle.time(self.node, Direction::In, written).await?;
         }
         self.replica.unfinished.finish(key, version);
         Ok(Reply::Done)

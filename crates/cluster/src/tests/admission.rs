@@ -22,7 +22,7 @@ fn name_on(stage: &Stage, disk: u32) -> String {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crowd_that_waits_for_a_lost_quorum_keeps_nobody_from_slow_healthy_disks() {
+async fn clients_that_wait_for_a_lost_quorum_keep_nobody_from_slow_healthy_disks() {
     for fate in [Fate::Refused, Fate::Ignored] {
         let stage = Stage::with(6, vec![[1, 2, 3], [4, 5, 6]], Stage::config()).await;
         let (healthy, dead) = (name_on(&stage, 1), name_on(&stage, 4));
@@ -92,7 +92,7 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_strained_node_does_not_hedge_reads_from_disks_that_it_has_yet_to_time() {
+async fn a_backlogged_node_does_not_hedge_reads_from_disks_that_it_has_yet_to_time() {
     let stage = Stage::with(6, vec![[1, 2, 3], [4, 5, 6]], Stage::config()).await;
     let (busy, other) = (name_on(&stage, 1), name_on(&stage, 4));
     stage.put(&busy, &body(0, 100)).await.unwrap();
@@ -115,7 +115,7 @@ async fn a_strained_node_does_not_hedge_reads_from_disks_that_it_has_yet_to_time
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_in_a_long_line_outlasts_the_timeout_of_a_lone_one() {
+async fn a_commit_in_a_long_queue_outlasts_the_timeout_of_a_lone_one() {
     let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
     let delay = Stage::config().quorum_timeout * 3 / 2;
     stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(delay))));

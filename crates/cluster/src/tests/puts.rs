@@ -123,7 +123,7 @@ async fn a_replica_that_is_behind_is_left_by_streams_only_while_it_is_slow() {
     assert!(outcome.is_ok() && took < Stage::config().behind_after / 2, "{took:?}");
 
     stage.obstruct(&[(3, "Append", Fate::Delayed(Duration::from_millis(2)))]);
-    sleep(Stage::config().shun_for).await;
+    sleep(Stage::config().breaker_cooldown).await;
     for name in ["first", "second"] {
         stage.put(name, &bytes).await.unwrap();
         assert!(stage.is_behind(3) && stage.stat(3, name).await.is_some());
@@ -247,7 +247,7 @@ async fn a_body_of_the_wrong_length_leaves_the_old_value_and_frees_its_room() {
     let mut put = stage.client.put(&stage.bucket, "k", 5);
     assert_eq!(put.write(body(2, 6)).await, Err(Error::WrongLength));
     assert_eq!(stage.get("k").await, Ok(body(1, 10)));
-    assert_eq!(stage.count("dropped_laggards"), 0);
+    assert_eq!(stage.count("dropped_stragglers"), 0);
 }
 
 #[tokio::test(start_paused = true)]

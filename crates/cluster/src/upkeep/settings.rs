@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cairn_map::placement::PARTITIONS_PER_DISK;
 
-use crate::backoff::Backoff;
+use crate::policy::Backoff;
 
 /// The settings of a node's background work. They bear on how soon things happen, never on what
 /// is answered. All nodes should have the same, as any may become the controller.

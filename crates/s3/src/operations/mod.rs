@@ -31,7 +31,7 @@ use crate::metrics::Metrics;
 
 type Answer<T> = S3Result<S3Response<T>>;
 
-/// What the door and `s3s` call. The guard has already refused any input that these do not look at.
+/// What the frontend and `s3s` call. The guard has already refused any input that these do not look at.
 #[derive(Clone)]
 pub struct Operations {
     pub node: Arc<Node>,
@@ -41,7 +41,7 @@ pub struct Operations {
 
 /// What the request may reach.
 fn permit(extensions: &Extensions) -> &Permit {
-    extensions.get().expect("the door passes every request's permit on")
+    extensions.get().expect("the frontend passes every request's permit on")
 }
 
 /// What the request brought to be stored.

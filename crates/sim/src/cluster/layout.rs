@@ -74,7 +74,7 @@ impl Layout {
                 quorum_timeout: ms(1000),
                 behind_after: ms(50),
                 min_hedge: ms(5),
-                shun_for: ms(200),
+                breaker_cooldown: ms(200),
                 lease: ms(3000),
                 sweep_every: ms(3000),
                 upload_lifetime: ms(8000),

@@ -21,9 +21,16 @@ const LIMIT: Duration = ms(1000);
 /// Production's timeouts, as they are what is being tested.
 fn layout() -> Layout {
     let plain = Layout::plain(dice::within(3..=5));
-    let Config { quorum_timeout, behind_after, min_hedge, shun_for, .. } = Config::default();
+    let Config { quorum_timeout, behind_after, min_hedge, breaker_cooldown, .. } =
+        Config::default();
     Layout {
-        config: Config { quorum_timeout, behind_after, min_hedge, shun_for, ..plain.config },
+        config: Config {
+            quorum_timeout,
+            behind_after,
+            min_hedge,
+            breaker_cooldown,
+            ..plain.config
+        },
         upkeep: Upkeep {
             first_nodes: plain.upkeep.first_nodes,
             partitions_per_disk: 2,

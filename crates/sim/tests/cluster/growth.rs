@@ -19,11 +19,18 @@ const SCANS: &str = "disks asked for a page";
 /// Production's timeouts, so that a request fails only if it would there.
 fn layout(nodes: u32, grouping_depth: u8) -> Layout {
     let plain = Layout::plain(nodes);
-    let Config { quorum_timeout, behind_after, min_hedge, shun_for, .. } = Config::default();
+    let Config { quorum_timeout, behind_after, min_hedge, breaker_cooldown, .. } =
+        Config::default();
     Layout {
         drives: 2,
         grouping_depth,
-        config: Config { quorum_timeout, behind_after, min_hedge, shun_for, ..plain.config },
+        config: Config {
+            quorum_timeout,
+            behind_after,
+            min_hedge,
+            breaker_cooldown,
+            ..plain.config
+        },
         upkeep: Upkeep { partitions_per_disk: 8, ..plain.upkeep },
         ..plain
     }

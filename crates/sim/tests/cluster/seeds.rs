@@ -79,7 +79,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "fetched_parts",
         "handed_over",
         "marks checked",
-        "occupied_disks",
+        "redirected_reads",
         "old-disk",
         "proposal-relayed",
         "registry-rebuilt",

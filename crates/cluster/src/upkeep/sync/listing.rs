@@ -44,7 +44,7 @@ pub(crate) type Stretch = (Vec<(Key, Stat)>, Option<Listing>);
 
 /// Until when the time that a disk allows for pages is spent.
 #[derive(Default)]
-pub(in crate::upkeep) struct Leisure(Mutex<Instant>);
+pub(in crate::upkeep) struct PageLimiter(Mutex<Instant>);
 
 impl Host {
     /// The next stretch of `listing`, which serves all the partitions in `slices` at once.
@@ -82,7 +82,7 @@ impl Host {
     ) -> Result<Page, cairn_store::Error> {
         let now = self.node.now();
         let rest = {
-            let mut spent_until = disk.leisure.0.lock();
+            let mut spent_until = disk.page_limiter.0.lock();
             *spent_until = now.max(*spent_until) + PAGE_EVERY;
             *spent_until - now
         };

@@ -11,11 +11,11 @@ use futures::future::join;
 use parking_lot::Mutex;
 
 use super::digests::Table;
-use crate::budget::Share;
 use crate::counters::Event;
 use crate::key;
 use crate::message::Refusal;
-use crate::replica::{Way, counts};
+use crate::policy::{Direction, Share};
+use crate::replica::counts;
 use crate::turns::Turns;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
@@ -131,7 +131,7 @@ impl Pull<'_> {
         let size_bytes = stat.size_bytes();
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
         let _room = (size_bytes > 0).then(|| self.claim_room(size_bytes, joining)).transpose()?;
-        replica.pace_copy(node, Way::In, size_bytes.min(node.config.window_bytes)).await;
+        replica.throttle_copy(node, Direction::In, size_bytes.min(node.config.window_bytes)).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
         let _memory = self.host.copy_kib.acquire_many(held_kib).await;
         tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);

@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 use super::digests::Table;
 use super::pull::{Crew, Pull};
 use crate::Instant;
-use crate::backoff::Backoff;
 use crate::message::Refusal;
+use crate::policy::Backoff;
 use crate::upkeep::disk::ServingDisk;
 use crate::upkeep::{Host, Question};
 
@@ -191,7 +191,7 @@ impl Rounds<'_> {
             async move {
                 let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
                 let shortfalls =
-                    self.host.node.env.runtime.in_spare_time(pull.run(&partitions)).await;
+                    self.host.node.env.runtime.in_background(pull.run(&partitions)).await;
                 (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
             }
         };

@@ -22,14 +22,14 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 
 /// Whether bytes go to a disk or come from it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Way {
+pub(crate) enum Direction {
     In,
     Out,
 }
 
 /// One disk's allowance for background copies, each way.
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct CopyThrottle {
     requests: AtomicU32,
     slow_requests: AtomicU32,
     allowance: Mutex<Option<Allowance>>,
@@ -38,9 +38,9 @@ pub(crate) struct Pace {
 struct Allowance {
     bytes_per_second: u64,
     adjusted_at: Instant,
-    /// By [`Way`].
+    /// By [`Direction`].
     spent_until: [Instant; 2],
-    /// Since it was adjusted, by [`Way`].
+    /// Since it was adjusted, by [`Direction`].
     spent_bytes: [u64; 2],
 }
 
@@ -49,25 +49,31 @@ impl Replica {
     ///
     /// A disk that seeks gives copies only the time that its clients leave, and holding them back
     /// as well would not make those any quicker. So it is paced only for the sake of its node.
-    pub(crate) async fn pace_copy(&self, node: &Node, way: Way, bytes: u64) {
-        let strained = node.is_strained();
-        if !strained && self.store.seeks() {
+    pub(crate) async fn throttle_copy(&self, node: &Node, direction: Direction, bytes: u64) {
+        let backlogged = node.is_backlogged();
+        if !backlogged && self.store.seeks() {
             return;
         }
-        let wait = self.pace.spend(way, bytes, node.now(), strained, &node.config);
+        let wait = self.copy_throttle.spend(direction, bytes, node.now(), backlogged, &node.config);
         if wait >= SHORTEST_WAIT {
             node.env.runtime.sleep(wait).await;
         }
     }
 }
 
-impl Pace {
+impl CopyThrottle {
     /// Times something that a client waits for. A write may take twice as long as a read.
-    pub async fn time<T>(&self, node: &Node, way: Way, request: impl Future<Output = T>) -> T {
+    pub async fn time<T>(
+        &self,
+        node: &Node,
+        direction: Direction,
+        request: impl Future<Output = T>,
+    ) -> T {
         let start = node.now();
         let answer = request.await;
         self.note(
-            node.now() - start > node.config.yield_above * if way == Way::In { 2 } else { 1 },
+            node.now() - start
+                > node.config.yield_above * if direction == Direction::In { 2 } else { 1 },
         );
         answer
     }
@@ -81,10 +87,10 @@ impl Pace {
 
     fn spend(
         &self,
-        way: Way,
+        direction: Direction,
         bytes: u64,
         now: Instant,
-        strained: bool,
+        backlogged: bool,
         config: &Config,
     ) -> Duration {
         let (mut allowance, floor) = (self.allowance.lock(), config.min_copy_bytes_per_second);
@@ -100,13 +106,13 @@ impl Pace {
             let (all, slow) = (self.requests.swap(0, Relaxed), self.slow_requests.swap(0, Relaxed));
             let [bytes_in, bytes_out] = std::mem::take(spent_bytes);
             let used = (bytes_in.max(bytes_out) as f64 / (now - *adjusted_at).as_secs_f64()) as u64;
-            let hurts = strained || slow > all / TOLERATED;
+            let hurts = backlogged || slow > all / TOLERATED;
             let wanted =
                 if hurts { used.min(*rate) / 2 } else { (*rate + *rate / 4).min(2 * used) };
             (*rate, *adjusted_at) = (wanted.max(floor), now);
         }
-        spent_bytes[way as usize] += bytes + OVERHEAD_BYTES;
-        let spent_until = &mut spent_until[way as usize];
+        spent_bytes[direction as usize] += bytes + OVERHEAD_BYTES;
+        let spent_until = &mut spent_until[direction as usize];
         let start = now.max(*spent_until);
         *spent_until =
             start + Duration::from_secs_f64((bytes + OVERHEAD_BYTES) as f64 / *rate as f64);
@@ -121,18 +127,19 @@ mod tests {
     /// Copies as fast as it is let, up to 2 GB a second.
     #[derive(Default)]
     struct Copier {
-        pace: Pace,
+        throttle: CopyThrottle,
         now: Instant,
     }
 
     impl Copier {
         /// With one client's request in `one_in` slow.
-        fn mib_a_second(&mut self, ms: u64, one_in: u32, strained: bool) -> u64 {
+        fn mib_a_second(&mut self, ms: u64, one_in: u32, backlogged: bool) -> u64 {
             let (config, end) = (Config::default(), self.now + Duration::from_millis(ms));
             let mut copied = 0;
             while self.now < end {
-                (1..=100).for_each(|request| self.pace.note(request % one_in == 0));
-                let wait = self.pace.spend(Way::In, 1 << 20, self.now, strained, &config);
+                (1..=100).for_each(|request| self.throttle.note(request % one_in == 0));
+                let wait =
+                    self.throttle.spend(Direction::In, 1 << 20, self.now, backlogged, &config);
                 self.now = self.now + wait.max(Duration::from_micros(500));
                 copied += 1;
             }

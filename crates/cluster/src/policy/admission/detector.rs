@@ -1,6 +1,6 @@
-//! Deciding whether a line is overloaded, and how long it may then be.
+//! Deciding whether a queue is overloaded, and how long it may then be.
 //!
-//! A line gets long for one of two reasons. If more requests come than used to, clients are
+//! A queue gets long for one of two reasons. If more requests come than used to, clients are
 //! asking for too much, and are soon told so. If not, the node itself has faltered, and is given
 //! some seconds to make up for it.
 //!
@@ -15,43 +15,43 @@ use crate::Instant;
 /// The least length of a [`Tick`].
 pub(super) const TICK: Duration = Duration::from_millis(100);
 
-/// A line this short is never refused, however slow: batching and seeking need some depth, and a
+/// A queue this short is never refused, however slow: batching and seeking need some depth, and a
 /// few clients that wait for their answers slow down by themselves.
 const ALWAYS_ADMITTED: u64 = 256;
 
-/// A line this long is crowded at the latency limit, and a shorter one at twice that.
-const THRONG: u64 = 1024;
+/// A queue this long is congested at the latency limit, and a shorter one at twice that.
+const LONG_QUEUE: u64 = 1024;
 
-/// How long a line must be crowded, and not draining, if clients ask for more than before.
-const SURGE_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a queue must be congested, and not draining, if clients ask for more than before.
+const SURGE_DELAY: Duration = Duration::from_millis(500);
 /// The same if they do not.
-const PATIENCE: Duration = Duration::from_secs(3);
+const STANDING_DELAY: Duration = Duration::from_secs(3);
 /// And whether or not it is draining. Disks that answer in bursts always seem to be.
-const UTMOST_PATIENCE: Duration = Duration::from_secs(5);
+const MAX_DELAY: Duration = Duration::from_secs(5);
 
 /// This many times the earlier demand is no longer chance.
 const SURGE: f64 = 1.1;
-/// A line is draining if it has lost one part in so many within so many ticks.
+/// A queue is draining if it has lost one part in so many within so many ticks.
 const DRAINING_SHARE: u64 = 10;
 const DRAINING_TICKS: usize = 5;
-/// A spell is over after so many ticks in a row that are not crowded.
+/// A episode is over after so many ticks in a row that are not congested.
 const RELIEF_TICKS: u32 = 10;
 
 /// A limit lasts so long after the last reason for it.
-const WARINESS: Duration = Duration::from_millis(500);
+const SHED_HOLD_TIME: Duration = Duration::from_millis(500);
 /// Refusals that have gone on for so long are such a reason. Those of one hiccup are not.
 const STEADY_REFUSALS: Duration = Duration::from_millis(250);
 
-/// No peer is farther away than this. A short line that waits longer has slow disks, and if that were
+/// No peer is farther away than this. A short queue that waits longer has slow disks, and if that were
 /// taken for normal, a crowd that gathered slowly enough would never be refused.
 const LONGEST_UNQUEUED_WAIT: Duration = Duration::from_millis(200);
 
 /// The pace is that of about this much of the past.
-const PACE_MEMORY: Duration = Duration::from_millis(400);
+const THROUGHPUT_WINDOW: Duration = Duration::from_millis(400);
 const MARK_EVERY: Duration = Duration::from_secs(1);
 const MARKS: usize = 4;
 
-/// What a line is for.
+/// What a queue is for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Step {
     #[default]
@@ -71,20 +71,20 @@ pub(super) struct Tick {
 }
 
 #[derive(Default)]
-pub(super) struct Judge {
+pub(super) struct OverloadDetector {
     step: Step,
-    /// What a request waits in a short line: for distant peers, say. No limit can shorten that.
+    /// What a request waits in a short queue: for distant peers, say. No limit can shorten that.
     unqueued_wait: Option<Duration>,
     pub served_per_second: f64,
     served: u64,
     /// How many had come, at some moments of the last few seconds.
     marks: VecDeque<(Instant, u64)>,
-    spell: Option<Spell>,
+    episode: Option<Episode>,
     refusing_for: Duration,
 }
 
-/// A time in which the line is crowded again and again.
-struct Spell {
+/// A time in which the queue is congested again and again.
+struct Episode {
     began: Instant,
     /// A mark from before whatever caused it, and how fast requests came up to then.
     before: (Instant, u64),
@@ -94,12 +94,12 @@ struct Spell {
     /// At the ends of the last ticks.
     lengths: [u64; DRAINING_TICKS],
     /// Without a break.
-    crowded_for: Duration,
+    congested_for: Duration,
     relieved_ticks: u32,
 }
 
 impl Tick {
-    /// How many were in line on average, of those that went on to be served.
+    /// How many were in queue on average, of those that went on to be served.
     pub fn mean_waiting(&self) -> u64 {
         self.waited.div_duration_f64(self.length) as u64
     }
@@ -109,24 +109,25 @@ impl Tick {
     }
 }
 
-impl Judge {
+impl OverloadDetector {
     pub fn new(step: Step) -> Self {
         Self { step, ..Self::default() }
     }
 
-    /// Says for how long from now the line is to be limited, if it is.
+    /// Says for how long from now the queue is to be limited, if it is.
     pub fn note(&mut self, tick: &Tick) -> Option<Duration> {
         // Asked first, since it compares with the limit that was in force.
         let keeps_refusing = self.keeps_refusing(tick);
         self.learn(tick);
-        let is_overloaded = self.follow_spell(tick);
+        let is_overloaded = self.follow_episode(tick);
         // The next verdict comes only with the next answers.
-        (is_overloaded || keeps_refusing).then(|| WARINESS + tick.mean_wait().min(PATIENCE))
+        (is_overloaded || keeps_refusing)
+            .then(|| SHED_HOLD_TIME + tick.mean_wait().min(STANDING_DELAY))
     }
 
-    /// How long a limited line may be: a wait of half the latency limit, but enough to keep
+    /// How long a limited queue may be: a wait of half the latency limit, but enough to keep
     /// distant peers busy.
-    pub fn fitting_length(&self) -> u64 {
+    pub fn concurrency_limit(&self) -> u64 {
         let wait = (self.latency_limit() / 2).max(self.unqueued_wait.unwrap_or_default() * 5 / 4);
         ((self.served_per_second * wait.as_secs_f64()) as u64).max(ALWAYS_ADMITTED)
     }
@@ -150,13 +151,13 @@ impl Judge {
 
     fn keeps_refusing(&mut self, tick: &Tick) -> bool {
         // Going by the served alone, so that requests which are stuck cannot keep a limit in force.
-        let is_full = tick.refused > 0 && tick.mean_waiting() > self.fitting_length() / 4;
+        let is_full = tick.refused > 0 && tick.mean_waiting() > self.concurrency_limit() / 4;
         self.refusing_for = if is_full { self.refusing_for + tick.length } else { Duration::ZERO };
         self.refusing_for > STEADY_REFUSALS
     }
 
     fn learn(&mut self, tick: &Tick) {
-        let memory = PACE_MEMORY.as_secs_f64();
+        let memory = THROUGHPUT_WINDOW.as_secs_f64();
         self.served_per_second = (self.served_per_second * memory + tick.served as f64)
             / (memory + tick.length.as_secs_f64());
         self.served += tick.served;
@@ -164,7 +165,7 @@ impl Judge {
             self.marks.drain(..usize::from(self.marks.len() == MARKS));
             self.marks.push_back((tick.ended, self.served + tick.left_waiting));
         }
-        // It rises slowly, since the first answers after a stall also come from a short line.
+        // It rises slowly, since the first answers after a stall also come from a short queue.
         if tick.mean_waiting().max(tick.left_waiting) <= ALWAYS_ADMITTED + 1 {
             let known = self.unqueued_wait.unwrap_or(self.latency_limit());
             let most = (known + known / 16 + TICK / 100).min(LONGEST_UNQUEUED_WAIT);
@@ -176,37 +177,38 @@ impl Judge {
         self.latency_limit().max(self.unqueued_wait.unwrap_or_default()) * 2
     }
 
-    fn is_crowded(&self, tick: &Tick) -> bool {
+    fn is_congested(&self, tick: &Tick) -> bool {
         let (waiting, wait, slow) = (self.waiting(tick), tick.mean_wait(), self.slow_wait());
         let is_queued = wait > self.unqueued_wait.unwrap_or_default() * 2;
         (waiting > ALWAYS_ADMITTED && wait > slow)
-            || (waiting > THRONG && wait > self.latency_limit() && is_queued)
+            || (waiting > LONG_QUEUE && wait > self.latency_limit() && is_queued)
     }
 
-    /// Says whether the line has been crowded for too long.
-    fn follow_spell(&mut self, tick: &Tick) -> bool {
-        let (is_crowded, slow_wait) = (self.is_crowded(tick), self.slow_wait());
+    /// Says whether the queue has been congested for too long.
+    fn follow_episode(&mut self, tick: &Tick) -> bool {
+        let (is_congested, slow_wait) = (self.is_congested(tick), self.slow_wait());
         // Hiccups that come often, with quick answers between them, add up to nothing.
-        self.spell.take_if(|spell| {
-            spell.relieved_ticks >= RELIEF_TICKS
-                || (tick.ended - spell.began > UTMOST_PATIENCE && spell.mean_wait() <= slow_wait)
+        self.episode.take_if(|episode| {
+            episode.relieved_ticks >= RELIEF_TICKS
+                || (tick.ended - episode.began > MAX_DELAY && episode.mean_wait() <= slow_wait)
         });
-        if is_crowded && self.spell.is_none() {
-            self.spell = Some(Spell::new(tick.ended, &self.marks));
+        if is_congested && self.episode.is_none() {
+            self.episode = Some(Episode::new(tick.ended, &self.marks));
         }
-        let Some(spell) = &mut self.spell else { return false };
-        spell.extend(tick, is_crowded);
+        let Some(episode) = &mut self.episode else { return false };
+        episode.extend(tick, is_congested);
 
-        let stands = spell.lengths.iter().all(|&it| it - it / DRAINING_SHARE <= tick.left_waiting);
+        let stands =
+            episode.lengths.iter().all(|&it| it - it / DRAINING_SHARE <= tick.left_waiting);
         let come = self.served + tick.left_waiting;
-        let surges = spell.crowded_for >= SURGE_PATIENCE && spell.is_surge(tick.ended, come);
-        let patience = if stands { PATIENCE } else { UTMOST_PATIENCE };
-        let lasts = tick.ended - spell.began >= patience && spell.mean_wait() > slow_wait;
-        is_crowded && (lasts || (stands && surges))
+        let surges = episode.congested_for >= SURGE_DELAY && episode.is_surge(tick.ended, come);
+        let delay = if stands { STANDING_DELAY } else { MAX_DELAY };
+        let lasts = tick.ended - episode.began >= delay && episode.mean_wait() > slow_wait;
+        is_congested && (lasts || (stands && surges))
     }
 }
 
-impl Spell {
+impl Episode {
     fn new(began: Instant, marks: &VecDeque<(Instant, u64)>) -> Self {
         let (first, before) = (marks[0], marks[marks.len().saturating_sub(2)]);
         let seconds = (before.0 - first.0).max(TICK).as_secs_f64();
@@ -217,18 +219,18 @@ impl Spell {
             served: 0,
             waited: Duration::ZERO,
             lengths: [0; DRAINING_TICKS],
-            crowded_for: Duration::ZERO,
+            congested_for: Duration::ZERO,
             relieved_ticks: 0,
         }
     }
 
-    fn extend(&mut self, tick: &Tick, is_crowded: bool) {
+    fn extend(&mut self, tick: &Tick, is_congested: bool) {
         self.served += tick.served;
         self.waited += tick.waited;
         self.lengths.rotate_right(1);
         self.lengths[0] = tick.left_waiting;
-        (self.crowded_for, self.relieved_ticks) = match is_crowded {
-            true => (self.crowded_for + TICK, 0),
+        (self.congested_for, self.relieved_ticks) = match is_congested {
+            true => (self.congested_for + TICK, 0),
             false => (Duration::ZERO, self.relieved_ticks + 1),
         };
     }

@@ -27,16 +27,16 @@ pub(crate) enum Cost {
 }
 
 /// A table that is read without locks. Disks whose ids collide share their hints.
-pub(crate) struct Health {
-    pages: [OnceLock<Box<[[Gauge; 3]; DISKS_PER_PAGE]>>; PAGES],
+pub(crate) struct DiskHealth {
+    pages: [OnceLock<Box<[[Tracker; 3]; DISKS_PER_PAGE]>>; PAGES],
     /// For all the disks that have not answered often enough to go by. Among thousands it takes a
     /// node minutes to hear that much of each, and until then every read would seem late.
-    strangers: [Gauge; 3],
+    strangers: [Tracker; 3],
     /// Nobody acts on times below this.
     negligible: Duration,
 }
 
-impl Health {
+impl DiskHealth {
     pub fn new(negligible: Duration) -> Self {
         Self {
             pages: [const { OnceLock::new() }; PAGES],
@@ -45,7 +45,7 @@ impl Health {
         }
     }
 
-    pub fn of(&self, disk: DiskId, cost: Cost) -> &Gauge {
+    pub fn of(&self, disk: DiskId, cost: Cost) -> &Tracker {
         let index = disk.0 as usize;
         let page = self.pages[index / DISKS_PER_PAGE % PAGES]
             .get_or_init(|| Box::new(std::array::from_fn(|_| Default::default())));
@@ -53,14 +53,14 @@ impl Health {
     }
 
     pub fn answered(&self, disk: DiskId, cost: Cost, latency: Duration) {
-        let gauge = self.of(disk, cost);
-        // All threads read a gauge for every request, and each write takes their copies away.
-        if !gauge.is_stranger() && latency.max(gauge.usual_limit()) < self.negligible {
-            return gauge.recovered();
+        let tracker = self.of(disk, cost);
+        // All threads read a tracker for every request, and each write takes their copies away.
+        if !tracker.is_stranger() && latency.max(tracker.tail_latency()) < self.negligible {
+            return tracker.recovered();
         }
-        gauge.answered(latency);
-        if gauge.is_stranger() {
-            gauge.answers.fetch_add(1, Relaxed);
+        tracker.answered(latency);
+        if tracker.is_stranger() {
+            tracker.answers.fetch_add(1, Relaxed);
             self.strangers[cost as usize].sample(latency);
         }
     }
@@ -75,17 +75,17 @@ impl Health {
     }
 
     /// The time within which `disk` nearly always answers.
-    pub fn usual_limit(&self, disk: DiskId, cost: Cost) -> Duration {
-        let gauge = self.of(disk, cost);
-        if gauge.is_stranger() { &self.strangers[cost as usize] } else { gauge }.usual_limit()
+    pub fn tail_latency(&self, disk: DiskId, cost: Cost) -> Duration {
+        let tracker = self.of(disk, cost);
+        if tracker.is_stranger() { &self.strangers[cost as usize] } else { tracker }.tail_latency()
     }
 }
 
 /// How one disk has been answering one sort of request.
 #[derive(Debug, Default)]
-pub(crate) struct Gauge {
+pub(crate) struct Tracker {
     /// When it last failed or was given another chance, plus one. Zero while it is well.
-    shunned_at_us: AtomicU64,
+    tripped_at_us: AtomicU64,
     strikes: AtomicU32,
     /// Counted only up to [`ANSWERS_TO_GO_BY`].
     answers: AtomicU32,
@@ -95,7 +95,7 @@ pub(crate) struct Gauge {
     nearly_full: AtomicBool,
 }
 
-impl Gauge {
+impl Tracker {
     fn is_stranger(&self) -> bool {
         self.answers.load(Relaxed) < ANSWERS_TO_GO_BY
     }
@@ -115,14 +115,14 @@ impl Gauge {
 
     pub fn recovered(&self) {
         // Nearly always there is nothing to write, and every core can keep its copy of the line.
-        if self.strikes.load(Relaxed) != 0 || self.is_shunned() {
+        if self.strikes.load(Relaxed) != 0 || self.is_tripped() {
             self.strikes.store(0, Relaxed);
-            self.shunned_at_us.store(0, Relaxed);
+            self.tripped_at_us.store(0, Relaxed);
         }
     }
 
     pub fn failed(&self, now: Instant) {
-        self.shunned_at_us.store(stamp(now), Relaxed);
+        self.tripped_at_us.store(stamp(now), Relaxed);
     }
 
     /// A request was finished without it, by a disk that was asked later. The wait so far is a
@@ -134,21 +134,21 @@ impl Gauge {
         }
     }
 
-    pub fn is_shunned(&self) -> bool {
-        self.shunned_at_us.load(Relaxed) != 0
+    pub fn is_tripped(&self) -> bool {
+        self.tripped_at_us.load(Relaxed) != 0
     }
 
-    /// Whether to rely on it now. A shunned disk is given one request in each `period`, so that
+    /// Whether to rely on it now. A tripped disk is given one request in each `period`, so that
     /// a dead one delays that request only, and one that is back is noticed.
-    pub fn take_turn(&self, now: Instant, period: Duration) -> bool {
-        let since = self.shunned_at_us.load(Relaxed);
+    pub fn allows_request(&self, now: Instant, period: Duration) -> bool {
+        let since = self.tripped_at_us.load(Relaxed);
         since == 0
             || (stamp(now).saturating_sub(since) >= period.as_micros() as u64
-                && self.shunned_at_us.compare_exchange(since, stamp(now), Relaxed, Relaxed).is_ok())
+                && self.tripped_at_us.compare_exchange(since, stamp(now), Relaxed, Relaxed).is_ok())
     }
 
     /// The time within which it nearly always answers.
-    pub fn usual_limit(&self) -> Duration {
+    pub fn tail_latency(&self) -> Duration {
         let (mean, deviation) = (self.mean_us.load(Relaxed), self.deviation_us.load(Relaxed));
         Duration::from_micros(u64::from(mean) + 4 * u64::from(deviation))
     }
@@ -170,32 +170,32 @@ mod tests {
 
     #[test]
     fn a_failed_disk_gets_one_request_a_period_until_it_answers() {
-        let gauge = Gauge::default();
-        gauge.failed(at(0));
-        assert!(!gauge.take_turn(at(0), PERIOD));
-        assert!(gauge.take_turn(at(1), PERIOD));
-        assert!(!gauge.take_turn(at(1), PERIOD));
-        gauge.answered(Duration::from_millis(1));
-        assert!(gauge.take_turn(at(1), PERIOD));
+        let tracker = Tracker::default();
+        tracker.failed(at(0));
+        assert!(!tracker.allows_request(at(0), PERIOD));
+        assert!(tracker.allows_request(at(1), PERIOD));
+        assert!(!tracker.allows_request(at(1), PERIOD));
+        tracker.answered(Duration::from_millis(1));
+        assert!(tracker.allows_request(at(1), PERIOD));
     }
 
     #[test]
     fn a_disk_that_has_seldom_been_asked_is_taken_to_be_like_the_others() {
-        let (health, seek) = (Health::new(Duration::ZERO), Duration::from_millis(12));
+        let (health, seek) = (DiskHealth::new(Duration::ZERO), Duration::from_millis(12));
         (0..50).for_each(|disk| health.answered(DiskId(disk), Cost::Disk, seek));
         let quick = DiskId(100);
-        assert!(health.usual_limit(quick, Cost::Disk) > seek);
+        assert!(health.tail_latency(quick, Cost::Disk) > seek);
         (0..ANSWERS_TO_GO_BY).for_each(|_| health.answered(quick, Cost::Disk, seek / 100));
-        assert!(health.usual_limit(quick, Cost::Disk) < seek / 10);
+        assert!(health.tail_latency(quick, Cost::Disk) < seek / 10);
     }
 
     #[test]
     fn a_quick_disk_is_timed_again_once_it_slows_and_until_it_is_quick_again() {
         let (negligible, disk) = (Duration::from_millis(5), DiskId(1));
-        let health = Health::new(negligible);
+        let health = DiskHealth::new(negligible);
         let limit_after = |latency| {
             (0..200).for_each(|_| health.answered(disk, Cost::Disk, latency));
-            health.usual_limit(disk, Cost::Disk)
+            health.tail_latency(disk, Cost::Disk)
         };
         assert_eq!(limit_after(negligible / 50), limit_after(negligible / 5));
         assert!(limit_after(negligible * 4) >= negligible * 3);
@@ -204,14 +204,14 @@ mod tests {
 
     #[test]
     fn only_being_outrun_repeatedly_shuns_a_disk() {
-        let gauge = Gauge::default();
+        let tracker = Tracker::default();
         for _ in 0..10 {
-            gauge.outrun(PERIOD, at(0));
-            gauge.answered(Duration::from_millis(1));
+            tracker.outrun(PERIOD, at(0));
+            tracker.answered(Duration::from_millis(1));
         }
-        (1..STRIKES).for_each(|_| gauge.outrun(PERIOD, at(0)));
-        assert!(!gauge.is_shunned());
-        gauge.outrun(PERIOD, at(0));
-        assert!(gauge.is_shunned());
+        (1..STRIKES).for_each(|_| tracker.outrun(PERIOD, at(0)));
+        assert!(!tracker.is_tripped());
+        tracker.outrun(PERIOD, at(0));
+        assert!(tracker.is_tripped());
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::budget::{Budget, Share};
 use crate::message::Refusal;
+use crate::policy::{Budget, Share};
 use crate::{Config, Instant};
 
 /// What a call weighs beside its payload.
@@ -18,7 +18,7 @@ const CALL_BYTES: u64 = 16 * 1024;
 /// A stalled disk is allowed one part in this many of the usual queue.
 const STALLED_SHARE: u64 = 8;
 
-pub(super) struct Backlog {
+pub(crate) struct DiskQueue {
     waiting: Budget,
     stalled_bytes: u64,
     stall: Duration,
@@ -27,7 +27,7 @@ pub(super) struct Backlog {
     prompt_at: Mutex<Instant>,
 }
 
-impl Backlog {
+impl DiskQueue {
     pub fn new(config: &Config) -> Self {
         Self {
             waiting: Budget::new(config.disk_queue_bytes),

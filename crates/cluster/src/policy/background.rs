@@ -12,9 +12,9 @@ use futures::future::BoxFuture;
 use crate::Runtime;
 
 impl dyn Runtime {
-    /// Runs `work`, with [a rest](Runtime::rest_after) after each stretch of computing. It must
+    /// Runs `work`, with [a rest](Runtime::pause_after) after each stretch of computing. It must
     /// not hold anything across an `await` that clients wait for.
-    pub async fn in_spare_time<T>(&self, work: impl Future<Output = T>) -> T {
+    pub async fn in_background<T>(&self, work: impl Future<Output = T>) -> T {
         let (mut work, mut rest) = (pin!(work), None::<BoxFuture<()>>);
         poll_fn(|context| {
             if let Some(rest) = &mut rest {
@@ -23,7 +23,7 @@ impl dyn Runtime {
             let began = self.now();
             let outcome = work.as_mut().poll(context);
             // Only `work` wakes the task, so a rest that passes while it waits costs nothing.
-            rest = self.rest_after(self.now() - began).map(|duration| self.sleep(duration));
+            rest = self.pause_after(self.now() - began).map(|duration| self.sleep(duration));
             outcome
         })
         .await

@@ -1,34 +1,37 @@
 //! Telling overload from a hiccup, so that new requests can be refused before they cost anything.
 //!
 //! Whether processors, disks or the network run short, the sign is the same: requests stand in
-//! [line](line) for their quorums. Refusing is the last resort. A long line first makes background
-//! copies yield. Only when it is [judged](judge) to be overloaded is it cut to what the recent pace
+//! [queue](queue) for their quorums. Refusing is the last resort. A long queue first makes background
+//! copies yield. Only when it is [judged](detector) to be overloaded is it cut to what the recent pace
 //! of answers gets through in good time (Little's law).
 
-mod judge;
-mod line;
+mod detector;
+mod queue;
 
 use std::time::Duration;
 
-use self::judge::Step;
-use self::line::Line;
-use crate::budget::Share;
+use self::detector::Step;
+use self::queue::RequestQueue;
 use crate::counters::Event;
+use crate::policy::Share;
 use crate::{Error, Instant, Node};
 
 /// An overloaded node begins a long body only while one part in this many of its memory for
 /// bodies is in use.
 const OVERLOADED_TRANSFER_SHARE: u64 = 32;
 
-/// A node's two lines. Every request inquires first, and only a write goes on to commit.
-pub(crate) struct Admission {
-    pub inquiries: Line,
-    pub commits: Line,
+/// A node's two queues. Every request inquires first, and only a write goes on to commit.
+pub(crate) struct AdmissionControl {
+    pub inquiries: RequestQueue,
+    pub commits: RequestQueue,
 }
 
-impl Admission {
+impl AdmissionControl {
     pub fn new() -> Self {
-        Self { inquiries: Line::new(Step::Inquiry), commits: Line::new(Step::Commit) }
+        Self {
+            inquiries: RequestQueue::new(Step::Inquiry),
+            commits: RequestQueue::new(Step::Commit),
+        }
     }
 }
 
@@ -45,7 +48,7 @@ impl Node {
 
     /// Whether requests are being refused and none answered. When that ends, many may find room.
     pub fn has_stalled(&self) -> bool {
-        let (Admission { inquiries, commits }, now) = (&*self.admission, self.now());
+        let (AdmissionControl { inquiries, commits }, now) = (&*self.admission, self.now());
         inquiries.has_stalled(now) || commits.has_stalled(now)
     }
 
@@ -62,7 +65,7 @@ impl Node {
 
     /// Whether to begin a body that will come to hold `bytes`.
     ///
-    /// Later windows are in no line, and wait behind all that is. So an overloaded cluster that went
+    /// Later windows are in no queue, and wait behind all that is. So an overloaded cluster that went
     /// on beginning long bodies would finish none of them, and be busy with them long afterwards.
     pub(crate) fn admit_body(&self, bytes: u64) -> Result<(), Error> {
         let hopeless = bytes > self.config.window_bytes
@@ -82,7 +85,7 @@ impl Node {
     }
 
     /// How long a commit of `bytes` may take. One that is given up in a queue is written all the
-    /// same, and then again when its client retries. So in a long line it is waited for longer.
+    /// same, and then again when its client retries. So in a long queue it is waited for longer.
     pub(crate) fn commit_timeout(&self, bytes: u64) -> Duration {
         let is_queued = self.admission.commits.is_long();
         self.config.copy_timeout(bytes) + self.config.quorum_timeout * u32::from(is_queued)
@@ -94,16 +97,16 @@ impl Node {
     }
 
     fn is_overloaded(&self) -> bool {
-        let (Admission { inquiries, commits }, now) = (&*self.admission, self.now());
-        inquiries.is_limited(now) || commits.is_limited(now)
+        let (AdmissionControl { inquiries, commits }, now) = (&*self.admission, self.now());
+        inquiries.is_shedding(now) || commits.is_shedding(now)
     }
 
     /// Whether this node's clients are queueing, so that other work should make way.
-    pub(crate) fn is_strained(&self) -> bool {
-        self.admission.inquiries.is_strained(self.now())
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.admission.inquiries.is_backlogged(self.now())
     }
 
-    /// What inquiries have lately waited on average if the node is strained, and otherwise nothing.
+    /// What inquiries have lately waited on average if the node is backlogged, and otherwise nothing.
     pub(crate) fn queueing(&self, now: Instant) -> Duration {
         self.admission.inquiries.queueing(now)
     }

@@ -5,25 +5,25 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::judge::{Judge, Step, TICK, Tick};
+use super::detector::{OverloadDetector, Step, TICK, Tick};
 use crate::Instant;
 
-/// A line this long makes background copies yield.
-const STRAINING: u64 = 64;
+/// A queue this long makes background copies yield.
+const BACKLOG_LENGTH: u64 = 64;
 
-/// A line that has had no answer for so long has stalled.
+/// A queue that has had no answer for so long has stalled.
 const STALL: Duration = Duration::from_millis(350);
 /// And after so long, it is at a standstill.
 const STANDSTILL: Duration = Duration::from_secs(2);
 
 /// The requests that are at one step. The counts only steer, so races between them do no harm.
 #[derive(Default)]
-pub(crate) struct Line {
+pub(crate) struct RequestQueue {
     length: AtomicU64,
     limit: AtomicU64,
-    limited_until_us: AtomicU64,
-    strained_until_us: AtomicU64,
-    /// Of the last tick in which it was strained.
+    shedding_until_us: AtomicU64,
+    backlogged_until_us: AtomicU64,
+    /// Of the last tick in which it was backlogged.
     mean_wait_us: AtomicU64,
     served_per_second: AtomicU64,
     /// These four are of the present tick.
@@ -31,29 +31,29 @@ pub(crate) struct Line {
     refused: AtomicU64,
     waited_us: AtomicU64,
     tick_began_us: AtomicU64,
-    judge: Mutex<Judge>,
+    detector: Mutex<OverloadDetector>,
 }
 
-/// A place in a [`Line`], which is left when dropped.
-pub(crate) struct Place<'a> {
-    line: &'a Line,
+/// A slot in a [`RequestQueue`], which is left when dropped.
+pub(crate) struct Slot<'a> {
+    queue: &'a RequestQueue,
     joined: Instant,
 }
 
-impl Line {
+impl RequestQueue {
     pub(super) fn new(step: Step) -> Self {
-        Self { judge: Mutex::new(Judge::new(step)), ..Self::default() }
+        Self { detector: Mutex::new(OverloadDetector::new(step)), ..Self::default() }
     }
 
     /// Join for one attempt at a time: a request that pauses between two is in nobody's way.
-    pub fn join(&self, now: Instant) -> Place<'_> {
+    pub fn join(&self, now: Instant) -> Slot<'_> {
         self.length.fetch_add(1, Relaxed);
-        Place { line: self, joined: now }
+        Slot { queue: self, joined: now }
     }
 
     pub(super) fn has_room(&self, now: impl FnOnce() -> Instant) -> bool {
         let has_room =
-            self.length.load(Relaxed) < self.limit.load(Relaxed) || !self.is_limited(now());
+            self.length.load(Relaxed) < self.limit.load(Relaxed) || !self.is_shedding(now());
         if !has_room {
             self.refused.fetch_add(1, Relaxed);
         }
@@ -61,7 +61,7 @@ impl Line {
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
-        self.is_limited(now) && self.tick_age(now) > STALL
+        self.is_shedding(now) && self.tick_age(now) > STALL
     }
 
     pub(super) fn served_per_second(&self) -> u64 {
@@ -69,20 +69,20 @@ impl Line {
     }
 
     pub(super) fn is_long(&self) -> bool {
-        self.length.load(Relaxed) > STRAINING
+        self.length.load(Relaxed) > BACKLOG_LENGTH
     }
 
-    pub(super) fn is_limited(&self, now: Instant) -> bool {
-        micros(now) < self.limited_until_us.load(Relaxed)
+    pub(super) fn is_shedding(&self, now: Instant) -> bool {
+        micros(now) < self.shedding_until_us.load(Relaxed)
     }
 
-    pub(super) fn is_strained(&self, now: Instant) -> bool {
-        micros(now) < self.strained_until_us.load(Relaxed)
+    pub(super) fn is_backlogged(&self, now: Instant) -> bool {
+        micros(now) < self.backlogged_until_us.load(Relaxed)
     }
 
-    /// The mean wait if it is strained, and otherwise nothing.
+    /// The mean wait if it is backlogged, and otherwise nothing.
     pub(super) fn queueing(&self, now: Instant) -> Duration {
-        let mean_wait_us = self.is_strained(now).then(|| self.mean_wait_us.load(Relaxed));
+        let mean_wait_us = self.is_backlogged(now).then(|| self.mean_wait_us.load(Relaxed));
         Duration::from_micros(mean_wait_us.unwrap_or_default())
     }
 
@@ -107,39 +107,39 @@ impl Line {
             waited: Duration::from_micros(self.waited_us.swap(0, Relaxed)),
             left_waiting: self.length.load(Relaxed),
         };
-        if tick.mean_waiting() > STRAINING {
+        if tick.mean_waiting() > BACKLOG_LENGTH {
             self.mean_wait_us.store(tick.mean_wait().as_micros() as u64, Relaxed);
-            self.strained_until_us.store(micros(now + 2 * TICK), Relaxed);
+            self.backlogged_until_us.store(micros(now + 2 * TICK), Relaxed);
         }
-        let mut judge = self.judge.lock();
-        if let Some(period) = judge.note(&tick) {
-            self.limited_until_us.fetch_max(micros(now + period), Relaxed);
+        let mut detector = self.detector.lock();
+        if let Some(period) = detector.note(&tick) {
+            self.shedding_until_us.fetch_max(micros(now + period), Relaxed);
         }
-        self.limit.store(judge.fitting_length(), Relaxed);
-        self.served_per_second.store(judge.served_per_second as u64, Relaxed);
+        self.limit.store(detector.concurrency_limit(), Relaxed);
+        self.served_per_second.store(detector.served_per_second as u64, Relaxed);
     }
 }
 
-impl Place<'_> {
+impl Slot<'_> {
     /// The step has succeeded. One that fails says nothing about the pace of the rest.
     pub fn served(self, now: Instant) {
-        self.line.served.fetch_add(1, Relaxed);
-        self.line.waited_us.fetch_add((now - self.joined).as_micros() as u64, Relaxed);
-        self.line.end_tick_if_due(now);
+        self.queue.served.fetch_add(1, Relaxed);
+        self.queue.waited_us.fetch_add((now - self.joined).as_micros() as u64, Relaxed);
+        self.queue.end_tick_if_due(now);
     }
 
     /// A commit has failed. If nobody else's has succeeded in a long time either, then its wait is
     /// all that there is to go by.
     pub fn failed(self, now: Instant) {
-        if self.line.tick_age(now).min(now - self.joined) > STANDSTILL {
+        if self.queue.tick_age(now).min(now - self.joined) > STANDSTILL {
             self.served(now);
         }
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.line.length.fetch_sub(1, Relaxed);
+        self.queue.length.fetch_sub(1, Relaxed);
     }
 }
 

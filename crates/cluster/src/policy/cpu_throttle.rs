@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_cluster::Instant;
+use crate::Instant;
 
 /// Background work fills the worker threads up to this share of their time. Beyond it, queues
 /// begin to form.
@@ -19,7 +19,8 @@ const LONGEST_STRETCH: Duration = Duration::from_millis(10);
 /// time. Peers wait for some of them, and must not give up.
 const LONGEST_REST: u32 = 32;
 
-pub struct Slack {
+/// The share of a node's threads that its background work may have.
+pub struct CpuThrottle {
     workers: f64,
     /// How many threads' worth of time background work may have.
     threads: f64,
@@ -31,7 +32,8 @@ pub struct Slack {
     spent_until: Instant,
 }
 
-impl Slack {
+impl CpuThrottle {
+    /// For a node with so many threads.
     pub fn new(workers: usize) -> Self {
         let (workers, (measured_at, busy, worked, spent_until)) =
             (workers as f64, Default::default());
@@ -78,12 +80,12 @@ mod tests {
     /// How many threads' worth of time two tasks get that always have work, beside clients who
     /// keep so many threads busy.
     fn taken_beside(clients: f64) -> f64 {
-        let (mut slack, run) = (Slack::new(WORKERS), Duration::from_secs(10));
+        let (mut throttle, run) = (CpuThrottle::new(WORKERS), Duration::from_secs(10));
         let (mut ready_at, mut worked) = ([Instant::default(); 2], Duration::ZERO);
         while ready_at[0].0 < run {
             let now = ready_at[0] + STRETCH;
             worked += STRETCH;
-            let rest = slack.spend(STRETCH, now, || worked + now.0.mul_f64(clients));
+            let rest = throttle.spend(STRETCH, now, || worked + now.0.mul_f64(clients));
             ready_at[0] = now + rest.unwrap_or_default();
             ready_at.sort();
         }

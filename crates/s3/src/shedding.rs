@@ -32,15 +32,15 @@ const DISCARDED_BYTES: u64 = 1 << 20;
 const DISCARD_TIME: Duration = Duration::from_secs(1);
 
 /// Decides who gets in, and how soon the others are told.
-pub struct Gate {
+pub struct LoadShedder {
     node: Arc<Node>,
-    turnstile: Turnstile,
+    limiter: RefusalLimiter,
 }
 
-impl Gate {
+impl LoadShedder {
     pub fn new(node: Arc<Node>) -> Self {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
-        Self { node, turnstile: Turnstile::new(threads, Instant::now()) }
+        Self { node, limiter: RefusalLimiter::new(threads, Instant::now()) }
     }
 
     /// Whether to begin a request.
@@ -61,7 +61,7 @@ impl Gate {
                 return true;
             }
         }
-        let hold = self.turnstile.hold(Instant::now(), self.node.served_per_second());
+        let hold = self.limiter.hold(Instant::now(), self.node.served_per_second());
         if !hold.is_zero() {
             tokio::time::sleep(hold).await;
         }
@@ -74,12 +74,12 @@ impl Gate {
 /// A refusal costs a fifth as much as a small request, most of it in the kernel, so a node that is
 /// short of processors and answered every one at once would serve half of what it could. Those
 /// beyond an allowance are held back, which slows clients that have a limited number of connections.
-struct Turnstile {
+struct RefusalLimiter {
     least_per_second: u64,
     spent_until: Mutex<Instant>,
 }
 
-impl Turnstile {
+impl RefusalLimiter {
     fn new(threads: usize, now: Instant) -> Self {
         Self {
             least_per_second: threads.max(LEAST_THREADS) as u64 * REFUSALS_PER_THREAD,
@@ -98,7 +98,7 @@ impl Turnstile {
 }
 
 /// `503 SlowDown`. The request has had no effect.
-pub async fn turn_away(request: Request<Incoming>, request_id: &str) -> HttpResponse {
+pub async fn shed(request: Request<Incoming>, request_id: &str) -> HttpResponse {
     let xml = [
         text::XML_DECLARATION,
         "<Error><Code>SlowDown</Code>",
@@ -136,8 +136,8 @@ mod tests {
     /// Of a second's refusals by a node of four threads.
     fn longest_hold(refused: u32, served: u64) -> Duration {
         let (began, gap) = (Instant::now(), Duration::from_secs(1) / refused);
-        let turnstile = Turnstile::new(4, began);
-        (0..refused).map(|nth| turnstile.hold(began + gap * nth, served)).max().unwrap()
+        let limiter = RefusalLimiter::new(4, began);
+        (0..refused).map(|nth| limiter.hold(began + gap * nth, served)).max().unwrap()
     }
 
     #[test]

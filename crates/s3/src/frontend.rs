@@ -22,15 +22,15 @@ use crate::cors::Rules;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
-use crate::overload::{self, Gate};
-use crate::{Config, Handler, patience, text};
+use crate::shedding::{self, LoadShedder};
+use crate::{Config, Handler, keep_alive, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
 /// Takes requests through the guard to their operation, and names and counts them.
-pub struct Door {
+pub struct Frontend {
     node: Arc<Node>,
-    gate: Gate,
+    shedder: LoadShedder,
     guard: Guard,
     operations: Operations,
     service: S3Service,
@@ -39,7 +39,7 @@ pub struct Door {
     next_request_id: CachePadded<AtomicU64>,
 }
 
-impl Handler for Door {
+impl Handler for Frontend {
     type Body = Body;
 
     async fn answer(
@@ -49,10 +49,10 @@ impl Handler for Door {
     ) -> HttpResponse {
         let began = Instant::now();
         let id = text::request_id(self.next_request_id.fetch_add(1, Ordering::Relaxed));
-        if !self.gate.admits(request.method()).await {
-            self.metrics.turned_away.inc();
+        if !self.shedder.admits(request.method()).await {
+            self.metrics.shed_requests.inc();
             connection.admit();
-            let mut response = overload::turn_away(request, &id).await;
+            let mut response = shedding::shed(request, &id).await;
             response.headers_mut().insert(REQUEST_ID, text::header_value(id));
             return response;
         }
@@ -108,15 +108,15 @@ impl Handler for Door {
     }
 }
 
-impl Door {
-    /// A door to `node`.
+impl Frontend {
+    /// A frontend to `node`.
     pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
         let guard = Guard::new(node.clone(), config.clone(), metrics.clone());
         let operations =
             Operations { node: node.clone(), config: config.clone(), metrics: metrics.clone() };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
-            gate: Gate::new(node.clone()),
+            shedder: LoadShedder::new(node.clone()),
             node,
             guard,
             operations,
@@ -163,7 +163,7 @@ impl Door {
                 if operation.is_copy() {
                     let (id, pause) = (id.to_owned(), self.operations.config.stall_timeout() / 2);
                     let late = move |response| late_xml(response, &id);
-                    return (Box::pin(patience::keep_waiting(call, pause, late)).await, true);
+                    return (Box::pin(keep_alive::keep_waiting(call, pause, late)).await, true);
                 }
                 call.await
             }

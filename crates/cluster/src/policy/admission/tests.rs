@@ -1,0 +1,233 @@
+use std::collections::VecDeque;
+
+use super::queue::Slot;
+use super::*;
+
+/// A server that takes its queue in order, a millisecond at a time.
+struct Server<'a> {
+    queue: &'a RequestQueue,
+    waiting: VecDeque<(Instant, Slot<'a>)>,
+    /// The least that a request takes.
+    distance: Duration,
+    now: Instant,
+}
+
+impl<'a> Server<'a> {
+    fn new(queue: &'a RequestQueue) -> Self {
+        Self { queue, waiting: VecDeque::new(), distance: Duration::ZERO, now: Instant::default() }
+    }
+
+    /// Gives how many were served and how many refused.
+    fn run(&mut self, ms: u32, offered_per_ms: usize, capacity_per_ms: usize) -> (usize, u32) {
+        let (mut served, mut refused) = (0, 0);
+        for _ in 0..ms {
+            for _ in 0..offered_per_ms {
+                match self.queue.has_room(|| self.now) {
+                    true => self.waiting.push_back((self.now, self.queue.join(self.now))),
+                    false => refused += 1,
+                }
+            }
+            self.now = self.now + Duration::from_millis(1);
+            let arrived = self.waiting.partition_point(|(at, _)| *at + self.distance <= self.now);
+            let count = capacity_per_ms.min(arrived);
+            self.waiting.drain(..count).for_each(|(_, slot)| slot.served(self.now));
+            served += count;
+        }
+        (served, refused)
+    }
+}
+
+/// How many are refused in some periods, each of so many ms, offered per ms and capacity per ms.
+fn refused_in(periods: &[(u32, usize, usize)]) -> u32 {
+    let queue = RequestQueue::new(Step::Inquiry);
+    let mut server = Server::new(&queue);
+    periods.iter().map(|&(ms, offered, capacity)| server.run(ms, offered, capacity).1).sum()
+}
+
+#[test]
+fn three_times_capacity_is_served_in_full_with_a_short_queue_and_refusals_end_with_it() {
+    for capacity in [2, 20, 200] {
+        let queue = RequestQueue::new(Step::Inquiry);
+        let mut server = Server::new(&queue);
+        server.run(5000, capacity / 2, capacity);
+        assert!(server.run(800, 3 * capacity, capacity).1 > 0);
+        server.run(3000, 3 * capacity, capacity);
+        assert_eq!(server.run(2000, 3 * capacity, capacity).0, 2000 * capacity);
+        assert!(server.waiting.len() <= 320.max(26 * capacity), "{}", server.waiting.len());
+        assert_eq!(server.run(1000, capacity / 2, capacity).1, 0);
+    }
+}
+
+#[test]
+fn a_surge_is_refused_as_soon_by_a_node_that_has_just_started() {
+    for capacity in [2, 20, 200] {
+        assert!(refused_in(&[(800, 3 * capacity, capacity)]) > 0);
+    }
+}
+
+#[test]
+fn a_little_more_than_capacity_is_refused_in_the_end() {
+    assert!(refused_in(&[(5000, 21, 20)]) > 0);
+}
+
+#[test]
+fn a_stall_at_half_of_capacity_refuses_nobody() {
+    for stall_ms in [300, 1000, 4000] {
+        assert_eq!(refused_in(&[(stall_ms + 2000, 20, 40), (stall_ms, 20, 0)].repeat(4)), 0);
+    }
+}
+
+#[test]
+fn a_burst_that_is_then_worked_off_refuses_nobody() {
+    assert_eq!(refused_in(&[(3000, 20, 40), (400, 120, 40)].repeat(4)), 0);
+}
+
+#[test]
+fn a_rebuild_that_takes_the_processors_is_told_to_yield_and_nobody_is_refused() {
+    let queue = RequestQueue::new(Step::Inquiry);
+    let mut server = Server::new(&queue);
+    for _ in 0..100 {
+        let capacity = if queue.is_backlogged(server.now) { 16 } else { 4 };
+        assert_eq!(server.run(100, 8, capacity).1, 0);
+    }
+}
+
+#[test]
+fn a_queue_that_stands_within_the_promised_time_refuses_nobody() {
+    assert_eq!(refused_in(&[(45, 100, 0), (10_000, 100, 100)]), 0);
+    assert_eq!(refused_in(&[(80, 10, 0), (10_000, 10, 10)]), 0);
+}
+
+#[test]
+fn an_overload_that_is_over_is_not_held_against_the_next_burst() {
+    let queue = RequestQueue::new(Step::Inquiry);
+    let mut server = Server::new(&queue);
+    server.run(5000, 60, 20);
+    server.run(1000, 0, 20);
+    assert_eq!(server.run(1, 5000, 20).1, 0);
+}
+
+#[test]
+fn few_clients_are_never_refused_however_slow_the_answers() {
+    assert_eq!(refused_in(&[(1, 250, 0), (10_000, 1, 1)]), 0);
+}
+
+#[test]
+fn requests_that_wait_for_a_lost_quorum_keep_nobody_out_however_slow_the_rest() {
+    let queue = RequestQueue::new(Step::Inquiry);
+    let _stuck: Vec<_> = (0..10_000).map(|_| queue.join(Instant::default())).collect();
+    let mut server = Server::new(&queue);
+    assert_eq!(server.run(150, 1, 0).1 + server.run(5000, 1, 1).1, 0);
+}
+
+#[test]
+fn load_is_shed_from_disks_that_answer_seldom_and_many_at_a_time() {
+    let queue = RequestQueue::new(Step::Commit);
+    let mut server = Server::new(&queue);
+    let mut batch = || {
+        let returning = 600 - server.waiting.len();
+        let refused = server.run(1, returning, 0).1;
+        server.run(2000, 0, 0);
+        server.run(300, 0, 1);
+        refused
+    };
+    assert!((0..4).map(|_| batch()).sum::<u32>() > 0);
+}
+
+#[test]
+fn load_that_grows_slowly_is_shed_from_slow_disks() {
+    let queue = RequestQueue::new(Step::Commit);
+    let mut server = Server { distance: Duration::from_millis(500), ..Server::new(&queue) };
+    // For three seconds the queue is short, and its waits are long all the same. Then 600 clients
+    // keep it full for eight, of which 700 a second are served.
+    let mut refused = 0;
+    for ms in 0..11_000 {
+        let clients = if ms < 3000 { ms / 12 } else { 600 };
+        let returning = usize::from(server.waiting.len() < clients);
+        refused += server.run(1, returning, usize::from(ms % 10 < 7)).1;
+    }
+    assert!(refused > 0);
+}
+
+#[test]
+fn load_is_shed_from_disks_that_stall_again_and_again() {
+    assert!(refused_in(&[(1000, 1, 4), (1000, 1, 0)].repeat(5)) > 0);
+}
+
+#[test]
+fn a_node_that_falters_is_given_seconds_before_it_refuses() {
+    let faltering_for = |ms| refused_in(&[(5000, 20, 40), (ms, 20, 10), (5000, 20, 40)]);
+    assert_eq!(faltering_for(2500), 0);
+    assert!(faltering_for(4000) > 0);
+}
+
+#[test]
+fn clients_that_pause_and_then_make_up_for_it_are_no_surge() {
+    assert_eq!(refused_in(&[(5000, 20, 40), (2000, 0, 40), (800, 70, 40), (3000, 20, 40)]), 0);
+}
+
+#[test]
+fn hiccups_with_quick_answers_between_them_refuse_nobody() {
+    assert_eq!(refused_in(&[(750, 20, 40), (250, 20, 0)].repeat(30)), 0);
+}
+
+#[test]
+fn hiccups_do_not_keep_a_limit_in_force() {
+    let queue = RequestQueue::new(Step::Inquiry);
+    let mut server = Server::new(&queue);
+    server.run(3000, 120, 40);
+    let mut hiccup = || server.run(300, 20, 40).1 + server.run(60, 20, 0).1;
+    assert_eq!((0..20).map(|_| hiccup()).skip(3).sum::<u32>(), 0);
+}
+
+#[test]
+fn distant_peers_are_no_overload_and_are_kept_busy_through_one() {
+    for distance_ms in [60, 150] {
+        let queue = RequestQueue::new(Step::Inquiry);
+        let distance = Duration::from_millis(distance_ms);
+        let mut server = Server { distance, ..Server::new(&queue) };
+        server.run(5000, 1, 20);
+        assert_eq!(server.run(8000, 18, 20).1, 0);
+        server.run(6000, 60, 20);
+        assert!(server.run(1000, 60, 20).0 > 18_000);
+        server.run(1000, 15, 20);
+        assert_eq!(server.run(3000, 15, 20).1, 0);
+    }
+}
+
+#[test]
+fn only_a_shedding_queue_that_gets_no_answers_has_stalled() {
+    let queue = RequestQueue::new(Step::Inquiry);
+    let mut server = Server::new(&queue);
+    for (ms, capacity, has_stalled) in [(400, 0, false), (5000, 20, false), (400, 0, true)] {
+        server.run(ms, 60, capacity);
+        assert_eq!(queue.has_stalled(server.now), has_stalled);
+    }
+}
+
+/// How many of 600 writers are refused, if each of their commits fails after five seconds, and
+/// somebody else's succeeds at once every `healthy_every_ms`.
+fn refused_while_commits_time_out(healthy_every_ms: u64) -> usize {
+    let (queue, mut waiting, mut refused) = (RequestQueue::new(Step::Commit), VecDeque::new(), 0);
+    for ms in 1..30_000 {
+        let now = Instant(Duration::from_millis(ms));
+        if ms % healthy_every_ms == 0 {
+            queue.join(now).served(now);
+        }
+        if let Some((_, slot)) = waiting.pop_front_if(|(due, _)| *due <= ms) {
+            Slot::failed(slot, now);
+        }
+        match waiting.len() {
+            600 => {}
+            _ if queue.has_room(|| now) => waiting.push_back((ms + 5000, queue.join(now))),
+            _ => refused += 1,
+        }
+    }
+    refused
+}
+
+#[test]
+fn writers_whose_commits_all_time_out_are_shed_unless_those_of_others_succeed() {
+    assert!(refused_while_commits_time_out(u64::MAX) > 0);
+    assert_eq!(refused_while_commits_time_out(1000), 0);
+}
