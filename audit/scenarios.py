@@ -215,7 +215,7 @@ def a_crowd_is_turned_away(rig, client, _seconds):
         for node in rig.nodes:
             slow.enter_context(rig.misbehaving(rig.disks(node)[0], {"slowdown": 100}))
         puts = in_parallel(rig, put, keys, width=600)
-    turned_away = rig.counts(A)["s3_turned_away"]
+    turned_away = rig.counts(A)["s3_shed_requests"]
     slowed = sum(entry["node"] == A and entry["error"] == "SlowDown" for entry in history.load(rig.folder) if entry["op"] != "event")
     conclude(rig, client)
     landed = sum(client.get(B, put["key"])["outcome"] != "absent" for put in puts if put["error"] == "SlowDown")
@@ -349,9 +349,11 @@ def two_are_rolled_back_and_the_third_had_stopped(rig, client, _seconds):
 
 @scenario()
 def two_are_rolled_back_with_no_node_to_spare(rig, client, _seconds):
-    """The old disks have nothing that the third lacks, so they are erased to take new writes."""
+    """The old disks themselves take the new writes."""
+    ids = rig.disk_ids(C)
     roll_two_back_while_the_third_is_stopped(rig)
     doubt_is_an_error(rig, client)
+    rig.expect_same_disks(ids, C, "old disks stay in service, and are not erased")
 
 
 @scenario()

@@ -29,7 +29,7 @@ def leave_only(rig, survivor):
 
 
 def lose_the_two_that_flushed(rig, before=lambda: None, after=lambda: None):
-    """The nodes are busy, so C's receipts ride on its other answers. It may end up marked, so errors are allowed."""
+    """C is slow to flush. It may end up on record as behind, so errors are allowed."""
     with load.running(rig, BUSY):
         time.sleep(2)
         with rig.misbehaving(rig.disks(C)[0], {"slowdown": 1000}):
@@ -44,12 +44,12 @@ def lose_the_two_that_flushed(rig, before=lambda: None, after=lambda: None):
 
 
 @scenario()
-def the_third_has_only_given_receipts_when_the_others_are_wiped(rig, _client, _seconds):
+def the_third_is_slow_when_the_others_are_wiped(rig, _client, _seconds):
     lose_the_two_that_flushed(rig)
 
 
 @scenario()
-def the_third_has_only_given_receipts_and_loses_power_as_the_others_are_wiped(rig, _client, _seconds):
+def the_third_is_slow_and_loses_power_as_the_others_are_wiped(rig, _client, _seconds):
     lose_the_two_that_flushed(rig, after=lambda: rig.kill(C))
 
 
@@ -176,7 +176,7 @@ def long_gets_are_read_from_a_nodes_own_disk_as_it_fails(rig, client, _seconds):
 
 @scenario(rebuild_after_s=600)
 def the_power_fails_again_and_again_on_disks_that_are_85_percent_full(rig, client, _seconds):
-    """Overwrites keep reclamation at work on what little is free."""
+    """Overwrites keep garbage collection at work on what little is free."""
     size, disk_bytes = 100_000, 256 << 20
     keys = witnesses("crammed", disk_bytes * 85 // 100 // size)
     puts = in_parallel(rig, lambda c, key: c.put(A, key, size), keys)
@@ -212,7 +212,7 @@ def the_power_fails_while_a_surge_of_overwrites_is_being_refused(rig, client, _s
         return c.put(A, key, 1_200_000 if c.random.random() < 0.02 else 10_000)
 
     def cut_once_it_refuses():
-        while not rig.counts(A)["s3_turned_away"] and now() < deadline:
+        while not rig.counts(A)["s3_shed_requests"] and now() < deadline:
             time.sleep(0.2)
         rig.kill(*rig.nodes)
 

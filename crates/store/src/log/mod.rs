@@ -12,22 +12,25 @@ use cairn_disk::{Activity, Buffer, Priority};
 
 pub use self::batch::{FRAME_BYTES, Frame, Position, Record, Section};
 pub use self::replay::{Replayed, replay};
-use crate::chunk::{CHECKSUM_BYTES, Chunk, Slot};
-use crate::extent::{ExtentId, Place, Role};
+use crate::block::CHECKSUM_BYTES;
+use crate::chunk::{Chunk, Slot};
+use crate::extent::Role;
+use crate::geometry::SPARE_OFFSET;
 use crate::medium::Medium;
+use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
-use crate::{Block, Config, Edge, codec, root};
+use crate::{Block, Config, Edge, codec};
 
 /// The batch that is still taking appends.
 struct Open {
     blocks: Vec<(Slot, Block)>,
     chunk_bytes: u32,
     records: Vec<u8>,
-    /// A promise, kept when the batch is sealed.
+    /// A promise, kept when the batch is submitted.
     dependency: Dependency,
 }
 
-/// What ends when a batch is sealed.
+/// What ends when a batch is submitted.
 #[derive(PartialEq, Eq)]
 enum Ending {
     Batch,
@@ -39,18 +42,18 @@ enum Ending {
 pub struct Log {
     position: Position,
     open: Option<Open>,
-    /// The records of the last batch sealed.
+    /// The records of the last batch submitted.
     echo: Vec<u8>,
-    /// Batches sealed and not yet durable, oldest first.
-    sealed: VecDeque<Dependency>,
-    /// The last batch that was sealed because somebody was waiting for it.
+    /// Batches submitted and not yet durable, oldest first.
+    submitted: VecDeque<Dependency>,
+    /// The last batch that was submitted because somebody was waiting for it.
     committing: Dependency,
-    /// The highest batch that a later one vouches for.
-    vouched_through: u64,
+    /// The highest batch that a later one confirms.
+    confirmed_through: u64,
     /// The highest batch that one should.
-    unvouched_through: u64,
-    /// Promises of a durable batch that vouches for the given one, oldest first.
-    awaiting_vouch: VecDeque<(u64, Dependency)>,
+    unconfirmed_through: u64,
+    /// Promises of a durable batch that confirms the given one, oldest first.
+    awaiting_confirm: VecDeque<(u64, Dependency)>,
     /// The extents filled since the last checkpoint began.
     filled: Vec<ExtentId>,
     /// The bytes written since then.
@@ -68,11 +71,11 @@ impl Log {
             position,
             open: None,
             echo: Vec::new(),
-            sealed: VecDeque::new(),
+            submitted: VecDeque::new(),
             committing: Dependency::NONE,
-            vouched_through: 0,
-            unvouched_through: 0,
-            awaiting_vouch: VecDeque::new(),
+            confirmed_through: 0,
+            unconfirmed_through: 0,
+            awaiting_confirm: VecDeque::new(),
             filled,
             grown_bytes: 0,
             written_bytes: 0,
@@ -83,13 +86,13 @@ impl Log {
 
     /// The highest batch that is durable.
     pub fn durable_through(&self) -> u64 {
-        self.position.sequence - 1 - self.sealed.len() as u64
+        self.position.sequence - 1 - self.submitted.len() as u64
     }
 
     /// Everything appended so far.
     pub fn dependency(&self) -> Dependency {
         let open = self.open.as_ref().map(|open| open.dependency);
-        open.or(self.sealed.back().copied()).unwrap_or(Dependency::NONE)
+        open.or(self.submitted.back().copied()).unwrap_or(Dependency::NONE)
     }
 
     pub fn grown_bytes(&self) -> u64 {
@@ -111,18 +114,18 @@ impl Log {
     }
 
     /// Appends a chunk of `body`, whose blocks are full but for the last, and `metadata`.
-    pub fn append_chunk(
+    pub fn append_chunk<R>(
         &mut self,
-        medium: &mut Medium,
+        medium: &mut Medium<R>,
         body: impl IntoIterator<Item = Block>,
         body_bytes: u32,
         metadata: Option<Block>,
-        stamp: u32,
+        nonce: u32,
     ) -> Chunk {
         let geometry = medium.geometry;
         let trailer_bytes =
             metadata.as_ref().map_or(0, |m| m.bytes().len() as u32 + CHECKSUM_BYTES);
-        let mut chunk = Chunk { place: self.position.place, body_bytes, trailer_bytes, stamp };
+        let mut chunk = Chunk { place: self.position.place, body_bytes, trailer_bytes, nonce };
         let footprint = chunk.footprint(&geometry);
         let (start, open) = self.make_room(medium, footprint);
         chunk.place = start.plus(FRAME_BYTES + open.chunk_bytes);
@@ -131,37 +134,37 @@ impl Log {
         chunk
     }
 
-    pub fn append_record(&mut self, medium: &mut Medium, record: &Record) -> Dependency {
+    pub fn append_record<R>(&mut self, medium: &mut Medium<R>, record: &Record) -> Dependency {
         let (_, open) = self.make_room(medium, codec::encoded_len(record) as u32);
         codec::append(record, &mut open.records);
         let dependency = open.dependency;
-        self.unvouched_through = self.position.sequence;
+        self.unconfirmed_through = self.position.sequence;
         dependency
     }
 
-    /// Durable once a later batch vouches for everything appended so far. From then on, recovery
+    /// Durable once a later batch confirms everything appended so far. From then on, recovery
     /// cannot mistake rot in it for a torn tail, and so will never go back on it.
-    pub fn vouched(&mut self, medium: &mut Medium) -> Dependency {
+    pub fn confirmed<R>(&mut self, medium: &mut Medium<R>) -> Dependency {
         let through = self.position.sequence - u64::from(self.open.is_none());
-        self.unvouched_through = self.unvouched_through.max(through);
-        match self.awaiting_vouch.back() {
+        self.unconfirmed_through = self.unconfirmed_through.max(through);
+        match self.awaiting_confirm.back() {
             Some(&(awaited, promise)) if awaited == through => promise,
             _ => {
                 let promise = medium.scheduler.promise();
-                self.awaiting_vouch.push_back((through, promise));
+                self.awaiting_confirm.push_back((through, promise));
                 promise
             }
         }
     }
 
-    /// Takes the next step towards vouching for all records, with an empty batch if no other
+    /// Takes the next step towards confirming all records, with an empty batch if no other
     /// comes. Returns whether none are left.
-    pub fn vouch(&mut self, medium: &mut Medium) -> bool {
-        if self.vouched_through >= self.unvouched_through && self.awaiting_vouch.is_empty() {
+    pub fn confirm<R>(&mut self, medium: &mut Medium<R>) -> bool {
+        if self.confirmed_through >= self.unconfirmed_through && self.awaiting_confirm.is_empty() {
             medium.scheduler.want(self.dependency());
             return true;
         }
-        if self.sealed.is_empty() && medium.extents.free_count() > 0 {
+        if self.submitted.is_empty() && medium.extents.free_count() > 0 {
             self.make_room(medium, 0);
         }
         medium.scheduler.want(self.dependency());
@@ -169,32 +172,32 @@ impl Log {
     }
 
     /// Notes which batches have become durable.
-    pub fn settle(&mut self, medium: &Medium) {
-        while self.sealed.pop_front_if(|batch| medium.scheduler.is_durable(*batch)).is_some() {}
+    pub fn settle<R>(&mut self, medium: &Medium<R>) {
+        while self.submitted.pop_front_if(|batch| medium.scheduler.is_durable(*batch)).is_some() {}
     }
 
-    /// Group commit: seals the open batch if somebody waits for it, the last such is durable, and
+    /// Group commit: submits the open batch if somebody waits for it, the last such is durable, and
     /// the disk is ready to write it.
-    pub fn commit(&mut self, medium: &mut Medium) {
+    pub fn commit<R>(&mut self, medium: &mut Medium<R>) {
         let Some(open) = &self.open else { return };
         if medium.scheduler.is_wanted(open.dependency)
             && medium.scheduler.is_durable(self.committing)
             && medium.scheduler.may_commit()
         {
             self.committing = open.dependency;
-            self.seal(medium, Ending::Batch);
+            self.submit(medium, Ending::Batch);
         }
     }
 
     /// Cuts the log for a checkpoint. Returns where replay would start, and the extents before it.
-    pub fn cut(&mut self, medium: &mut Medium) -> (Position, Vec<ExtentId>) {
-        self.seal(medium, Ending::Batch);
+    pub fn cut<R>(&mut self, medium: &mut Medium<R>) -> (Position, Vec<ExtentId>) {
+        self.submit(medium, Ending::Batch);
         self.grown_bytes = 0;
         (self.position, std::mem::take(&mut self.filled))
     }
 
     /// An open batch with room for `bytes` more, and where it starts.
-    fn make_room(&mut self, medium: &mut Medium, bytes: u32) -> (Place, &mut Open) {
+    fn make_room<R>(&mut self, medium: &mut Medium<R>, bytes: u32) -> (Place, &mut Open) {
         let extent_bytes = medium.geometry.extent_bytes;
         let fits = |log: &Self, contents: u32| {
             log.position.place.offset + FRAME_BYTES + log.echo.len() as u32 + contents
@@ -203,9 +206,9 @@ impl Log {
         if let Some(open) = &self.open {
             let contents = open.chunk_bytes + open.records.len() as u32 + bytes;
             if !fits(self, contents) {
-                self.seal(medium, Ending::Extent);
+                self.submit(medium, Ending::Extent);
             } else if contents > self.batch_bytes {
-                self.seal(medium, Ending::Batch);
+                self.submit(medium, Ending::Batch);
             }
         }
         if self.open.is_none() && !fits(self, bytes) {
@@ -224,7 +227,7 @@ impl Log {
         (self.position.place, open)
     }
 
-    fn seal(&mut self, medium: &mut Medium, ending: Ending) {
+    fn submit<R>(&mut self, medium: &mut Medium<R>, ending: Ending) {
         let Some(open) = self.open.take() else { return };
         let Position { salt, place, upcoming, sequence, chain } = self.position;
         let used = FRAME_BYTES + open.chunk_bytes + (self.echo.len() + open.records.len()) as u32;
@@ -247,8 +250,8 @@ impl Log {
         batch.extend_from_slice(&self.echo);
         batch.extend_from_slice(&open.records);
         batch.resize(padded as usize);
-        let vouches_through = self.durable_through();
-        let frame = Frame { sequence, vouches_through, previous: chain, upcoming, sections };
+        let confirms_through = self.durable_through();
+        let frame = Frame { sequence, confirms_through, previous: chain, upcoming, sections };
         let chain = frame.encode(&mut batch, salt, place);
         batch.resize(written_bytes as usize);
 
@@ -266,13 +269,13 @@ impl Log {
         let earlier = medium.scheduler.edge(Edge::BatchBeforeBatch, self.dependency());
         medium.scheduler.keep(open.dependency, &[earlier, written]);
         while let Some((_, promise)) =
-            self.awaiting_vouch.pop_front_if(|(awaited, _)| *awaited <= vouches_through)
+            self.awaiting_confirm.pop_front_if(|(awaited, _)| *awaited <= confirms_through)
         {
             medium.scheduler.keep(promise, &[open.dependency]);
         }
 
-        self.sealed.push_back(open.dependency);
-        self.vouched_through = vouches_through;
+        self.submitted.push_back(open.dependency);
+        self.confirmed_through = confirms_through;
         self.echo = open.records;
         self.grown_bytes += u64::from(padded);
         self.written_bytes += u64::from(written_bytes);
@@ -282,7 +285,7 @@ impl Log {
 }
 
 /// See [`Config::barriers`].
-fn write_with_barriers(medium: &mut Medium, place: Place, batch: Buffer) -> Dependency {
+fn write_with_barriers<R>(medium: &mut Medium<R>, place: Place, batch: Buffer) -> Dependency {
     let sector_bytes = medium.geometry.sector_bytes;
     let mut contents = batch.freeze();
     let frame = contents.split_to(sector_bytes as usize);
@@ -297,5 +300,5 @@ fn write_with_barriers(medium: &mut Medium, place: Place, batch: Buffer) -> Depe
         );
     }
     after = medium.write(place, frame.clone(), Priority::Foreground, Activity::Commit, after);
-    medium.scheduler.write(root::SPARE_OFFSET, frame, Priority::Foreground, Activity::Commit, after)
+    medium.scheduler.write(SPARE_OFFSET, frame, Priority::Foreground, Activity::Commit, after)
 }
