@@ -5,6 +5,7 @@
 mod admin;
 mod authority;
 mod config;
+mod daemon;
 mod dev;
 mod founding;
 mod manifest;

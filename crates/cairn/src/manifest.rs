@@ -7,7 +7,7 @@ use cairn_map::AccessKey;
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
-use crate::{AdminClient, secrets};
+use crate::secrets;
 
 /// The contents of `cluster.json`. It holds secrets, so it has no `Debug`.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -79,11 +79,6 @@ impl Manifest {
             nodes,
             other_pid_files: Vec::new(),
         })
-    }
-
-    /// A client of one node's admin endpoint.
-    pub fn admin_client(&self, node: &ManifestNode) -> AdminClient {
-        AdminClient::new(&node.admin, &self.admin_token, self.authority_file.as_deref())
     }
 
     /// Reads the file at `path`, or the one in that folder.

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::placement::Shortfall;
 use crate::{
     AccessKey, BucketAccess, BucketId, DiskId, Epoch, Grant, Loss, NodeId, PartitionId,
-    PartitionSet, Presence, REPLICAS, Synced,
+    PartitionSet, Presence, REPLICAS,
 };
 
 /// One step from a map to the next. Several may share an epoch.
@@ -183,4 +183,56 @@ pub enum Refusal {
     BadPartitionCount,
     #[error(transparent)]
     Shortfall(#[from] Shortfall),
+}
+
+/// What a round proves about the disk that ran it, from least to most. Each grade clears the disk's
+/// marks, and gives a joining disk its seat.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grade {
+    /// It has all that is left, but a write may have been lost. This puts the partition in doubt.
+    Doubtful,
+    /// It has every write that was acknowledged or read.
+    CaughtUp,
+    /// It has that, and all else that both other members had. This settles a seal.
+    Synced,
+}
+
+/// One partition's part in a finished round.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Synced {
+    /// Which partition.
+    pub partition: PartitionId,
+    /// The epoch of the map that each source had reached before it was compared.
+    pub began: Epoch,
+    /// The peers that were copied from.
+    pub sources: SmallVec<[DiskId; REPLICAS]>,
+    /// What that was worth in that map. A source that got its vote later adds nothing to it.
+    pub grade: Grade,
+    /// The partition's seal in that map.
+    pub seal: Epoch,
+}
+
+/// What a cluster lacks.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's message documents it")]
+pub enum Shortfall {
+    #[error("three copies need three nodes, and only {nodes} would have a disk; add a node first")]
+    TooFewNodes { nodes: usize },
+    #[error(
+        "the cluster holds {} and would have room for {}; add disks or delete objects first",
+        gibibytes(*stored_bytes),
+        gibibytes(*room_bytes)
+    )]
+    TooLittleRoom { stored_bytes: u64, room_bytes: u64 },
+    #[error("there is no room for new copies of {partitions} partitions; add disks")]
+    NoRoomToRebuild { partitions: usize },
+    #[error(
+        "{partitions} partitions need a disk apart from their other two, and none is up; bring \
+         back a node or add one"
+    )]
+    NowhereToRebuild { partitions: usize },
+}
+
+fn gibibytes(bytes: u64) -> String {
+    format!("{:.2} GiB", bytes as f64 / f64::from(1 << 30))
 }

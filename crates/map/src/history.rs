@@ -6,7 +6,7 @@
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Map};
+use crate::Epoch;
 
 /// How many epochs back two histories can be told apart.
 const TRAIL_EPOCHS: usize = 1 << 15;
@@ -27,14 +27,17 @@ pub(crate) struct Trail {
     digests: Vector<[u8; 4]>,
 }
 
-impl Map {
-    /// Notes the digest of the registry's log at this map's epoch.
-    pub fn leave_trail(&mut self, digest: u64) {
-        let Trail { first, digests } = &mut self.trail;
-        match self.epoch.0.checked_sub(first.0 + digests.len() as u64) {
+fn shorten(digest: u64) -> [u8; 4] {
+    (digest as u32).to_le_bytes()
+}
+
+impl Trail {
+    pub fn push(&mut self, epoch: Epoch, digest: u64) {
+        let Self { first, digests } = self;
+        match epoch.0.checked_sub(first.0 + digests.len() as u64) {
             None => return,
             Some(0) => {}
-            Some(_) => (*first, *digests) = (self.epoch, Vector::new()),
+            Some(_) => (*first, *digests) = (epoch, Vector::new()),
         }
         digests.push_back(shorten(digest));
         if digests.len() > TRAIL_EPOCHS {
@@ -43,33 +46,28 @@ impl Map {
         }
     }
 
-    /// `epoch`, as this map's history had it.
     pub fn landmark(&self, epoch: Epoch) -> Landmark {
-        let at = epoch.0.checked_sub(self.trail.first.0);
-        Landmark { epoch, digest: at.and_then(|at| self.trail.digests.get(at as usize)).copied() }
+        let at = epoch.0.checked_sub(self.first.0);
+        Landmark { epoch, digest: at.and_then(|at| self.digests.get(at as usize)).copied() }
     }
 
-    /// Whether this map has reached `landmark`, and by no other way.
-    pub fn has_passed(&self, landmark: Landmark) -> bool {
+    /// False if the digests show that `landmark` is of another history.
+    pub fn agrees_with(&self, landmark: Landmark) -> bool {
         let digests = self.landmark(landmark.epoch).digest.zip(landmark.digest);
-        self.epoch >= landmark.epoch && digests.is_none_or(|(ours, theirs)| ours == theirs)
+        digests.is_none_or(|(ours, theirs)| ours == theirs)
     }
 }
 
-impl From<crate::registry::Position> for Landmark {
-    fn from(position: crate::registry::Position) -> Self {
-        Self { epoch: position.epoch, digest: Some(shorten(position.digest)) }
+impl Landmark {
+    pub(crate) fn new(epoch: Epoch, digest: u64) -> Self {
+        Self { epoch, digest: Some(shorten(digest)) }
     }
-}
-
-fn shorten(digest: u64) -> [u8; 4] {
-    (digest as u32).to_le_bytes()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ClusterId;
+    use crate::{ClusterId, Map};
 
     fn extend(map: &Map, digests: impl IntoIterator<Item = u64>) -> Map {
         digests.into_iter().fold(map.clone(), |map, digest| {

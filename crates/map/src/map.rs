@@ -6,7 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_table::DiskTable;
-use crate::history::Trail;
+use crate::history::{Landmark, Trail};
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
@@ -232,5 +232,20 @@ impl Map {
     /// In order of id.
     pub fn access_keys(&self) -> impl Iterator<Item = &AccessKey> {
         self.access_keys.values().map(Arc::as_ref)
+    }
+
+    /// Notes the digest of the registry's log at this map's epoch.
+    pub fn leave_trail(&mut self, digest: u64) {
+        self.trail.push(self.epoch, digest);
+    }
+
+    /// `epoch`, as this map's history had it.
+    pub fn landmark(&self, epoch: Epoch) -> Landmark {
+        self.trail.landmark(epoch)
+    }
+
+    /// Whether this map has reached `landmark`, and by no other way.
+    pub fn has_passed(&self, landmark: Landmark) -> bool {
+        self.epoch >= landmark.epoch && self.trail.agrees_with(landmark)
     }
 }

@@ -5,40 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Change, Disk, DiskId, Epoch, Map, Partition, PartitionId, PartitionSet, Presence, REPLICAS,
-    Rule,
+    Change, Disk, DiskId, Epoch, Grade, Map, Partition, PartitionId, PartitionSet, Presence,
+    REPLICAS, Rule, Synced,
 };
-
-/// What a round proves about the disk that ran it, from least to most. Each grade clears the disk's
-/// marks, and gives a joining disk its seat.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Grade {
-    /// It has all that is left, but a write may have been lost. This puts the partition in doubt.
-    Doubtful,
-    /// It has every write that was acknowledged or read.
-    CaughtUp,
-    /// It has that, and all else that both other members had. This settles a seal.
-    Synced,
-}
-
-/// One partition's part in a finished round.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Synced {
-    /// Which partition.
-    pub partition: PartitionId,
-    /// The epoch of the map that each source had reached before it was compared.
-    pub began: Epoch,
-    /// The peers that were copied from.
-    pub sources: SmallVec<[DiskId; REPLICAS]>,
-    /// What that was worth in that map. A source that got its vote later adds nothing to it.
-    pub grade: Grade,
-    /// The partition's seal in that map.
-    pub seal: Epoch,
-}
 
 impl Map {
     /// What `disk` would prove by copying `id` from `sources`, starting now.

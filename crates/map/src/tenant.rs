@@ -1,9 +1,13 @@
 //! Buckets.
 
 use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketAccess, BucketId, Epoch};
+use crate::{BucketId, Epoch};
 
 /// A namespace for objects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,4 +31,44 @@ pub struct Bucket {
     pub access: BucketAccess,
     /// Its rules for browsers, as the front door encodes them. Empty if it has none.
     pub cors: Bytes,
+}
+
+/// What may be done with a bucket. Each right includes those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Right {
+    /// To get and list its objects.
+    Read,
+    /// To put and delete them.
+    Write,
+    /// To change its settings, and to delete it.
+    Owner,
+}
+
+impl fmt::Display for Right {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Owner => "owner",
+        })
+    }
+}
+
+impl FromStr for Right {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut all = [Self::Read, Self::Write, Self::Owner].into_iter();
+        all.find(|right| right.to_string() == text).ok_or("a right is read, write or owner")
+    }
+}
+
+/// Who may use one bucket. It goes with the bucket, so a later one of that name inherits nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketAccess {
+    /// Whether anybody may read it, even without a key.
+    pub public_read: bool,
+    /// By the key's id.
+    pub grants: BTreeMap<String, Right>,
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use cairn_map::placement::{self, Obstacles, PARTITIONS_PER_DISK, Plan, Reason, Shortfall};
+use cairn_map::placement::{self, Obstacles, PARTITIONS_PER_DISK, Plan, Reason};
 use cairn_map::*;
 use proptest::prelude::*;
 use proptest::sample::Index;

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::frame::{CallId, Frame, Kind, violation};
 use crate::link::Link;
 use crate::timing::{Pulse, SILENT_BEATS, Tick};
-use crate::{CallError, Message, Timing, WINDOW_BYTES};
+use crate::{Message, Timing, WINDOW_BYTES};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 
@@ -277,6 +277,23 @@ fn deliver(frame: Frame, sent: &mut FxHashMap<CallId, Waiter>) -> io::Result<()>
     };
     sent.remove(&frame.call).ok_or_else(|| violation("a reply to no call"))?.finish(outcome);
     Ok(())
+}
+
+/// Why a call has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request was not sent.
+    #[error("cannot reach {0}")]
+    Unreachable(Arc<str>),
+    /// The request may or may not have been handled.
+    #[error("lost the connection to {0}")]
+    Broken(Arc<str>),
+    /// The handler gave no reply, or its reply was too large to send.
+    #[error("the peer took the call and did not answer it")]
+    Unanswered,
+    /// The request has too many bytes or pieces, and was not sent.
+    #[error("the request is too large for one message")]
+    TooLarge,
 }
 
 #[cfg(test)]

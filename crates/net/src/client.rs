@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
 
-use crate::caller::{Caller, Dialer};
+use crate::caller::{CallError, Caller, Dialer};
 use crate::{Credentials, Message, Timing};
 
 /// Which of a peer's two connections carries a call and its reply.
@@ -16,23 +16,6 @@ pub enum Lane {
     Small,
     /// For the rest, so that no small call queues behind them.
     Bulk,
-}
-
-/// Why a call has no reply.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CallError {
-    /// The request was not sent.
-    #[error("cannot reach {0}")]
-    Unreachable(Arc<str>),
-    /// The request may or may not have been handled.
-    #[error("lost the connection to {0}")]
-    Broken(Arc<str>),
-    /// The handler gave no reply, or its reply was too large to send.
-    #[error("the peer took the call and did not answer it")]
-    Unanswered,
-    /// The request has too many bytes or pieces, and was not sent.
-    #[error("the request is too large for one message")]
-    TooLarge,
 }
 
 /// A node's outgoing connections. Clones share them.

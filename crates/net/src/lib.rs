@@ -19,7 +19,8 @@ mod message;
 mod server;
 mod timing;
 
-pub use client::{CallError, Client, Lane, Peer};
+pub use caller::CallError;
+pub use client::{Client, Lane, Peer};
 pub use credentials::{Credentials, MalformedSecret, Secret};
 pub use handshakes::client_at;
 pub use incident::Incidents;

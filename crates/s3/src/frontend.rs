@@ -111,7 +111,8 @@ impl Handler for Frontend {
 impl Frontend {
     /// A frontend to `node`.
     pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
-        let guard = Guard::new(node.clone(), config.clone(), metrics.clone());
+        let guard =
+            Guard::new(node.clone(), config.clone(), metrics.failed_authentications.clone());
         let operations =
             Operations { node: node.clone(), config: config.clone(), metrics: metrics.clone() };
         let service = S3ServiceBuilder::new(operations.clone()).build();

@@ -31,6 +31,7 @@ mod parts;
 mod payload;
 mod server;
 mod shedding;
+mod signing;
 mod tags;
 mod text;
 

@@ -22,16 +22,13 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::clients::{Clients, Connection, Full, Limits, Socket};
+use crate::clients::{BUFFER_BYTES, Clients, Connection, Full, Limits, Socket};
 
 /// How long requests that are running get to finish when the server stops.
 const GRACE: Duration = Duration::from_secs(10);
 
 /// How long a client may go on sending a body that has already been refused.
 const LINGER: Duration = Duration::from_secs(5);
-
-/// The most that a connection buffers in each direction.
-pub const BUFFER_BYTES: usize = 256 * 1024;
 
 /// Room for the longest key and the longest source of a copy, encoded, and all stored headers.
 const MAX_HEAD_BYTES: usize = 64 * 1024;

@@ -115,6 +115,8 @@ pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
     }
 }
 
+impl Record for Tags {}
+
 /// A record, and the bytes after it.
 fn split<R: Record>(bytes: &[u8]) -> S3Result<(R, &[u8])> {
     match bytes {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cairn_net::Incidents;
 use hyper::StatusCode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -19,7 +18,7 @@ type Labels<const N: usize> = [(&'static str, &'static str); N];
 pub struct Metrics {
     /// In the order of [`OPERATIONS`], and then one for requests that named none.
     by_operation: Vec<Series>,
-    pub failed_authentications: Incidents,
+    pub failed_authentications: Counter,
     pub shed_requests: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
@@ -44,13 +43,10 @@ impl Metrics {
             }),
             duration: durations.get_or_create_owned(&[("operation", name)]),
         });
-        let failures = Counter::default();
+
         let metrics = Self {
             by_operation: by_operation.collect(),
-            failed_authentications: Incidents::new(
-                "an S3 request had a wrong signature, or a form broke its policy",
-                failures.clone(),
-            ),
+            failed_authentications: Counter::default(),
             shed_requests: Counter::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
@@ -60,7 +56,7 @@ impl Metrics {
         let help = "Time from the head of a request to the head of its answer";
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
         let help = "Requests with a wrong signature, and forms that broke their policy";
-        registry.register("failed_authentications", help, failures);
+        registry.register("failed_authentications", help, metrics.failed_authentications.clone());
         let help = "Requests answered SlowDown unread, which are not among the others";
         registry.register("shed_requests", help, metrics.shed_requests.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());

@@ -8,7 +8,6 @@ use s3s::header::X_AMZ_TAGGING;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
-use crate::metadata::Record;
 use crate::text::encode_component;
 
 const MAX_TAGS: usize = 10;
@@ -20,8 +19,6 @@ const MAX_VALUE_UNITS: usize = 256;
 /// Keys and values that obey the rules.
 #[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Tags(BTreeMap<String, String>);
-
-impl Record for Tags {}
 
 impl Tags {
     /// Those in `x-amz-tagging`, where they are written like a query.

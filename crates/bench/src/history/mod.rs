@@ -5,14 +5,19 @@
 //! settles the writes whose outcome is unknown, and leaves out what cannot change the verdict. It
 //! does so without threads, clock or randomness, so a simulation can call [`check`].
 //!
+//! Porcupine is a feature, which the simulator and the tests turn on. The server is built without it,
+//! and goes by the zones of Gibbons and Korach alone, which are exact too.
+//!
 //! A key with conditional writes, or with writes that failed, has a search of its own.
 
 mod file;
 mod just_in_time;
 mod reduce;
+#[cfg(any(test, feature = "porcupine"))]
 mod search;
 #[cfg(test)]
 mod tests;
+mod witness;
 mod zones;
 
 use std::fmt;
@@ -21,7 +26,6 @@ use serde::{Deserialize, Serialize};
 
 pub use file::read;
 pub(crate) use file::{Clock, Recorder};
-use search::Verdict;
 
 /// Names one put's bytes. No two puts to a key may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -139,23 +143,25 @@ pub fn check(history: &[Operation]) -> Result<(), Violation> {
         let essentials = reduce::essentials(of_key);
         for stretch in reduce::stretches(&essentials) {
             if !is_legal(stretch) {
-                return Err(Violation(search::witness(stretch, &essentials)));
+                return Err(Violation(witness::witness(stretch, &essentials)));
             }
         }
     }
     Ok(())
 }
 
-/// Whether [`reduce`], [`search`] and [`zones`] can deal with it.
+/// Whether [`reduce`], Porcupine and [`zones`] can deal with it.
 fn is_plain(action: Action) -> bool {
     action.condition().is_none() && action.outcome() != Some(Outcome::Failed)
 }
 
 fn is_legal(stretch: &[Operation]) -> bool {
+    #[cfg(any(test, feature = "porcupine"))]
     match search::judge(stretch) {
-        Verdict::Undecided => zones::passes(stretch),
-        verdict => verdict == Verdict::Linearizable,
+        search::Verdict::Undecided => {}
+        verdict => return verdict == search::Verdict::Linearizable,
     }
+    zones::passes(stretch)
 }
 
 impl fmt::Display for Operation {

@@ -1,6 +1,7 @@
 use proptest::prelude::*;
 
 use super::Outcome::{Acknowledged, Refused, Unknown};
+use super::search::Verdict;
 use super::*;
 
 pub(super) fn at(start: u64, end: u64, action: Action) -> Operation {

@@ -1,4 +1,4 @@
-//! A second judge, for when the search gives up. It always decides, in time n log n.
+//! A second judge, for when the search gives up or is not built in. It always decides, in time n log n.
 //!
 //! Gibbons and Korach ("Testing shared memories", 1997) showed that a put and the gets of its value
 //! either fill a fixed stretch of time, which no other write may enter, or can all take effect at

@@ -258,12 +258,3 @@ pub struct Replica {
     /// In words.
     pub holds: String,
 }
-
-/// What a running `cairn verify` has seen, as it tells a node every few seconds.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Verification {
-    pub checked: u64,
-    pub failed: u64,
-    pub violations: u64,
-    pub first_violation: Option<String>,
-}

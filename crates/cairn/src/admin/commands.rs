@@ -6,7 +6,7 @@ use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Right}
 use serde::de::IgnoredAny;
 
 use super::api::{ALL_BUCKETS, Command, Done, Target};
-use crate::node::{Daemon, Errand};
+use crate::daemon::{Daemon, Errand};
 use crate::secrets;
 
 pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {

@@ -4,9 +4,8 @@
 pub mod api;
 mod commands;
 mod console;
-mod metrics;
 mod objects;
-mod pulse;
+mod plots;
 mod status;
 mod token;
 
@@ -25,9 +24,7 @@ use tower::ServiceExt;
 use self::api::{
     COMMANDS_PATH, Command, Done, LOCATE_PATH, Location, ObjectName, STATUS_PATH, Status,
 };
-pub use self::metrics::Metrics;
-pub use self::pulse::Pulse;
-use crate::node::Daemon;
+use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
 
 /// Answers 200 when this node serves requests.
@@ -60,7 +57,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(STATUS_PATH, get(status))
         .route(COMMANDS_PATH, post(command))
         .route(LOCATE_PATH, get(locate))
-        .merge(pulse::routes())
+        .merge(plots::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard, token::check));
@@ -69,7 +66,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(WHOLE_PATH, get(whole))
         .route(
             "/metrics",
-            get(async move || ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.render())),
+            get(async move || ([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.render())),
         )
         .merge(console::routes())
         .merge(objects::download_route(tickets))

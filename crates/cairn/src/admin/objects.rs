@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use super::api::ObjectName;
 use super::{Answer, Shared, unavailable};
-use crate::node::Daemon;
+use crate::daemon::Daemon;
 
 const PAGE_ENTRIES: usize = 100;
 const TICKET_LIFE_S: u64 = 600;

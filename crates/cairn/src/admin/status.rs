@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use super::api::{
     ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeStatus, Replica, Status,
 };
-use crate::node::{Daemon, Errand, LocalDisk};
+use crate::daemon::{Daemon, Errand, LocalDisk};
 
 pub(super) const NODES_AT_ONCE: usize = 128;
 

@@ -46,7 +46,7 @@ impl<'a> Nodes<'a> {
             let pid_file = entry.pid_file.as_deref()?;
             Some(DevNode {
                 entry,
-                admin: manifest.admin_client(entry),
+                admin: AdminClient::of(manifest, entry),
                 pid_file,
                 folder: pid_file.parent()?,
                 child: Mutex::default(),

@@ -1,39 +1,30 @@
 //! `cairn node`: the cluster's logic, given real time, sockets and disks.
 
 mod archive;
-mod disks;
-mod errand;
 mod flush_notes;
 mod runtime;
-mod transport;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use cairn_cluster::{Call, Env, Host, Readiness, Setup};
+use anyhow::{Context, Result};
+use cairn_cluster::{Env, Host, Readiness, Setup};
 use cairn_map::registry;
-use cairn_net::{Client, Message, Timing};
-use cairn_s3::{Limits, Listener};
+use cairn_net::{Client, Timing};
+use cairn_s3::Listener;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 
-use self::disks::Devices;
-pub use self::disks::LocalDisk;
-pub use self::errand::Errand;
 use self::runtime::TokioRuntime;
-use self::transport::Network;
 use crate::admin;
 use crate::config::Config;
+use crate::daemon::{Daemon, Metrics};
 use crate::system::{self, FolderLock, Port, patiently};
 
 /// A hung disk must not keep the process from ending. Giving up is as safe as a crash.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
-/// So many file descriptors, or half of them if that is less, are kept from the clients of the S3
-/// port: for peers, disks, the registry and the admin port.
-const RESERVED_FILES: usize = 4096;
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -44,89 +35,6 @@ pub struct NodeArgs {
     /// At this start, format the configured disks that are blank, and make missing disk files
     #[arg(long)]
     format: bool,
-}
-
-/// What a node's process shares between its ports.
-pub struct Daemon {
-    config: Config,
-    config_path: PathBuf,
-    network: Arc<Network>,
-    devices: Devices,
-    host: OnceLock<Arc<Host>>,
-    /// Set once the S3 port listens.
-    readiness: OnceLock<Arc<Readiness>>,
-    stopping: AtomicBool,
-    pub pulse: admin::Pulse,
-    last_troubles: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
-}
-
-impl Daemon {
-    /// An error until the node has a map.
-    pub fn host(&self) -> Result<&Arc<Host>> {
-        self.host.get().context("this node is opening its disks, or waiting for the registry")
-    }
-
-    /// What the clients of the S3 port may hold. The admin port has the same timeouts.
-    pub fn limits(&self) -> Limits {
-        let limits = self.config.s3.limits(self.config.data_path().transfer_bytes);
-        let files = system::file_limit();
-        let connections = limits.connections.min(files - RESERVED_FILES.min(files / 2));
-        Limits { connections, ..limits }
-    }
-
-    /// Whether clients should be sent here, or why not.
-    pub fn readiness(&self) -> Result<()> {
-        ensure!(!self.stopping.load(Relaxed), "this node is stopping");
-        let host = self.host()?;
-        match host.registry_problem() {
-            _ if host.is_ready() => {
-                Ok(self.readiness.get().context("this node is starting")?.verdict()?)
-            }
-            Some(problem) => Err(problem.into()),
-            None if host.node().map().partition_count() > 0 => {
-                bail!("this node is opening its disks")
-            }
-            None => bail!(
-                "the cluster waits until `cluster.first_nodes` nodes each have a disk in service"
-            ),
-        }
-    }
-
-    /// Why the cluster is not whole, as of some moment during this call.
-    pub async fn troubles(&self) -> Result<Vec<String>> {
-        let (host, asked) = (self.host()?, Instant::now());
-        // Anybody may ask this, and finding out troubles every node, so callers share the work.
-        let mut last = self.last_troubles.lock().await;
-        if let Some((_, troubles)) = last.as_ref().filter(|(began, _)| *began > asked) {
-            return Ok(troubles.clone());
-        }
-        let (began, mut troubles) = (Instant::now(), host.troubles().await);
-        // Without the registry, no node knows that its map is the newest.
-        troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
-        *last = Some((began, troubles.clone()));
-        Ok(troubles)
-    }
-
-    /// Answers a call from another node. Only what is brief runs on the connection's task.
-    fn answer(
-        self: &Arc<Self>,
-        request: Message,
-    ) -> Option<impl Future<Output = Option<Message>> + use<>> {
-        let task = match Errand::from_message(&request) {
-            Some(errand) => tokio::spawn(self.clone().run_errand(errand)),
-            None => {
-                let (node, call) =
-                    (self.host.get()?.node(), Call::decode(transport::frame(request))?);
-                let is_brief = call.is_brief();
-                let response = node.serve(call).map(transport::message);
-                if is_brief {
-                    return Some(response.map(Some).left_future());
-                }
-                tokio::spawn(response)
-            }
-        };
-        Some(task.map(Result::ok).right_future())
-    }
 }
 
 /// Runs a node until it is told to stop.
@@ -154,17 +62,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     let tls = config.tls.as_ref().map(|tls| tls.acceptor()).transpose()?;
     let client = Client::new(credentials.clone(), config.listen.source(), Timing::default());
     let registry = config.registry.connect(&client, config.listen.source())?;
-    let daemon = Arc::new(Daemon {
-        config,
-        config_path: args.config,
-        network: Arc::new(Network::new(client)),
-        devices: Devices::default(),
-        host: OnceLock::new(),
-        readiness: OnceLock::new(),
-        stopping: AtomicBool::new(false),
-        pulse: admin::Pulse::default(),
-        last_troubles: Default::default(),
-    });
+    let daemon = Arc::new(Daemon::new(config, args.config, client));
     let config = &daemon.config;
 
     // Every port is claimed before a disk is touched, so that a wrong setting changes nothing.
@@ -184,9 +82,9 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     .await
     .with_context(refused("nodes", listen.nodes))?;
     tokio::spawn(system::keep_returning_memory());
-    let metrics = admin::Metrics::new(daemon.clone());
+    let metrics = Metrics::new(daemon.clone());
     node_port.register(&mut metrics.registry());
-    daemon.pulse.follow(metrics.clone());
+    daemon.console.follow(metrics.clone());
     let admin_port = Listener { socket: admin_port, tls: tls.clone() };
     tokio::spawn(admin::serve(admin_port, daemon.clone(), token, metrics.clone()));
 

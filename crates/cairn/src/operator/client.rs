@@ -13,8 +13,10 @@ use ureq::{Agent, Body};
 
 use crate::admin::api::{
     COMMANDS_PATH, Command, Done, LOCATE_PATH, Location, ObjectName, STATUS_PATH, Status,
-    VERIFY_PATH, Verification,
+    VERIFY_PATH,
 };
+use crate::daemon::Verification;
+use crate::manifest::{Manifest, ManifestNode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -36,6 +38,11 @@ impl AdminClient {
     pub fn new(url: &str, token: &str, authority_file: Option<&Path>) -> Self {
         let authority_file = authority_file.map(Into::into);
         Self { url: url.into(), authorization: format!("Bearer {token}"), authority_file }
+    }
+
+    /// For one of the nodes in `manifest`.
+    pub fn of(manifest: &Manifest, node: &ManifestNode) -> Self {
+        Self::new(&node.admin, &manifest.admin_token, manifest.authority_file.as_deref())
     }
 
     /// The text at a path that needs no token, or why it was refused.

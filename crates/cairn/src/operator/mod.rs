@@ -118,7 +118,7 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
         None => {
             let manifest = Manifest::load(&args.cluster)
                 .context("say which cluster, with --cluster or --config")?;
-            manifest.nodes.iter().map(|node| manifest.admin_client(node)).collect()
+            manifest.nodes.iter().map(|node| AdminClient::of(&manifest, node)).collect()
         }
     };
     let mut failures = Vec::new();

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use cairn_bench::{Findings, VerifyArgs};
 
-use crate::admin::api::Verification;
+use super::AdminClient;
+use crate::daemon::Verification;
 use crate::manifest::Manifest;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -19,7 +20,7 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     if let Some(manifest) = args.cluster().and_then(|path| Manifest::load(path).ok()) {
         std::thread::spawn(move || {
             let clients: Vec<_> =
-                manifest.nodes.iter().map(|node| manifest.admin_client(node)).collect();
+                manifest.nodes.iter().map(|node| AdminClient::of(&manifest, node)).collect();
             for report in received {
                 clients.iter().find(|client| client.report(&report).is_ok());
                 std::thread::sleep(REPORT_EVERY);

@@ -22,7 +22,7 @@ fn a_node_that_is_cut_off_from_the_registry_still_learns_that_a_key_is_revoked()
         cluster.admin(&["revoke-key", &key.id, "--yes"]).unwrap();
         cluster.wait_for_complaint(A, WHOLE_PATH, "check its node");
         firewall::cut_instead(Party::Node(C), Party::Registry);
-        let node = cluster.manifest.admin_client(&cluster.manifest.nodes[C]);
+        let node = cairn::AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[C]);
         eventually("the node to drop the key", || {
             let keys = node.status().map_err(|error| error.to_string())?.keys;
             if keys.iter().any(|it| it.id == key.id) { Err("it has it".into()) } else { Ok(()) }

@@ -8,7 +8,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::fleet::{DiskIndex, Fleet};
-use super::room::{Shortfall, room};
+use super::room::room;
+use crate::Shortfall;
 use crate::{Change, Map, Partition, REPLICAS};
 
 /// The least that the average disk should hold. Half a partition is then within 3% of the share of

@@ -17,4 +17,4 @@ mod room;
 
 pub use first::{PARTITIONS_PER_DISK, first, split};
 pub use plan::{Obstacles, Plan, Reason, Step, plan};
-pub use room::{Shortfall, check_removal, room_bytes};
+pub use room::{check_removal, room_bytes};

@@ -6,7 +6,8 @@ use rand::Rng;
 
 use super::fleet::DiskIndex;
 use super::layout::{Claim, Layout};
-use super::room::{REBUILD_FILL_PERCENT, Shortfall};
+use super::room::REBUILD_FILL_PERCENT;
+use crate::Shortfall;
 use crate::{Change, DiskId, Map, NodeId, Partition, PartitionId, Presence, REPLICAS};
 
 /// What the nodes have found to stand in the way of moves, and the map does not show.

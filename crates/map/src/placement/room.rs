@@ -1,9 +1,7 @@
 //! How much a cluster can hold, and whether it can spare some disks.
 
-use serde::{Deserialize, Serialize};
-
 use super::fleet::Fleet;
-use crate::{DiskId, Map, REPLICAS};
+use crate::{DiskId, Map, REPLICAS, Shortfall};
 
 /// No operator's change may fill the disks beyond this: garbage collection needs the rest to keep
 /// pace.
@@ -11,31 +9,6 @@ const PLANNED_FILL_PERCENT: u64 = 90;
 
 /// A rebuild may go further, as a slow cluster is better than one with two copies.
 pub(super) const REBUILD_FILL_PERCENT: u64 = 95;
-
-/// What a cluster lacks.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "each variant's message documents it")]
-pub enum Shortfall {
-    #[error("three copies need three nodes, and only {nodes} would have a disk; add a node first")]
-    TooFewNodes { nodes: usize },
-    #[error(
-        "the cluster holds {} and would have room for {}; add disks or delete objects first",
-        gibibytes(*stored_bytes),
-        gibibytes(*room_bytes)
-    )]
-    TooLittleRoom { stored_bytes: u64, room_bytes: u64 },
-    #[error("there is no room for new copies of {partitions} partitions; add disks")]
-    NoRoomToRebuild { partitions: usize },
-    #[error(
-        "{partitions} partitions need a disk apart from their other two, and none is up; bring \
-         back a node or add one"
-    )]
-    NowhereToRebuild { partitions: usize },
-}
-
-fn gibibytes(bytes: u64) -> String {
-    format!("{:.2} GiB", bytes as f64 / f64::from(1 << 30))
-}
 
 /// How many bytes of objects the disks in service should be asked to hold, in three copies.
 pub fn room_bytes(map: &Map) -> u64 {

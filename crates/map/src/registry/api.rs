@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
+use crate::Landmark;
 use crate::{Epoch, NodeId};
 
 /// How long [`Registry::watch`] waits before it answers that nothing happened.
@@ -149,4 +150,10 @@ pub trait Registry: Send + Sync + 'static {
 
     /// The report of one node, or with `None` those of all, in order of node.
     fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>>;
+}
+
+impl From<Position> for Landmark {
+    fn from(position: Position) -> Self {
+        Self::new(position.epoch, position.digest)
+    }
 }

@@ -16,9 +16,9 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use s3s::{S3Error, S3Result, s3_error};
 
+use super::BUFFER_BYTES;
 use super::eviction::Holding;
 use super::{Clients, Resource};
-use crate::listener::BUFFER_BYTES;
 
 /// Less than this, short of a whole request, is no progress. Otherwise a byte now and then would
 /// make a client look quick.

@@ -25,6 +25,9 @@ pub use self::connection::{Charge, Connection};
 use self::eviction::Holding;
 pub use self::socket::Socket;
 
+/// The most that a connection buffers in each direction.
+pub const BUFFER_BYTES: usize = 256 * 1024;
+
 /// One part in so many of a limit is freed at a time, so that a flood of requests does not cost a
 /// pass over all connections each.
 const EVICTED_SHARE: u64 = 64;

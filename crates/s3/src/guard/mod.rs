@@ -17,10 +17,12 @@ use std::sync::Arc;
 
 use cairn_cluster::Node;
 use cairn_map::AccessKey;
+use cairn_net::Incidents;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, RANGE};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Request};
+use prometheus_client::metrics::counter::Counter;
 use s3s::dto::{CopySource, Range};
 use s3s::header::{X_AMZ_CHECKSUM_CRC32, X_AMZ_COPY_SOURCE, X_AMZ_DECODED_CONTENT_LENGTH};
 use s3s::{Body, HttpRequest, S3Error, S3Result, s3_error};
@@ -33,12 +35,11 @@ use self::permit::Application;
 pub use self::permit::{Permit, key_in};
 pub use self::post::Success;
 use self::query::Query;
-pub use self::sigv4::Chain;
 use crate::clients::{Charge, Connection};
 use crate::error::OrS3Error;
 use crate::metadata::StoredHeaders;
-use crate::metrics::Metrics;
 use crate::payload::{Payload, Verifier};
+use crate::signing::{Chain, wrong_signature};
 use crate::{Config, text};
 
 /// How far a client's clock may be from ours.
@@ -54,7 +55,7 @@ const MAX_XML_BYTES: u64 = 4 << 20;
 pub struct Guard {
     node: Arc<Node>,
     config: Config,
-    metrics: Arc<Metrics>,
+    failed_authentications: Incidents,
     signing_keys: sigv4::SigningKeys,
 }
 
@@ -118,8 +119,10 @@ impl Submission {
 
 impl Guard {
     /// A guard that looks access keys up through `node`.
-    pub fn new(node: Arc<Node>, config: Config, metrics: Arc<Metrics>) -> Self {
-        Self { node, config, metrics, signing_keys: sigv4::SigningKeys::default() }
+    pub fn new(node: Arc<Node>, config: Config, failures: Counter) -> Self {
+        let what = "an S3 request had a wrong signature, or a form broke its policy";
+        let failed_authentications = Incidents::new(what, failures);
+        Self { node, config, failed_authentications, signing_keys: sigv4::SigningKeys::default() }
     }
 
     /// Works out what a request is for.
@@ -212,7 +215,7 @@ impl Guard {
     fn report(&self, error: &S3Error, connection: &Connection) {
         if error.status_code().is_some_and(|status| status.is_client_error()) {
             let code = error.code().as_str();
-            self.metrics.failed_authentications.report(format_args!("{connection} ({code})"));
+            self.failed_authentications.report(format_args!("{connection} ({code})"));
         }
     }
 
@@ -348,8 +351,4 @@ fn check_range(headers: &HeaderMap) -> S3Result<()> {
         )),
         _ => Ok(()),
     }
-}
-
-fn wrong_signature() -> S3Error {
-    s3_error!(SignatureDoesNotMatch, "the signature is wrong; check the secret key")
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hmac::{Hmac, Mac};
+use hmac::Mac;
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Parts;
@@ -16,7 +16,8 @@ use time::{Date, Month};
 
 use super::operation::is_extension;
 use super::query::Query;
-use super::{MAX_SKEW_S, MAX_VALIDITY_S, wrong_signature};
+use super::{MAX_SKEW_S, MAX_VALIDITY_S};
+use crate::signing::{Chain, SigningKey, signs, wrong_signature};
 use crate::text::{self, hex};
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
@@ -28,9 +29,6 @@ const MAX_SIGNED_HEADERS: usize = 100;
 pub const SIGNATURE: &str = "X-Amz-Signature";
 pub const PARAMETERS: [&str; 5] =
     ["X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-SignedHeaders"];
-
-/// A day's key for one credential, already run through HMAC's first block.
-type SigningKey = Hmac<Sha256>;
 
 /// Deriving a signing key takes four HMACs, more than all the rest of a signature.
 pub struct SigningKeys(Cache<String, Arc<(String, SigningKey)>>);
@@ -276,18 +274,6 @@ fn hash_words(hash: &mut Sha256, value: &HeaderValue) {
     }
 }
 
-/// The signature, if `claimed` is that of the lines in `start` and `end`. Every Version 4
-/// signature is compared here, in constant time.
-fn signs(key: &SigningKey, start: &[&[u8]], end: &[&[u8]], claimed: &[u8]) -> Option<[u8; 32]> {
-    let claimed = text::parse_hex(claimed)?;
-    let mut mac = key.clone();
-    for (index, line) in start.iter().chain(end).enumerate() {
-        mac.update(if index > 0 { b"\n" } else { b"" });
-        mac.update(line);
-    }
-    mac.verify_slice(&claimed).is_ok().then_some(claimed)
-}
-
 /// Seconds since 1970, from the likes of `20300131T235959Z`.
 fn parse_timestamp(text: &str) -> Option<i64> {
     if !(text.is_ascii() && text.len() == 16 && &text[8..9] == "T" && text.ends_with('Z')) {
@@ -298,34 +284,6 @@ fn parse_timestamp(text: &str) -> Option<i64> {
     let date = Date::from_calendar_date(text[..4].parse().ok()?, month, two_digits(6)?).ok()?;
     let moment = date.with_hms(two_digits(9)?, two_digits(11)?, two_digits(13)?).ok()?;
     Some(moment.assume_utc().unix_timestamp())
-}
-
-/// Checks the signatures inside an `aws-chunked` body, each of which covers the one before.
-pub struct Chain {
-    key: SigningKey,
-    timestamp: String,
-    scope: String,
-    previous: [u8; 32],
-}
-
-impl Chain {
-    /// Checks the signature of the next chunk, given the hash of its bytes.
-    pub fn verify_chunk(&mut self, hash: &[u8; 32], signature: &[u8]) -> S3Result<()> {
-        let no_headers = hex(&Sha256::digest([]).into());
-        self.verify("AWS4-HMAC-SHA256-PAYLOAD", &[&no_headers, &hex(hash)], signature)
-    }
-
-    /// Checks the signature of the trailer, given the hash of its lines.
-    pub fn verify_trailer(&mut self, hash: &[u8; 32], signature: &[u8]) -> S3Result<()> {
-        self.verify("AWS4-HMAC-SHA256-TRAILER", &[&hex(hash)], signature)
-    }
-
-    fn verify(&mut self, kind: &str, hashes: &[&[u8]], signature: &[u8]) -> S3Result<()> {
-        let previous = hex(&self.previous);
-        let start = [kind.as_bytes(), self.timestamp.as_bytes(), self.scope.as_bytes(), &previous];
-        self.previous = signs(&self.key, &start, hashes, signature).ok_or_else(wrong_signature)?;
-        Ok(())
-    }
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
 
 use crate::error::unlisted;
-use crate::guard::Chain;
+use crate::signing::Chain;
 
 /// The most that a chunk's first line, or the whole trailer, may take.
 const MAX_TEXT_BYTES: usize = 1024;

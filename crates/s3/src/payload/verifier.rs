@@ -10,7 +10,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use super::chunked::{Decoder, malformed_trailer};
 use crate::checksum::{Algorithm, Checksum, Hasher};
 use crate::error::unlisted;
-use crate::guard::Chain;
+use crate::signing::Chain;
 use crate::text;
 
 const LENT: &str = "the hashes have been given back";

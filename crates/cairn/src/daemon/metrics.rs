@@ -12,9 +12,9 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
-use crate::node::{Daemon, LocalDisk};
+use super::{Daemon, LocalDisk};
 
-pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type DiskMetric = (&'static str, MetricType, &'static str, fn(&Stats) -> u64);
 
@@ -51,7 +51,7 @@ impl Metrics {
         self.0.lock()
     }
 
-    pub(super) fn render(&self) -> String {
+    pub fn render(&self) -> String {
         let mut page = String::new();
         text::encode(&mut page, &self.registry()).expect("a string takes any text");
         page

@@ -44,7 +44,7 @@ pub struct LocalDisk {
 
 impl Daemon {
     /// Those that open. `format` is an operator's leave to format the blank ones.
-    pub(super) async fn open_disks(&self, format: bool) -> Vec<DiskSpec> {
+    pub async fn open_disks(&self, format: bool) -> Vec<DiskSpec> {
         let asked = if format { Format::Blank } else { Format::Never };
         let opened = join_all(self.config.disks.iter().map(|path| self.open(path, asked))).await;
         let specs = opened.into_iter().flatten();

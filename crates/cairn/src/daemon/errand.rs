@@ -83,7 +83,7 @@ impl Daemon {
             Errand::Look => {}
             Errand::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
             Errand::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
-            Errand::Vitals => return Ok(to_value(self.pulse.vitals())?),
+            Errand::Vitals => return Ok(to_value(self.console.vitals())?),
             Errand::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
             Errand::Picture(cells) => {
                 let pictures = self.host()?.disks().into_iter().filter_map(|(path, state)| {

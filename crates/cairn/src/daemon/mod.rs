@@ -1,0 +1,129 @@
+//! The state of a node's process, which its ports share.
+
+mod disks;
+mod errand;
+mod metrics;
+mod transport;
+mod vitals;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use cairn_cluster::{Call, Host, Readiness};
+use cairn_net::{Client, Message};
+use cairn_s3::Limits;
+use futures::FutureExt;
+
+use self::disks::Devices;
+pub use self::disks::LocalDisk;
+pub use self::errand::Errand;
+pub use self::metrics::{CONTENT_TYPE, Metrics};
+use self::transport::Network;
+use self::vitals::ConsoleFeed;
+pub use self::vitals::{Verification, Vitals};
+use crate::config::Config;
+use crate::system;
+
+/// So many file descriptors, or half of them if that is less, are kept from the clients of the S3
+/// port: for peers, disks, the registry and the admin port.
+const RESERVED_FILES: usize = 4096;
+
+/// What a node's process shares between its ports.
+pub struct Daemon {
+    pub config: Config,
+    config_path: PathBuf,
+    pub network: Arc<Network>,
+    devices: Devices,
+    pub host: OnceLock<Arc<Host>>,
+    /// Set once the S3 port listens.
+    pub readiness: OnceLock<Arc<Readiness>>,
+    pub stopping: AtomicBool,
+    pub console: ConsoleFeed,
+    last_troubles: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
+}
+
+impl Daemon {
+    pub fn new(config: Config, config_path: PathBuf, client: Client) -> Self {
+        Self {
+            config,
+            config_path,
+            network: Arc::new(Network::new(client)),
+            devices: Devices::default(),
+            host: OnceLock::new(),
+            readiness: OnceLock::new(),
+            stopping: AtomicBool::new(false),
+            console: ConsoleFeed::default(),
+            last_troubles: Default::default(),
+        }
+    }
+
+    /// An error until the node has a map.
+    pub fn host(&self) -> Result<&Arc<Host>> {
+        self.host.get().context("this node is opening its disks, or waiting for the registry")
+    }
+
+    /// What the clients of the S3 port may hold. The admin port has the same timeouts.
+    pub fn limits(&self) -> Limits {
+        let limits = self.config.s3.limits(self.config.data_path().transfer_bytes);
+        let files = system::file_limit();
+        let connections = limits.connections.min(files - RESERVED_FILES.min(files / 2));
+        Limits { connections, ..limits }
+    }
+
+    /// Whether clients should be sent here, or why not.
+    pub fn readiness(&self) -> Result<()> {
+        ensure!(!self.stopping.load(Relaxed), "this node is stopping");
+        let host = self.host()?;
+        match host.registry_problem() {
+            _ if host.is_ready() => {
+                Ok(self.readiness.get().context("this node is starting")?.verdict()?)
+            }
+            Some(problem) => Err(problem.into()),
+            None if host.node().map().partition_count() > 0 => {
+                bail!("this node is opening its disks")
+            }
+            None => bail!(
+                "the cluster waits until `cluster.first_nodes` nodes each have a disk in service"
+            ),
+        }
+    }
+
+    /// Why the cluster is not whole, as of some moment during this call.
+    pub async fn troubles(&self) -> Result<Vec<String>> {
+        let (host, asked) = (self.host()?, Instant::now());
+        // Anybody may ask this, and finding out troubles every node, so callers share the work.
+        let mut last = self.last_troubles.lock().await;
+        if let Some((_, troubles)) = last.as_ref().filter(|(began, _)| *began > asked) {
+            return Ok(troubles.clone());
+        }
+        let (began, mut troubles) = (Instant::now(), host.troubles().await);
+        // Without the registry, no node knows that its map is the newest.
+        troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
+        *last = Some((began, troubles.clone()));
+        Ok(troubles)
+    }
+
+    /// Answers a call from another node. Only what is brief runs on the connection's task.
+    pub fn answer(
+        self: &Arc<Self>,
+        request: Message,
+    ) -> Option<impl Future<Output = Option<Message>> + use<>> {
+        let task = match Errand::from_message(&request) {
+            Some(errand) => tokio::spawn(self.clone().run_errand(errand)),
+            None => {
+                let (node, call) =
+                    (self.host.get()?.node(), Call::decode(transport::frame(request))?);
+                let is_brief = call.is_brief();
+                let response = node.serve(call).map(transport::message);
+                if is_brief {
+                    return Some(response.map(Some).left_future());
+                }
+                tokio::spawn(response)
+            }
+        };
+        Some(task.map(Result::ok).right_future())
+    }
+}
