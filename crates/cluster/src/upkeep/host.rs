@@ -72,6 +72,8 @@ pub struct Host {
     pub(super) shortfall: Mutex<Option<String>>,
     /// Whether this node has lately failed to find a majority for a change.
     pub(super) lacks_majority: AtomicBool,
+    /// The latest epoch that any of this node's disks has been found to know of.
+    pub(super) seen_by_disks: Mutex<Epoch>,
     pub(super) copy_kib: Semaphore,
     pub(super) reach: Reach,
 }
@@ -127,6 +129,7 @@ impl Host {
             ledger: Mutex::default(),
             shortfall: Mutex::default(),
             lacks_majority: AtomicBool::new(false),
+            seen_by_disks: Mutex::default(),
             copy_kib: Semaphore::new(COPY_KIB),
             reach: Reach::new(),
         });

@@ -117,6 +117,8 @@ impl Host {
             Question::Standing => {
                 let level = self.follower().is_level().await.ok_or(Refusal::Unreachable)?;
                 let map = self.node.map();
+                // If the folders have gone back too, only the disks remember.
+                let level = level && *self.seen_by_disks.lock() <= map.epoch();
                 Ok(Answer::Standing { level, ratified: map.ratified(), epoch: map.epoch() })
             }
             Question::Refound { without } => Ok(Answer::Refounded(self.refound(&without).await)),

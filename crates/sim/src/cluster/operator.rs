@@ -20,9 +20,8 @@ pub(super) async fn attend(world: Rc<World>) {
     for _ in world.machines().iter().filter(|machine| machine.is_dead()) {
         world.add_machine(world.layout.drives).start();
     }
-    let mut crowded_since = None;
+    executor::spawn(add_machines_while_crowded(world.clone()));
     loop {
-        add_machine_if_crowded(&world, &mut crowded_since);
         for machine in world.machines() {
             machine.offer_drives();
             if executor::now() > hopeless_at {
@@ -39,17 +38,20 @@ pub(super) async fn attend(world: Rc<World>) {
 /// Does nothing unless the registry has lost its log, or the end of it.
 pub(super) async fn rebuild_registry(world: &World) {
     let registry = &world.registry;
-    if !registry.has_amnesia() {
+    let mut disks =
+        world.machines().into_iter().filter_map(|it| it.host()).flat_map(|it| it.disks());
+    if !registry.has_amnesia() && !disks.any(|(_, it)| it.to_string().contains("seen a later map"))
+    {
         return;
     }
     // A node that has yet to join cannot start. If none has joined, there is no cluster yet.
     let machines = world.machines();
-    let is_unborn = |it: &Machine| it.host().is_none() && !it.has_joined();
-    if machines.iter().all(|machine| is_unborn(machine)) {
+    let is_absent = |it: &Machine| it.is_dead() || (it.host().is_none() && !it.has_joined());
+    if machines.iter().all(|machine| is_absent(machine)) {
         registry.execute(world.founding.clone()).ok();
         return;
     }
-    let absent = machines.iter().filter(|machine| is_unborn(machine) || machine.is_dead());
+    let absent = machines.iter().filter(|machine| is_absent(machine));
     let without = absent.map(|machine| Machine::name(machine.id)).collect();
     let (rebuild, restorations) = (Operation::RebuildRegistry { without }, registry.restorations());
     let outcome = world.operate(world.any_machine().id, rebuild).await;
@@ -77,15 +79,18 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
 
 /// A disk is not used for a partition again until it has handed over its keys, which may need
 /// disks elsewhere.
-fn add_machine_if_crowded(world: &World, since: &mut Option<Duration>) {
-    let map = world.map();
-    if map.awaits_ratification() || map.partitions().all(|(id, _)| map.losses(id) < 2) {
-        *since = None;
-    } else if since.take_if(|since| executor::now() > *since + HOPE).is_some() {
-        tracing::info!(path = "an operator had to add a machine");
-        world.add_machine(1).start();
-    } else {
-        since.get_or_insert(executor::now());
+async fn add_machines_while_crowded(world: Rc<World>) {
+    let is_crowded = || {
+        let map = world.map();
+        !map.awaits_ratification() && map.partitions().any(|(id, _)| map.losses(id) > 1)
+    };
+    loop {
+        let was_crowded = is_crowded();
+        executor::sleep(HOPE).await;
+        if was_crowded && is_crowded() {
+            tracing::info!(path = "an operator had to add a machine");
+            world.add_machine(1).start();
+        }
     }
 }
 

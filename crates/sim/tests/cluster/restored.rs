@@ -5,7 +5,7 @@ use cairn_map::registry::{Call, Position, Snapshot, State};
 use cairn_map::{Epoch, Rule};
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{ms, simulate_fork, until};
+use cairn_sim::cluster::{Crash, ms, simulate_fork, until};
 
 use crate::stage::*;
 
@@ -141,4 +141,23 @@ fn storms_across_a_fork_break_no_promise() {
     for path in ["a restored registry was written to", "other-history-refused"] {
         assert!(counters.get(path) > 0, "no run reached: {path}");
     }
+}
+
+/// The second rebuild starts from older maps than the first, and so does not get as far.
+#[test]
+fn a_registry_is_rebuilt_again_for_disks_that_remember_more_than_any_folder() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        let folders: Vec<_> = stage.machines().iter().map(|it| it.folder().files()).collect();
+        stage.registry.restore(State::default());
+        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.until_whole().await?;
+
+        stage.registry.restore(State::default());
+        for (machine, files) in stage.machines().into_iter().zip(folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        Ok(())
+    });
 }

@@ -172,6 +172,8 @@ impl<'a> Admission<'a> {
             stamp => stamp?,
         };
         if stamp.seen > map.epoch() {
+            let mut seen = self.host.seen_by_disks.lock();
+            *seen = stamp.seen.max(*seen);
             let reason = "it has seen a later map than the registry's; rebuild the registry";
             return Err(Setback::Passing(reason.into()));
         }

@@ -164,8 +164,13 @@ impl<'a> HandOver<'a> {
             }
             return Ok(true);
         }
-        // Reading it may have shown that there is nothing intact to give.
-        if self.store.stat(key.clone()).await?.is_some_and(|ours| ours.is_damaged()) {
+        // Reading it may have shown that there is nothing intact to give. A store that has lost part
+        // of its index can no longer make a note of that.
+        let is_damaged = self.store.stat(key.clone()).await?.is_some_and(|ours| ours.is_damaged());
+        let is_unreadable = outcomes.contains(&Err(Refusal::Damaged));
+        if is_damaged
+            || (is_unreadable && self.store.flush().await == Err(cairn_store::Error::Unknown))
+        {
             return Ok(true);
         }
         Err(outcomes.into_iter().find_map(Result::err).unwrap_or(Refusal::Unreachable))

@@ -1,5 +1,6 @@
 //! Invariant: a put, a delete or a part is acknowledged only once two drives have flushed it (P1, P5).
 
+use cairn_cluster::key::Parsed;
 use cairn_store::{Key, Version};
 
 use crate::cluster::World;
@@ -8,6 +9,10 @@ use crate::cluster::machinery::{Drive, executor, trace};
 /// Called at the very instant at which `version` of `key` is acknowledged.
 pub fn check_acknowledgement(world: &World, key: &Key, version: Version) {
     let map = world.map();
+    // The keys of a removed bucket may be forgotten in the very flush that would have stored them.
+    if Parsed::of(key).is_some_and(|key| map.removed_buckets().contains(&key.bucket)) {
+        return;
+    }
     let seats = world.disks_for(&map, key);
     let has_it = |drive: &Drive| drive.contents().autopsy().shows(key, version);
     // A coordinator may be paused between its quorum and its answer, for long enough that the

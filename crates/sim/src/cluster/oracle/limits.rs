@@ -58,7 +58,7 @@ impl<'a> Limits<'a> {
     }
 
     fn excuse(&self, write: Write, now: Duration) -> Option<Excuse> {
-        let holders = self.holders(write, now).filter(|it| !self.is_wrecked(it, now));
+        let holders = self.holders(write, now).filter(|it| !self.is_lost_as(Loss::Blank, it, now));
         let holders: Vec<_> = holders.collect();
         let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now)).count();
         let is_unrecorded = silent > 0 || self.records_are_lost(write, now);
@@ -84,19 +84,18 @@ impl<'a> Limits<'a> {
             (it.at(time).holds(write.version) && (!was_stored || unbroken.any(is_it)))
                 || self.knows_it_as_absence(it, write, time)
         };
-        self.copies.0.iter().filter(holds)
+        let holders = self.copies.0.iter().filter(holds);
+        holders.filter(move |it| !self.is_lost_as(Loss::Failed, it, time))
     }
 
-    /// Whether a fault had left its disk blank, or unable to tell which keys it has.
-    fn is_wrecked(&self, timeline: &Timeline, now: Duration) -> bool {
-        let says_so = |revision: &Revision, (disk, _)| {
-            let lose = |loss| Change::LoseDisk { disk, loss };
-            [Loss::Blank, Loss::Failed].iter().any(|&loss| revision.changes.contains(&lose(loss)))
-        };
-        let Some(disk) = timeline.at(now).disk.filter(|_| timeline.drive.is_harmed()) else {
-            return false;
-        };
-        self.world.registry.revisions().iter().any(|it| it.at <= now && says_so(it, disk))
+    /// Whether a fault had made its node find the disk blank, or unable to tell which keys it has.
+    /// What an autopsy still finds there, the disk has lost.
+    fn is_lost_as(&self, loss: Loss, timeline: &Timeline, now: Duration) -> bool {
+        let disk = timeline.at(now).disk.filter(|_| timeline.drive.is_harmed());
+        disk.is_some_and(|(disk, _)| {
+            let says_so = |it: &Revision| it.changes.contains(&Change::LoseDisk { disk, loss });
+            self.world.registry.revisions().iter().any(|it| it.at <= now && says_so(it))
+        })
     }
 
     /// A member that has dropped a tombstone in the usual way still knows that the key is deleted.

@@ -5,10 +5,10 @@
 //! partition, and what comes after must still be newer.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use cairn_cluster::key;
-use cairn_map::{Disk, DiskId, Epoch, Map};
+use cairn_cluster::{Replica, key};
+use cairn_map::{Disk, DiskId, Map};
 use cairn_store::{Key, Version};
 
 use crate::cluster::World;
@@ -24,7 +24,8 @@ pub(super) struct Versions {
 
 #[derive(Default)]
 struct Marks {
-    opened_at: Epoch,
+    /// The opening that they were last seen in.
+    replica: Weak<Replica>,
     highest: BTreeMap<Key, Version>,
 }
 
@@ -62,8 +63,9 @@ impl Versions {
             for disk in partition.disks().map(|disk| map.seated(disk)).filter(in_history) {
                 let Some(replica) = world.replica(disk) else { continue };
                 let marks = self.disks.entry(disk.id).or_default();
+                let opening = Arc::downgrade(&replica);
                 let reopened =
-                    std::mem::replace(&mut marks.opened_at, disk.opened_at) != disk.opened_at;
+                    !std::mem::replace(&mut marks.replica, opening.clone()).ptr_eq(&opening);
                 if reopened && world.drive(disk).is_harmed() {
                     marks.highest.clear();
                 }
