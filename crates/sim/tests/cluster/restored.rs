@@ -143,15 +143,17 @@ fn storms_across_a_fork_break_no_promise() {
     }
 }
 
-/// The second rebuild starts from older maps than the first, and so does not get as far.
+/// The last rebuild starts from older maps than those before, and so does not get as far.
 #[test]
 fn a_registry_is_rebuilt_again_for_disks_that_remember_more_than_any_folder() {
     holds(async |stage| {
         stage.let_reports_pass().await;
         let folders: Vec<_> = stage.machines().iter().map(|it| it.folder().files()).collect();
-        stage.registry.restore(State::default());
-        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
-        stage.until_whole().await?;
+        for _ in 0..2 {
+            stage.registry.restore(State::default());
+            stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+            stage.until_whole().await?;
+        }
 
         stage.registry.restore(State::default());
         for (machine, files) in stage.machines().into_iter().zip(folders) {
