@@ -13,6 +13,7 @@ mod counters;
 mod env;
 mod follower;
 pub mod key;
+mod load;
 mod memory;
 mod message;
 mod node;

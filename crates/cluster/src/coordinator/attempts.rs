@@ -62,7 +62,7 @@ impl<'a> Attempts<'a> {
     pub async fn recover(&mut self, refusal: Refusal) -> Result<(), Error> {
         let left = self.deadline - self.node.now();
         match refusal {
-            Refusal::Unreachable if left.is_zero() => Err(self.node.excuse()),
+            Refusal::Unreachable if left.is_zero() => Err(self.node.timeout_error()),
             _ if left.is_zero() => Err(refusal.into()),
             Refusal::Stale(epoch) => {
                 self.node.counters.note(Event::Restart);

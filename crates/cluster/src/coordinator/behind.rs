@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::calls::{Calls, News};
 use crate::counters::Event;
 use crate::message::{Refusal, Response};
-use crate::policy::Cost;
+use crate::policy::{Cost, StragglerDeadlines};
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Instant, Node};
 
@@ -27,28 +27,17 @@ pub(super) type Lacking = SmallVec<[(Seat, Option<Refusal>); MAX_SEATS]>;
 
 /// The wait that begins when a quorum has a version, and some other seat does not.
 pub(super) struct StragglerWait {
-    /// When a member that is known to be slow or silent has had its time.
-    short: Instant,
-    /// When any other has.
-    long: Instant,
-    /// When to stop waiting for the registry as well, and to ask the members again.
-    end: Instant,
+    deadlines: StragglerDeadlines,
     is_recording: bool,
 }
 
 impl StragglerWait {
-    /// The quorum took `so_far`. When everything is slow, a record and the round that follows it
-    /// only add to the load, so the rest get as long again.
-    pub fn new(node: &Node, so_far: Duration, deadline: Instant) -> Self {
-        let (limit, now) = (node.config.behind_after, node.now());
-        let from = now + so_far.min(2 * limit) + node.queueing(now) * 2;
-        let end = deadline.min(from + limit + node.config.quorum_timeout / 5);
-        Self {
-            short: end.min(from + limit / 4),
-            long: end.min(from + limit),
-            end,
-            is_recording: false,
-        }
+    pub fn new(node: &Node, quorum_took: Duration, deadline: Instant) -> Self {
+        let now = node.now();
+        let backlog_wait = node.admission.reads.backlog_wait(now);
+        let deadlines =
+            StragglerDeadlines::new(&node.config, quorum_took, backlog_wait, now, deadline);
+        Self { deadlines, is_recording: false }
     }
 
     /// The next answer, or `None` if the caller should look again at who is `lacking`.
@@ -62,13 +51,14 @@ impl StragglerWait {
         lacking: &Lacking,
     ) -> Result<Option<(Seat, Response)>, Refusal> {
         let (node, now) = (calls.node.clone(), calls.node.now());
+        let StragglerDeadlines { suspect, healthy, record } = self.deadlines;
         let mut refusals = lacking.iter().filter_map(|(_, refusal)| *refusal);
         let is_refused = refusals.clone().next().is_some();
         if let Some(stale) = refusals.find(|refusal| matches!(refusal, Refusal::Stale(_))) {
             return Err(stale);
         }
-        if now < self.short && !is_refused {
-            return Ok(answer(calls.next(self.short).await));
+        if now < suspect && !is_refused {
+            return Ok(answer(calls.next(suspect).await));
         }
 
         let latest = node.route(key)?;
@@ -76,13 +66,13 @@ impl StragglerWait {
             return Err(Refusal::Stale(latest.basis));
         }
         // With the registry down, only the absentee's return can help.
-        if now >= self.end {
+        if now >= record {
             return Err(Refusal::Unreachable);
         }
-        if is_refused || now >= self.long || lacking.iter().any(|it| is_suspect(calls, it.0)) {
+        if is_refused || now >= healthy || lacking.iter().any(|it| is_suspect(calls, it.0)) {
             self.record(calls, lacking);
         }
-        let alarm = if self.is_recording { self.end } else { self.long };
+        let alarm = if self.is_recording { record } else { healthy };
         let change = pin!(node.map_where(|map| map.epoch() > latest.map_epoch()));
         Ok(match select(pin!(calls.next(alarm)), change).await {
             Either::Left((news, _)) => answer(news),
@@ -97,7 +87,7 @@ impl StragglerWait {
         }
         for &(seat, refusal) in lacking {
             if refusal.is_none() {
-                calls.tracker(seat, Cost::Stream).failed(node.now());
+                calls.breaker(seat, Cost::Stream).trip(node.now());
             }
             node.record_behind(route.disks[seat].disk, route.partition);
         }
@@ -106,7 +96,7 @@ impl StragglerWait {
 
 /// Whether `seat` has lately been silent, or too slow for a write.
 fn is_suspect(calls: &Calls, seat: Seat) -> bool {
-    calls.is_tripped(seat) || calls.tracker(seat, Cost::Stream).is_tripped()
+    calls.is_tripped(seat) || calls.breaker(seat, Cost::Stream).is_tripped()
 }
 
 fn answer(news: News) -> Option<(Seat, Response)> {

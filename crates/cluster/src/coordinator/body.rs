@@ -120,7 +120,9 @@ impl Body {
     pub(super) fn reserve(&mut self) -> Result<(), Error> {
         let most = (READ_AHEAD as u64 + 1) * self.node.config.window_bytes;
         if !self.unread.is_empty() {
-            self.share = Some(self.node.reserve(most.min(self.unread.end - self.unread.start))?);
+            let bytes = most.min(self.unread.end - self.unread.start);
+            self.node.admit_body(bytes)?;
+            self.share = Some(self.node.charge(bytes)?);
         }
         Ok(())
     }
@@ -281,7 +283,7 @@ impl Body {
         let is_fit = |standby: &&mut Source| {
             let disk = standby.route.disks[standby.seat].disk;
             node.replica(disk).is_some_and(|replica| !replica.store.seeks())
-                && !node.health.of(disk, Cost::Disk).is_tripped()
+                && !node.health.breaker(disk, Cost::Disk).is_tripped()
         };
         let (Some(own), Some(source)) = (self.standbys.iter_mut().find(is_fit), &mut self.source)
         else {

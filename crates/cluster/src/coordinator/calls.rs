@@ -11,12 +11,9 @@ use futures::future::{BoxFuture, Either, MaybeDone, select};
 use smallvec::SmallVec;
 
 use crate::message::{Contents, LeaseId, Op, Opener, Refusal, Reply, Request, Response};
-use crate::policy::{Cost, Tracker};
+use crate::policy::{CircuitBreaker, Cost, LatencyEstimator, hedge};
 use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Instant, Node};
-
-/// On a backlogged node a read is late only after so many times the mean wait.
-const LATE_IN_A_QUEUE: u32 = 3;
 
 /// Why a call was made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -79,35 +76,33 @@ impl Calls {
         self.flights.push(Flight { seat, purpose, answer, sent, due });
     }
 
-    /// The last call is known to be queued for `wait`, and is late only so much later.
-    pub fn allow(&mut self, wait: Duration) {
+    /// The last call is expected to queue, and becomes late only so much later.
+    pub fn hedge_later(&mut self, wait: Duration) {
         if let Some(Flight { due: Some(due), .. }) = self.flights.last_mut() {
             *due = *due + wait;
         }
     }
 
-    /// As long as the best of the others would take. Going by the disk's own record would make
-    /// a slow disk the one that is waited for longest.
-    ///
-    /// When everything queues, asking twice only lengthens the queues. In a large cluster the node
-    /// knows that long before it has heard enough of any one disk.
     fn hedge_delay(&self, seat: Seat, cost: Cost, now: Instant) -> Duration {
+        let Node { config, health, admission, .. } = &*self.node;
         let others = self.route.seats().filter(|&other| other != seat);
-        let disks = others.map(|other| self.route.disks[other].disk);
-        let best = disks.map(|disk| self.node.health.tail_latency(disk, cost)).min();
-        let config = &self.node.config;
-        let usual = best.unwrap_or_default().max(self.node.queueing(now) * LATE_IN_A_QUEUE);
-        usual.min(config.quorum_timeout / 4).max(config.min_hedge)
+        let others = others.map(|other| health.tail_latency(self.route.disks[other].disk, cost));
+        hedge::delay(config, others, admission.reads.backlog_wait(now))
     }
 
-    pub fn tracker(&self, seat: Seat, cost: Cost) -> &Tracker {
-        self.node.health.of(self.route.disks[seat].disk, cost)
+    pub fn breaker(&self, seat: Seat, cost: Cost) -> &CircuitBreaker {
+        self.node.health.breaker(self.route.disks[seat].disk, cost)
+    }
+
+    /// How long `seat` takes over a window of a streamed put.
+    pub fn window_latency(&self, seat: Seat) -> &LatencyEstimator {
+        self.node.health.latency(self.route.disks[seat].disk, Cost::Stream)
     }
 
     /// Whether `seat` is unlikely to answer.
     pub fn is_tripped(&self, seat: Seat) -> bool {
         self.route.disks[seat].presence != Presence::Up
-            || self.tracker(seat, Cost::Memory).is_tripped()
+            || self.breaker(seat, Cost::Memory).is_tripped()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -129,8 +124,8 @@ impl Calls {
     pub fn succeeded(&self) {
         for flight in self.flights.iter().filter(|flight| flight.due.is_none()) {
             if let Some(cost) = flight.purpose.cost() {
-                let now = self.node.now();
-                self.tracker(flight.seat, cost).outrun(now - flight.sent, now);
+                let (disk, now) = (self.route.disks[flight.seat].disk, self.node.now());
+                self.node.health.outrun(disk, cost, now - flight.sent, now);
             }
         }
     }
@@ -159,26 +154,24 @@ impl Calls {
         let Flight { seat, purpose, mut answer, sent, .. } = self.flights.remove(done?);
         let response = Pin::new(&mut answer).take_output()?;
         let response = self.node.heed_warning(self.route.disks[seat].disk, response);
-        let presence = self.tracker(seat, Cost::Memory);
-        match (&response, purpose.cost()) {
-            (Err(Refusal::Unreachable), _) => presence.failed(self.node.now()),
-            // Counting hits would make every miss on a hard disk look late, and cost a second seek.
-            (Ok(Reply::Opened(_, Some(Contents { cached: true, .. }))), Some(cost)) => {
-                presence.recovered();
-                self.tracker(seat, cost).recovered();
-            }
-            (Ok(Reply::Occupied(..)), _) => presence.recovered(),
-            (Ok(_), Some(cost)) => {
-                presence.recovered();
-                self.node.health.answered(
-                    self.route.disks[seat].disk,
-                    cost,
-                    self.node.now() - sent,
-                );
-            }
-            _ => presence.recovered(),
-        }
+        self.note_health(seat, purpose, &response, sent);
         Some(News::Answer(seat, response))
+    }
+
+    fn note_health(&self, seat: Seat, purpose: Purpose, response: &Response, sent: Instant) {
+        let (node, disk) = (&self.node, self.route.disks[seat].disk);
+        if matches!(response, Err(Refusal::Unreachable)) {
+            return self.breaker(seat, Cost::Memory).trip(node.now());
+        }
+        self.breaker(seat, Cost::Memory).reset();
+        match (response, purpose.cost()) {
+            (Ok(Reply::Occupied(..)) | Err(_), _) | (_, None) => {}
+            // Timing hits would make every miss on a hard disk look late, and cost a second seek.
+            (Ok(Reply::Opened(_, Some(Contents { cached: true, .. }))), Some(cost)) => {
+                self.breaker(seat, cost).reset();
+            }
+            (Ok(_), Some(cost)) => node.health.answered(disk, cost, node.now() - sent),
+        }
     }
 
     fn poll_time(&mut self, alarm: Instant, context: &mut Context<'_>) -> Poll<News> {
@@ -273,7 +266,7 @@ impl Node {
         self.spawn(async move { drop(node.ask_once(&route, seat, Op::Release { lease }).await) });
     }
 
-    /// The seats in the order in which to ask them: by `rotation`, the doubtful ones last.
+    /// The seats in the order in which to ask them: by `rotation`, the unhealthy ones last.
     pub(crate) fn by_health(
         &self,
         route: &Route,
@@ -282,15 +275,10 @@ impl Node {
     ) -> SmallVec<[Seat; MAX_SEATS]> {
         let trusted = |seat: Seat| {
             let member = &route.disks[seat];
-            let well = |cost| {
-                let tracker = self.health.of(member.disk, cost);
-                !tracker.is_tripped()
-                    || tracker.allows_request(self.now(), self.config.breaker_cooldown)
-            };
+            let cooldown = self.config.breaker_cooldown;
             member.presence == Presence::Up
                 && member.votes
-                && well(Cost::Memory)
-                && (cost == Cost::Memory || well(cost))
+                && self.health.allows_read(member.disk, cost, || self.now(), cooldown)
         };
         // A joining disk may have nothing yet, so it keeps its place at the end.
         let first = (rotation % REPLICAS as u64) as usize;

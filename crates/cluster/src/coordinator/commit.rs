@@ -53,7 +53,8 @@ impl Node {
             resend = Resend::Freely;
         }
         let mut reserved_in = Epoch(version.born);
-        let mut attempts = Attempts::new(self, self.commit_timeout(size_bytes));
+        let timeout = self.admission.commit_timeout(&self.config, size_bytes);
+        let mut attempts = Attempts::new(self, timeout);
         loop {
             let route = attempts.route(key, Access::Write).await?;
             match resend {
@@ -66,7 +67,7 @@ impl Node {
                 _ => {}
             }
             let calls = Calls::new(self, route);
-            let place = self.admission.commits.join(self.now());
+            let slot = self.admission.commits.join(self.now());
             let mut commit = Commit {
                 key,
                 version,
@@ -77,11 +78,11 @@ impl Node {
             };
             match commit.run(content).await {
                 Ok(()) => {
-                    place.served(self.now());
+                    slot.served(self.now());
                     return Ok(());
                 }
                 Err(refusal) => {
-                    place.failed(self.now());
+                    slot.failed(self.now());
                     // The write may yet take effect, which clients do not expect of a `SlowDown`.
                     attempts.recover(refusal).await.map_err(|error| match error {
                         Error::Overloaded => Error::Unavailable,
@@ -174,7 +175,7 @@ impl Commit<'_> {
     /// Any seat may become the last survivor, and must then have this write or know that it may not.
     async fn await_the_rest(&mut self, sent: Instant) -> Result<(), Refusal> {
         let node = &self.calls.node;
-        let mut grace = StragglerWait::new(node, node.now() - sent, self.deadline);
+        let mut stragglers = StragglerWait::new(node, node.now() - sent, self.deadline);
         loop {
             let lacks = |seat: Seat| match self.progress[seat] {
                 Progress::Sent => Some((seat, None)),
@@ -185,7 +186,9 @@ impl Commit<'_> {
             if lacking.is_empty() {
                 return Ok(());
             }
-            if let Some((seat, response)) = grace.next(&mut self.calls, self.key, &lacking).await? {
+            if let Some((seat, response)) =
+                stragglers.next(&mut self.calls, self.key, &lacking).await?
+            {
                 self.record(seat, response);
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! The client is held back by the slower of the fastest two. The third may hold it back too, but
 //! only for a bounded share of the time; after that it is left behind, and a round brings it the
-//! object later. Leaving it the moment it lagged would be worse: one of three always lags.
+//! object later.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,23 +14,10 @@ use super::attempts::{Access, Attempts, Verdict};
 use super::calls::{Calls, News, Purpose};
 use crate::counters::Event;
 use crate::message::{LeaseId, Op, Refusal, length};
-use crate::policy::{Cost, Share};
+use crate::policy::tuning::{FAST_WINDOW, MAX_IN_FLIGHT, MAX_LEAD};
+use crate::policy::{Cost, Share, StreamAllowance};
 use crate::route::{MAX_SEATS, Seat, home_seat};
 use crate::{Error, Instant, Node, key};
-
-/// How many windows a member may lack before the client has to wait, if the node has the memory.
-const MOST_LEAD: usize = 3;
-
-/// How many windows may be on their way to a member that answers promptly. With one, its
-/// processors and the network between take turns.
-const MOST_IN_FLIGHT: usize = 2;
-
-/// A client that takes longer over a window gains little by a lead, and would keep it from others.
-const BRISK_WINDOW: Duration = Duration::from_millis(100);
-
-/// A straggler may cause this share of a put's time. Healthy hard disks under uneven load differ in
-/// speed several times over, and leaving one behind costs far more than waiting for it.
-const STRAGGLER_SHARE: f64 = 0.75;
 
 pub(super) struct Feed {
     calls: Calls,
@@ -52,10 +39,8 @@ pub(super) struct Feed {
     /// The members that have lately been left behind by another write.
     lagging: [bool; MAX_SEATS],
     verdict: Verdict,
-    began: Instant,
     last_push: Instant,
-    /// How long the put has waited for members that the quorum did not need.
-    indulged: Duration,
+    stragglers: StreamAllowance,
 }
 
 impl Feed {
@@ -70,8 +55,8 @@ impl Feed {
         let mut taken = [None; MAX_SEATS];
         let mut lagging = [false; MAX_SEATS];
         for seat in route.seats() {
-            let tracker = node.health.of(route.disks[seat].disk, Cost::Stream);
-            lagging[seat] = !tracker.allows_request(node.now(), node.config.breaker_cooldown);
+            let breaker = node.health.breaker(route.disks[seat].disk, Cost::Stream);
+            lagging[seat] = !breaker.allows_request(|| node.now(), node.config.breaker_cooldown);
             taken[seat] = Some(0);
         }
         Ok(Self {
@@ -87,9 +72,8 @@ impl Feed {
             sent_at: Default::default(),
             lagging,
             verdict: Verdict::default(),
-            began: node.now(),
             last_push: node.now(),
-            indulged: Duration::ZERO,
+            stragglers: StreamAllowance::new(node.now()),
         })
     }
 
@@ -104,7 +88,7 @@ impl Feed {
         self.pushed += 1;
         self.windows.push_back((offset, blocks));
         self.last_push = self.calls.node.now();
-        if self.lead.len() < MOST_LEAD && filled_in < BRISK_WINDOW {
+        if self.lead.len() < MAX_LEAD && filled_in < FAST_WINDOW {
             self.lead.extend(self.calls.node.lead.take(self.calls.node.config.window_bytes));
         }
         self.catch_up().await
@@ -121,7 +105,7 @@ impl Feed {
     pub async fn finish(&mut self) -> Result<LeaseId, Error> {
         self.pump(0).await?;
         for seat in self.calls.route.seats().filter(|&seat| self.taken[seat].is_some()) {
-            self.calls.tracker(seat, Cost::Stream).recovered();
+            self.calls.breaker(seat, Cost::Stream).reset();
         }
         Ok(self.lease)
     }
@@ -146,26 +130,29 @@ impl Feed {
                 return Ok(());
             };
             let (needed, since) = (!route.can_hold(abreast), node.now());
-            let limit =
-                if needed { node.config.quorum_timeout } else { self.grace(straggler, since) };
+            let limit = if needed {
+                node.config.quorum_timeout
+            } else {
+                self.straggler_wait(straggler, since)
+            };
             match self.calls.next(since + limit).await {
-                News::Alarm if needed => return Err(node.excuse()),
+                News::Alarm if needed => return Err(node.timeout_error()),
                 News::Alarm => {
                     node.counters.note(Event::Straggler);
                     if !self.lagging[straggler] {
-                        self.calls.tracker(straggler, Cost::Stream).failed(node.now());
+                        self.calls.breaker(straggler, Cost::Stream).trip(node.now());
                     }
                     self.dismiss(straggler);
                 }
                 answer => self.record(answer),
             }
             if !needed {
-                self.indulged += node.now() - since;
+                self.stragglers.spend(node.now() - since);
             }
         }
     }
 
-    fn grace(&self, straggler: Seat, now: Instant) -> Duration {
+    fn straggler_wait(&self, straggler: Seat, now: Instant) -> Duration {
         let Calls { node, route, .. } = &self.calls;
         let tripped = self.calls.is_tripped(straggler);
         // A record alone is no reason to leave it. A healthy disk that every stream left would be
@@ -173,19 +160,10 @@ impl Feed {
         if route.disks[straggler].excused && (tripped || self.lagging[straggler]) {
             return Duration::ZERO;
         }
-        // On hard disks a window waits for the other streams, and each member has different ones.
         let others = route.seats().filter(|&seat| seat != straggler);
-        let queueing =
-            others.map(|seat| self.calls.tracker(seat, Cost::Stream).tail_latency()).max();
-        let at_once = match node.config.behind_after {
-            limit if tripped => limit / 4,
-            limit => limit + (queueing.unwrap_or_default() * 2).min(limit * 4),
-        };
-        // When every member is slow, a record and the round that follows it only add to the load.
-        let usual = (now - self.began).saturating_sub(self.indulged) / self.pushed as u32;
-        (at_once + (now - self.began).mul_f64(STRAGGLER_SHARE))
-            .saturating_sub(self.indulged)
-            .min(at_once * 2 + usual * 4)
+        let others =
+            others.map(|seat| self.calls.window_latency(seat).tail()).max().unwrap_or_default();
+        self.stragglers.next_wait(&node.config, tripped, others, self.pushed, now)
     }
 
     /// Gives each member the windows that it is ready for, and lets go of those that all have.
@@ -198,7 +176,7 @@ impl Feed {
                 && let Some((offset, blocks)) =
                     self.windows.get((taken - slowest) as usize + in_flight)
                 && (in_flight == 0
-                    || taken > 0 && in_flight < MOST_IN_FLIGHT && self.is_prompt(seat))
+                    || taken > 0 && in_flight < MAX_IN_FLIGHT && self.is_prompt(seat))
             {
                 let (lease, size_bytes) = (self.lease, self.size_bytes);
                 let home = self.home == Some(seat);
@@ -212,14 +190,14 @@ impl Feed {
 
     /// A window for a disk that has a queue would only wait there.
     fn is_prompt(&self, seat: Seat) -> bool {
-        self.calls.tracker(seat, Cost::Stream).tail_latency() < self.calls.node.config.min_hedge
+        self.calls.window_latency(seat).tail() < self.calls.node.config.min_hedge
     }
 
     fn record(&mut self, news: News) {
         match news {
             News::Answer(seat, Ok(_)) => {
                 if let Some(sent_at) = self.sent_at[seat].pop_front() {
-                    self.calls.tracker(seat, Cost::Stream).sample(self.calls.node.now() - sent_at);
+                    self.calls.window_latency(seat).sample(self.calls.node.now() - sent_at);
                 }
                 self.taken[seat] = self.taken[seat].map(|taken| taken + 1);
             }

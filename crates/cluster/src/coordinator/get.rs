@@ -148,7 +148,7 @@ impl Node {
         let mut lacks_room = false;
         loop {
             let route = attempts.route(key, access).await?;
-            let place = self.admission.inquiries.join(self.now());
+            let slot = self.admission.reads.join(self.now());
             let outcome = {
                 let mut inquiry = Inquiry::new(self, route, key, goal, attempts.deadline);
                 inquiry.avoids_write_back = lacks_room;
@@ -156,7 +156,7 @@ impl Node {
             };
             match outcome {
                 Ok(finding) => {
-                    place.served(self.now());
+                    slot.served(self.now());
                     let shows_object = access == Access::Read
                         && finding.holding.is_some_and(|stat| stat.object.is_some());
                     match attempts.closed.filter(|_| shows_object && key::is_object(key)) {
@@ -167,7 +167,7 @@ impl Node {
                 }
                 // A write-back found no room. The members may yet allow an older version.
                 Err(Refusal::Full) => {
-                    drop(place);
+                    drop(slot);
                     lacks_room = true;
                     if let Goal::Contents { cached, .. } = &mut goal {
                         *cached = None;
@@ -175,7 +175,7 @@ impl Node {
                     attempts.recover(Refusal::Unreachable).await?;
                 }
                 Err(refusal) => {
-                    drop(place);
+                    drop(slot);
                     attempts.recover(refusal).await?;
                 }
             }

@@ -18,11 +18,9 @@ use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::message::{Contents, Op, Opener, Refusal, Reply, Reservation, Response};
 use crate::policy::Cost;
+use crate::policy::selection::{self, Rank, Terms};
 use crate::route::{MAX_SEATS, Route, Seat, home_seat};
 use crate::{ByteRange, Instant, Node, key};
-
-/// A wait for a disk that is not worth the calls that it takes to look for a shorter one.
-const ABOUT_FREE: Duration = Duration::from_millis(4);
 
 /// What is to be learned.
 #[derive(Debug, Clone, Copy)]
@@ -53,20 +51,6 @@ struct Asked {
     refusal: Option<Refusal>,
     /// How long it said that its disk would keep a read waiting.
     wait: Option<Duration>,
-}
-
-/// How good a source a member promises to be, best first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Promise {
-    /// It has the version, and its disk may be free.
-    Holds,
-    /// It has not been heard from, but is worth asking before a disk that is known to be busy.
-    Likely,
-    Occupied(Duration),
-    Damaged,
-    Doubtful,
-    /// It had too old a version a moment ago, and may have the new one by now.
-    Lagged,
 }
 
 pub(super) struct Inquiry<'a> {
@@ -119,7 +103,7 @@ impl<'a> Inquiry<'a> {
         if let (Goal::Contents { range, cached: None }, Some(&first)) =
             (self.goal, self.order.first())
         {
-            self.open(first, range, Some(ABOUT_FREE), true);
+            self.open(first, range, Terms::FIRST, true);
         }
         while self.avoids_write_back
             && let Some(seat) = { self.unasked().next() }
@@ -166,7 +150,7 @@ impl<'a> Inquiry<'a> {
     /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other
     /// seat must get it too, or be put on record as behind.
     async fn await_the_rest(&mut self, stat: Stat) -> Result<(), Refusal> {
-        let mut grace = StragglerWait::new(&self.calls.node, Duration::ZERO, self.deadline);
+        let mut stragglers = StragglerWait::new(&self.calls.node, Duration::ZERO, self.deadline);
         loop {
             let (route, holding) = (&self.calls.route, Some(stat));
             let lacking = self.tally.lacking(route, &holding);
@@ -182,7 +166,9 @@ impl<'a> Inquiry<'a> {
                     self.vote(seat);
                 }
             }
-            if let Some((seat, response)) = grace.next(&mut self.calls, self.key, &lacking).await? {
+            if let Some((seat, response)) =
+                stragglers.next(&mut self.calls, self.key, &lacking).await?
+            {
                 self.record(seat, response);
             }
         }
@@ -271,7 +257,6 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    /// Takes the first disk that is about free, or else the one with the shortest queue.
     fn seek_contents(&mut self, least: &Holding, range: ByteRange) {
         if self.calls.expected().any(|(_, purpose)| purpose == Purpose::Open) {
             return;
@@ -288,29 +273,23 @@ impl<'a> Inquiry<'a> {
         let untried =
             order.iter().filter(|&&s| !self.asked[s].open && self.asked[s].refusal.is_none());
         let mut ranked: SmallVec<[_; MAX_SEATS]> =
-            untried.map(|&seat| (self.promise(seat, least), seat)).collect();
-        ranked.sort_by_key(|&(promise, _)| promise);
-        let max_wait = match ranked[..] {
-            [] => return,
-            [_, (Promise::Holds | Promise::Likely, _), ..] => Some(ABOUT_FREE),
-            [(Promise::Holds | Promise::Likely, _), (Promise::Occupied(wait), _), ..] => Some(wait),
-            _ => None,
-        };
-        let seat = ranked[0].1;
-        self.open(seat, range, max_wait, seat == order[0]);
+            untried.map(|&seat| (self.rank(seat, least), seat)).collect();
+        if let Some((seat, terms)) = selection::choose(&mut ranked, |seat| self.asked[seat].wait) {
+            self.open(seat, range, terms, seat == order[0]);
+        }
     }
 
-    fn promise(&self, seat: Seat, least: &Holding) -> Promise {
+    fn rank(&self, seat: Seat, least: &Holding) -> Rank {
         match self.tally.holding(seat) {
             Some(stat) if Some(stat.version) >= version(least) => match stat.is_damaged() {
-                true => Promise::Damaged,
-                false => self.asked[seat].wait.map_or(Promise::Holds, Promise::Occupied),
+                true => Rank::Damaged,
+                false => self.asked[seat].wait.map_or(Rank::Holds, Rank::Queued),
             },
-            _ if self.tally.has_answered(seat) => Promise::Lagged,
+            _ if self.tally.has_answered(seat) => Rank::Lagged,
             _ if self.calls.is_tripped(seat) || !self.calls.route.disks[seat].votes => {
-                Promise::Doubtful
+                Rank::Unhealthy
             }
-            _ => Promise::Likely,
+            _ => Rank::Unknown,
         }
     }
 
@@ -381,19 +360,11 @@ impl<'a> Inquiry<'a> {
             && key::is_in_closing_bucket(&self.calls.node.peek_map(), self.key)
     }
 
-    fn open(&mut self, seat: Seat, range: ByteRange, max_wait: Option<Duration>, home: bool) {
+    fn open(&mut self, seat: Seat, range: ByteRange, terms: Terms, home: bool) {
         self.asked[seat].open = true;
-        let open =
-            Op::Open { key: self.key.clone(), range, opener: Opener::Get { max_wait, home } };
-        self.calls.send(seat, Purpose::Open, open);
-        self.calls.allow(
-            self.asked[seat]
-                .wait
-                .or(max_wait)
-                .filter(|&wait| wait > ABOUT_FREE)
-                .unwrap_or_default()
-                * 2,
-        );
+        let opener = Opener::Get { max_wait: terms.max_wait, home };
+        self.calls.send(seat, Purpose::Open, Op::Open { key: self.key.clone(), range, opener });
+        self.calls.hedge_later(terms.hedge_later_by);
     }
 
     fn record(&mut self, seat: Seat, response: Response) {

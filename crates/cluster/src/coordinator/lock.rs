@@ -38,7 +38,7 @@ impl Node {
                     Some(Err(_)) | None => break,
                 }
             }
-            self.health.of(route.disks[seat].disk, Cost::Memory).failed(self.now());
+            self.health.breaker(route.disks[seat].disk, Cost::Memory).trip(self.now());
         }
         Ok(None)
     }

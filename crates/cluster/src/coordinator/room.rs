@@ -54,7 +54,7 @@ impl Node {
     ) -> Result<Room, Refusal> {
         let (disk, presence) = (route.disks[seat].disk, route.disks[seat].presence);
         let mut answer = None;
-        if presence == Presence::Up && !self.health.of(disk, Cost::Memory).is_tripped() {
+        if presence == Presence::Up && !self.health.breaker(disk, Cost::Memory).is_tripped() {
             let asked = self.ask(route, seat, Op::Room { size_bytes });
             answer = self.env.runtime.within(self.config.behind_after, asked).await;
         }

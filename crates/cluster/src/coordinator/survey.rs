@@ -154,8 +154,8 @@ impl Pass {
         let mut awaited = 0;
         for disk in disks.iter().filter(|disk| !disk.is_lost()) {
             let (id, epoch) = (disk.id, map.epoch());
-            let well =
-                disk.presence == Presence::Up && !node.health.of(id, Cost::Memory).is_tripped();
+            let well = disk.presence == Presence::Up
+                && !node.health.breaker(id, Cost::Memory).is_tripped();
             awaited += usize::from(well);
             let request = Request::Replica(
                 Target { disk: id, epoch, basis: map.landmark(epoch) },

@@ -31,6 +31,10 @@ impl Budget {
         self.used.load(Relaxed)
     }
 
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
     /// The last share may overshoot the limit, so that none is too large ever to be had.
     pub fn take(&self, amount: u64) -> Option<Share> {
         let before = self.used.fetch_add(amount, Relaxed);

@@ -50,7 +50,7 @@ impl Replica {
     /// A disk that seeks gives copies only the time that its clients leave, and holding them back
     /// as well would not make those any quicker. So it is paced only for the sake of its node.
     pub(crate) async fn throttle_copy(&self, node: &Node, direction: Direction, bytes: u64) {
-        let backlogged = node.is_backlogged();
+        let backlogged = node.admission.reads.is_backlogged(node.now());
         if !backlogged && self.store.seeks() {
             return;
         }

@@ -15,10 +15,7 @@ use crate::ByteRange;
 use crate::message::{
     Contents, LeaseId, Opener, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
 };
-use crate::policy::{Direction, Share};
-
-/// How much longer a get waits at its key's home, if the cache there would keep what it reads.
-const WORTH_CACHING: Duration = Duration::from_millis(15);
+use crate::policy::{Direction, Share, selection};
 
 /// An object that is being read. It stays readable, whatever is written to its key meanwhile.
 pub(super) struct Opened {
@@ -84,7 +81,7 @@ impl Visit<'_> {
         Ok(Reply::Opened(Some(stat), Some(contents)))
     }
 
-    /// Without this, a crowd that opens long objects all at once would hold a window each before
+    /// Without this, many clients that open long objects all at once would hold a window each before
     /// any of them was charged.
     fn charge_first_window(
         &self,
@@ -125,10 +122,9 @@ impl Visit<'_> {
         let max_wait = max_wait.filter(|_| !range.is_empty())?;
         let ReadWait { queued, penalty } = self.replica.store.read_wait(range.end - range.start)?;
         let wait = queued + penalty;
-        // What is read elsewhere is not cached, and so will be missed again.
         let first = self.node.config.first_window(range);
         let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);
-        if wait <= max_wait || (queued <= max_wait + WORTH_CACHING && keeps()) {
+        if wait <= max_wait || (selection::is_worth_caching(queued, max_wait) && keeps()) {
             return None;
         }
         if opened.home {

@@ -1,22 +1,15 @@
-//! Counting the requests that wait at one step, without a lock, and keeping to a limit on them.
+//! Counting the requests that wait at one phase, without a lock, and keeping to a limit on them.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::detector::{OverloadDetector, Step, TICK, Tick};
+use super::detector::{OverloadDetector, Phase, Tick};
 use crate::Instant;
+use crate::policy::tuning::{BACKLOG_LENGTH, LONG_STALL, SHORT_STALL, TICK};
 
-/// A queue this long makes background copies yield.
-const BACKLOG_LENGTH: u64 = 64;
-
-/// A queue that has had no answer for so long has stalled.
-const STALL: Duration = Duration::from_millis(350);
-/// And after so long, it is at a standstill.
-const STANDSTILL: Duration = Duration::from_secs(2);
-
-/// The requests that are at one step. The counts only steer, so races between them do no harm.
+/// The requests that are at one phase. The counts only steer, so races between them do no harm.
 #[derive(Default)]
 pub(crate) struct RequestQueue {
     length: AtomicU64,
@@ -41,8 +34,8 @@ pub(crate) struct Slot<'a> {
 }
 
 impl RequestQueue {
-    pub(super) fn new(step: Step) -> Self {
-        Self { detector: Mutex::new(OverloadDetector::new(step)), ..Self::default() }
+    pub(super) fn new(phase: Phase) -> Self {
+        Self { detector: Mutex::new(OverloadDetector::new(phase)), ..Self::default() }
     }
 
     /// Join for one attempt at a time: a request that pauses between two is in nobody's way.
@@ -61,10 +54,10 @@ impl RequestQueue {
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
-        self.is_shedding(now) && self.tick_age(now) > STALL
+        self.is_shedding(now) && self.tick_age(now) > SHORT_STALL
     }
 
-    pub(super) fn served_per_second(&self) -> u64 {
+    pub fn served_per_second(&self) -> u64 {
         self.served_per_second.load(Relaxed)
     }
 
@@ -76,12 +69,13 @@ impl RequestQueue {
         micros(now) < self.shedding_until_us.load(Relaxed)
     }
 
-    pub(super) fn is_backlogged(&self, now: Instant) -> bool {
+    /// Whether clients are queueing, so that other work should make way.
+    pub fn is_backlogged(&self, now: Instant) -> bool {
         micros(now) < self.backlogged_until_us.load(Relaxed)
     }
 
     /// The mean wait if it is backlogged, and otherwise nothing.
-    pub(super) fn queueing(&self, now: Instant) -> Duration {
+    pub fn backlog_wait(&self, now: Instant) -> Duration {
         let mean_wait_us = self.is_backlogged(now).then(|| self.mean_wait_us.load(Relaxed));
         Duration::from_micros(mean_wait_us.unwrap_or_default())
     }
@@ -121,7 +115,7 @@ impl RequestQueue {
 }
 
 impl Slot<'_> {
-    /// The step has succeeded. One that fails says nothing about the pace of the rest.
+    /// The phase has succeeded. One that fails says nothing about how fast the rest are.
     pub fn served(self, now: Instant) {
         self.queue.served.fetch_add(1, Relaxed);
         self.queue.waited_us.fetch_add((now - self.joined).as_micros() as u64, Relaxed);
@@ -131,7 +125,7 @@ impl Slot<'_> {
     /// A commit has failed. If nobody else's has succeeded in a long time either, then its wait is
     /// all that there is to go by.
     pub fn failed(self, now: Instant) {
-        if self.queue.tick_age(now).min(now - self.joined) > STANDSTILL {
+        if self.queue.tick_age(now).min(now - self.joined) > LONG_STALL {
             self.served(now);
         }
     }

@@ -1,0 +1,104 @@
+//! The tuned numbers of [`policy`](super), each with what it trades. Those that tests or operators
+//! set are in [`Config`](crate::Config).
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+// Admission control.
+
+/// How often a queue is assessed. A shorter tick reacts sooner, on fewer samples.
+pub const TICK: Duration = ms(100);
+/// Beyond this length a queue is a backlog: copies are throttled, and reads are hedged later.
+/// Less would slow rebuilds on a node that is merely busy.
+pub const BACKLOG_LENGTH: u64 = 64;
+/// A queue this short is never shed, however slow. Batching and seeking need some depth, and a few
+/// clients that wait for their answers slow down by themselves.
+pub const MIN_LIMIT: u64 = 256;
+/// A queue this long is congested at the latency limit, and a shorter one only at twice that.
+pub const LONG_QUEUE: u64 = 1024;
+/// How long congestion is borne if demand has risen. Less would shed bursts that drain unaided.
+pub const SURGE_DELAY: Duration = ms(500);
+/// The same if demand has not risen, so that a node can make up for a stall of its own.
+pub const STANDING_DELAY: Duration = ms(3000);
+/// The same if the queue seems to be draining, as it always does on disks that answer in bursts.
+pub const MAX_DELAY: Duration = ms(5000);
+/// Demand has risen at this many times what it was. Less would be reached by chance.
+pub const SURGE_FACTOR: f64 = 1.1;
+/// How many seconds of earlier demand that is compared with.
+pub const DEMAND_SECONDS: usize = 4;
+/// A queue is draining if it has lost one part in so many within [`DRAINING_TICKS`].
+pub const DRAINING_SHARE: u64 = 10;
+/// More would take a slow recovery for draining, and fewer would take noise for it.
+pub const DRAINING_TICKS: usize = 5;
+/// Congestion is over after so many ticks without it. Fewer would forget disks that stall often.
+pub const RELIEF_TICKS: u32 = 10;
+/// Shedding goes on for this long after the last reason for it, so that it does not flap.
+pub const SHED_HOLD_TIME: Duration = ms(500);
+/// Refusals that have lasted this long are such a reason. Those of one short stall must not be.
+pub const STEADY_REFUSALS: Duration = ms(250);
+/// The most that a wait is put down to distance. With more, slow disks would pass for distant
+/// peers, and load that grew slowly enough would never be shed.
+pub const MAX_BASE_WAIT: Duration = ms(200);
+/// Throughput is averaged over about this long. Less would follow each batch of answers.
+pub const THROUGHPUT_WINDOW: Duration = ms(400);
+/// A node that sheds begins a long body only while one part in so many of its memory for bodies is
+/// in use. A larger part would begin more bodies than it can finish.
+pub const LONG_BODY_SHARE: u64 = 32;
+
+// Stalls.
+
+/// After a stall this long, a request that would be shed waits instead. Less would hold requests
+/// back between two ordinary batches of answers.
+pub const SHORT_STALL: Duration = ms(350);
+/// After a stall this long, commits that fail are counted as if they had been served.
+pub const LONG_STALL: Duration = ms(2000);
+
+// Hedging and disk health.
+
+/// A disk that loses so many hedged races in a row trips its breaker. Fewer would trip by chance.
+pub const STRIKES: u32 = 3;
+/// An average weighs about so many samples. More would be steadier, and slower to follow a change.
+pub const LATENCY_SAMPLES: u32 = 16;
+/// In a backlog a read is hedged only after so many times the mean wait. Less would add load just
+/// when there is too much.
+pub const BACKLOG_HEDGE_FACTOR: u32 = 3;
+
+// Replica selection.
+
+/// A wait for a disk that is not worth the calls that it takes to look for a shorter one.
+pub const NEGLIGIBLE_WAIT: Duration = ms(4);
+/// How much longer a get waits for the member whose cache would keep what it reads. This trades
+/// the latency of one get for the hit rate of later ones.
+pub const WORTH_CACHING: Duration = ms(15);
+
+// Streamed puts.
+
+/// How many windows a client may be ahead of a member. This trades memory for the speed of one put.
+pub const MAX_LEAD: usize = 3;
+/// How many may be on their way to a prompt member. With one, its processors and the network
+/// would take turns.
+pub const MAX_IN_FLIGHT: usize = 2;
+/// A client that takes longer over a window gains little by a lead, and would keep it from others.
+pub const FAST_WINDOW: Duration = ms(100);
+/// A straggler may cause this share of a put's time. Healthy hard disks under uneven load differ in
+/// speed several times over, and leaving one behind costs far more than waiting for it.
+pub const STRAGGLER_SHARE: f64 = 0.75;
+
+const _: () = {
+    assert!(BACKLOG_LENGTH < MIN_LIMIT, "background work must yield before clients are refused");
+    assert!(MIN_LIMIT < LONG_QUEUE);
+    assert!(ascend(&[TICK, SURGE_DELAY, STANDING_DELAY, MAX_DELAY]));
+    assert!(ascend(&[TICK, STEADY_REFUSALS, SHED_HOLD_TIME]), "or shedding could not renew itself");
+    assert!(ascend(&[TICK, SHORT_STALL, LONG_STALL]), "progress is noted only once a tick");
+    assert!(MAX_IN_FLIGHT <= MAX_LEAD + 1);
+};
+
+const fn ascend(times: &[Duration]) -> bool {
+    match times {
+        [a, b, ..] => a.as_nanos() < b.as_nanos() && ascend(times.split_at(1).1),
+        _ => true,
+    }
+}
