@@ -53,6 +53,19 @@ values of a disk that went back past a floor.
   newer version replaced the bytes that it had chosen.
 - **Handing over a failed put can undo a conditional write,** which sorts next to the version that it replaced. The hand-over now passes over those.
 
+## What a reviewer broke afterwards
+
+Somebody who had not written the code read it for ways to break it, and staged each. Every scene below failed on all 24 of its seeds. Each needs three or
+four events on one key in one order, and the random runs had not produced them.
+
+| What happened | The mistake | The cure |
+|---|---|---|
+| A deleted object came back from a member that was rolled back past the floor, and in a second scene from a lost disk. | Any entry at one settled member was taken to mean that the key was alive. It was a failed put that only this member had. | Only the very same version counts. |
+| A failed put undid a conditional write. | Each member was judged by itself, so the one that had missed the conditional write was given the put. | One member's conditional write stops the hand-over to all. |
+| A last copy was forgotten while its disk's reads failed for ten seconds. | Four failed reads marked it damaged, and damaged entries were let go. | A get checks that the rest of the disk can be read, as sweeps do, and a hand-over believes only a read that it has just tried. |
+| Accepting survivors lost a write that a joining disk had. | Only a loss cancelled the move, and two roll-backs are none. | Doubt cancels it. |
+| The same, with a lost disk that still sat in its node. | It had been redundant once, and was never looked at again. | Accepting has it hand over again. |
+
 ## What cannot be had
 
 Two members come back from a power cut without a write that they had flushed, and with no record of it in their folders or the registry. The third, which

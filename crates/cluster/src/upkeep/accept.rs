@@ -1,5 +1,7 @@
 //! Taking what is left of a partition for the truth, once all of it has been gathered.
 
+use std::sync::Arc;
+
 use cairn_map::{Change, PartitionId};
 use futures::future::join_all;
 
@@ -8,7 +10,7 @@ use crate::message::Refusal;
 
 impl Host {
     /// Ends the doubt in `partitions`. First every disk within reach must have handed over what it
-    /// has of them, which each does unasked.
+    /// has of them.
     pub(super) async fn accept(&self, partitions: Vec<PartitionId>) -> Result<(), OperationError> {
         if partitions.is_empty() {
             return Ok(());
@@ -37,17 +39,20 @@ impl Host {
         answers.await.into_iter().flatten().next()
     }
 
-    /// This node's devices that may have something of `partitions` that their members lack.
+    /// This node's devices that may have something of `partitions` that their members lack. Each
+    /// is at work on that afterwards.
     pub(super) async fn handing_over(
-        &self,
+        self: &Arc<Self>,
         partitions: &[PartitionId],
     ) -> Result<Vec<String>, Refusal> {
         let map = self.follower().refresh().await.map_err(|_| Refusal::Unreachable)?;
-        Ok(self.bays.read(|bays| {
+        let paths: Vec<_> = self.bays.read(|bays| {
             let busy = bays
                 .iter()
                 .filter(|(_, bay)| partitions.iter().any(|&id| bay.is_handing_over(&map, id)));
             busy.map(|(path, _)| path.clone()).collect()
-        }))
+        });
+        paths.iter().for_each(|path| self.examine_again(path));
+        Ok(paths)
     }
 }

@@ -84,7 +84,7 @@ impl Host {
         }
     }
 
-    async fn answer_now(&self, question: Question) -> Result<Answer, Refusal> {
+    async fn answer_now(self: &Arc<Self>, question: Question) -> Result<Answer, Refusal> {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
         match question {
             Question::Probe => Ok(Answer::Serving(self.serving.lock().keys().copied().collect())),

@@ -133,6 +133,8 @@ impl Map {
     }
 
     pub(super) fn cast_doubt(&mut self, id: PartitionId) {
+        // A joining disk may have what the members have lost, and hands that over once it has left.
+        self.cancel_move(id).ok();
         let now = self.epoch;
         self.partitions.update(id, |it| (it.doubt, it.fenced_at) = (Some(now), now));
         self.doubted.insert(id);

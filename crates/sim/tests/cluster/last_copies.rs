@@ -270,3 +270,65 @@ fn a_bucket_that_is_younger_than_a_doubt_can_be_listed() {
         Ok(())
     });
 }
+
+#[test]
+fn a_disk_that_is_still_joining_hands_over_before_survivors_are_accepted() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let _no_join = stage.hold(D, [A, B, C], "Probe");
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("the move begins", || stage.holders(KEY).len() == 4).await?;
+        stage.let_reports_pass().await;
+        let (images, rounds) = ([A, B].map(|node| stage.snapshot(node)), stage.hold_rounds(C));
+        stage.put_without(C).await?;
+        let value = current(&stage).await;
+        stage.let_reports_pass().await;
+        [A, B].into_iter().zip(images).for_each(|(node, it)| stage.roll_back(node, 0, it));
+        [A, B].into_iter().for_each(|node| stage.machine(node).start());
+        drop(rounds);
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        let _unasked = stage.cut(READER, [D]);
+        assert_eq!(current(&stage).await, value);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_last_copy_is_not_forgotten_because_reads_fail_for_a_while() {
+    holds(async |stage| {
+        let (value, holds) = put_during_a_move(&stage).await?;
+        let drive = stage.machine(D).drives()[0].clone();
+        drive.disk().set_faults(Faults { read_error: 1.0, ..Faults::default() });
+        stage.wipe_a_and_b();
+        drop(holds);
+        sleep(ms(10_000)).await;
+        drive.disk().set_faults(Faults::default());
+        until_in_doubt(&stage).await?;
+        sleep(ms(5000)).await;
+        stage.order(Operation::AcceptSurvivors).await?;
+        assert_eq!(current(&stage).await, value);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lost_disk_that_was_redundant_hands_over_again_when_it_has_the_last_copy() {
+    holds_in_production(async |stage| {
+        stage.add_newcomer().await?;
+        let (value, lost) = (current(&stage).await, stage.disk(A).id);
+        stage.order(Operation::DeclareLost(vec![lost])).await?;
+        until("it is replaced", || !stage.holders(KEY).contains(&lost)).await?;
+        until("it is redundant", || trace::counted("lost-disk-redundant") > 0).await?;
+        for _ in 0..3 {
+            stage.add_newcomer().await?;
+        }
+        let map = stage.map();
+        let members = stage.holders(KEY).into_iter().map(|disk| map.seated(disk).node);
+        members.for_each(|node| stage.wipe(node));
+        until_in_doubt(&stage).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}

@@ -14,6 +14,7 @@ mod growth;
 mod healing;
 mod last_copies;
 mod late_news;
+mod old_copies;
 mod readiness;
 mod rebuild;
 mod regressions;

@@ -59,6 +59,8 @@ type Medium = crate::medium::Medium<Reading>;
 /// Whom a read is for.
 pub enum Reading {
     Object(ObjectRead),
+    /// After the last try at an object has failed, the start of this one of the log's extents.
+    ObjectControl(ObjectRead, usize),
     Leaves(Load, Loader),
     /// After a read of leaves has failed, the start of this one of the log's extents.
     Control(Load, Loader, usize),
@@ -70,7 +72,7 @@ impl ReadTag for Reading {
     fn activity(&self, priority: Priority) -> Activity {
         match self {
             Self::Object(_) if priority == Priority::Background => Activity::Repair,
-            Self::Object(_) => Activity::Get,
+            Self::Object(_) | Self::ObjectControl(..) => Activity::Get,
             Self::Leaves(..) | Self::Control(..) => Activity::Index,
             Self::ExtentScan(Purpose::Gc) => Activity::Gc,
             Self::ExtentScan(Purpose::Scrub) | Self::IndexScrub => Activity::Scrub,
@@ -287,6 +289,14 @@ impl Store {
             Notice::Read((start, reading), result) => {
                 let sectors = result.ok().map(|bytes| Sectors { start, bytes });
                 match reading {
+                    Reading::Object(read) if sectors.is_none() && read.is_last_try() => {
+                        self.read_control(0, Priority::Foreground, Reading::ObjectControl(read, 0));
+                    }
+                    Reading::ObjectControl(read, nth) if sectors.is_none() => {
+                        let reading = Reading::ObjectControl(read, nth + 1);
+                        self.read_control(nth + 1, Priority::Foreground, reading);
+                    }
+                    Reading::ObjectControl(read, _) => self.handle_object_read(read, None),
                     Reading::Object(read) => self.handle_object_read(read, sectors),
                     Reading::Leaves(load, loader) if sectors.is_none() => {
                         self.read_control(

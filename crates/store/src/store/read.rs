@@ -34,6 +34,13 @@ pub struct ObjectRead {
     reply: Reply<Piece>,
 }
 
+impl ObjectRead {
+    /// Whether the object is taken to be damaged if the read in flight fails.
+    pub fn is_last_try(&self) -> bool {
+        self.failures == ATTEMPTS
+    }
+}
+
 /// A block, and the nonce of its chunk.
 struct Part {
     slot: Slot,
@@ -224,7 +231,7 @@ impl Store {
                 }
                 read.failures = 0;
             }
-            Err(nonce) if read.failures == ATTEMPTS => {
+            Err(nonce) if read.is_last_try() => {
                 if let Some(snapshot) = self.holds.snapshot(read.reader) {
                     let (key, version) = (snapshot.key.clone(), snapshot.entry.version);
                     return self.record_damage(key, version, nonce, Some(read.reply));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_map::{DiskId, PartitionId};
+use cairn_map::{DiskId, Epoch, Map, PartitionId};
 use cairn_store::{Error, Handle, Key};
 
 use super::admit::{Admission, Setback};
@@ -30,8 +30,11 @@ impl Admission<'_> {
             }
         }
         let is_done = hand_over.unfinished.is_empty();
-        let pending =
-            Pending::These { count: map.partition_count(), partitions: hand_over.unfinished };
+        let pending = Pending::These {
+            began: map.epoch(),
+            count: map.partition_count(),
+            partitions: hand_over.unfinished,
+        };
         host.update_bay(&self.spec.path, |bay| bay.handing_over = Some(pending));
         if !is_done {
             return Err(Setback::Kept(disk));
@@ -45,20 +48,22 @@ impl Admission<'_> {
 #[derive(Debug, Clone)]
 pub(super) enum Pending {
     All,
-    /// Out of so many.
+    /// These out of so many, and any that have been put in doubt since the last pass began.
     These {
+        began: Epoch,
         count: u32,
         partitions: BTreeSet<PartitionId>,
     },
 }
 
 impl Pending {
-    pub fn includes(&self, id: PartitionId) -> bool {
+    pub fn includes(&self, map: &Map, id: PartitionId) -> bool {
         match self {
             Self::All => true,
             // Partitions may have split since, and a half keeps the low bits of its number.
-            Self::These { count, partitions } => {
+            Self::These { began, count, partitions } => {
                 partitions.contains(&PartitionId(id.0 % count.max(&1)))
+                    || map.partition(id).is_some_and(|it| it.doubt > Some(*began))
             }
         }
     }

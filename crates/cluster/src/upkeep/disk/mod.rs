@@ -99,6 +99,8 @@ pub(super) struct Bay {
     label: Option<DiskId>,
     /// What it has yet to hand over, if that disk is lost and can be read.
     handing_over: Option<Pending>,
+    /// The device, if that disk has been left alone. It may yet come to have the last copy.
+    spare: Option<DiskSpec>,
     /// Whether a task looks after it.
     pub kept: bool,
     /// Whether that task should give up after the attempt that it is making.
@@ -115,7 +117,10 @@ impl Bay {
         match self.state {
             DiskState::Opening => true,
             DiskState::Serving(disk) => !map.shows(id, disk),
-            _ => self.kept && self.handing_over.as_ref().is_some_and(|it| it.includes(id)),
+            _ => {
+                (self.kept || self.spare.is_some())
+                    && self.handing_over.as_ref().is_some_and(|it| it.includes(map, id))
+            }
         }
     }
 }
@@ -142,8 +147,15 @@ impl Host {
         self.update_bay(path, |bay| bay.released = true);
         let settled = |bay: &Bay| !bay.kept || matches!(bay.state, DiskState::Serving(_));
         self.bays.until(|bays| bays.get(path).is_none_or(settled)).await;
-        self.update_bay(path, |bay| bay.released = false);
+        self.update_bay(path, |bay| (bay.released, bay.spare) = (false, None));
         self.bays.read(|bays| bays.get(path).is_none_or(|bay| !bay.kept))
+    }
+
+    /// Has the lost disk at `path` hand over once more, if it has been left alone.
+    pub(super) fn examine_again(self: &Arc<Self>, path: &str) {
+        if let Some(spec) = self.bays.update(|bays| bays.get_mut(path)?.spare.take()) {
+            self.occupy(DiskSpec { format: Format::Never, ..spec }, Format::Never);
+        }
     }
 
     fn occupy(self: &Arc<Self>, spec: DiskSpec, leave: Format) {
@@ -155,6 +167,7 @@ impl Host {
                     examined: false,
                     label: None,
                     handing_over: None,
+                    spare: None,
                     kept: true,
                     released: false,
                 };
@@ -222,7 +235,8 @@ impl Host {
             }
         }
         self.update_bay(&spec.path, |bay| {
-            (bay.examined, bay.label, bay.kept) = (true, None, false)
+            (bay.examined, bay.label, bay.kept) = (true, None, false);
+            bay.spare = bay.handing_over.is_some().then(|| spec.clone());
         });
     }
 

@@ -4,8 +4,9 @@
 //! looked up at the members, and given to them if they lack it. Nothing is concluded from what they
 //! are given. A partition that is in doubt stays so, but has the newest value that any disk had.
 //!
-//! Below the floor it is the other way round: what a settled member lacks there has been deleted. A
-//! member that was rolled back past the floor finds its deleted values by the same look-ups.
+//! Below the floor it is the other way round: a version that a settled member lacks there has been
+//! replaced or deleted. A member that was rolled back past the floor finds its deleted values by the
+//! same look-ups.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -89,13 +90,14 @@ impl<'a> HandOver<'a> {
         if !counts(stat, floor) || key::is_in_removed_bucket(self.map, key) {
             return Some(true);
         }
-        if self.is_in(id) {
-            let is_alive = theirs.iter().flatten().any(|stat| counts(stat, floor));
-            return (is_alive || !is_below(stat.version, floor)).then_some(false);
-        }
         let holders = theirs.iter().filter(|&&it| holds(it, stat.version)).count();
+        if self.is_in(id) {
+            let is_alive = theirs.iter().flatten().any(|it| it.version == stat.version);
+            let stays = is_alive || !is_below(stat.version, floor);
+            return (stays || holders > 0).then_some(!stays);
+        }
         let is_safe = holders >= heirs(self.map, id).len().clamp(1, QUORUM);
-        (is_safe || stat.is_damaged() || !self.map.obeys(Rule::HandOver)).then_some(true)
+        (is_safe || !self.map.obeys(Rule::HandOver)).then_some(true)
     }
 
     fn is_in(&self, id: PartitionId) -> bool {
@@ -143,11 +145,14 @@ impl<'a> HandOver<'a> {
         if is_below(stat.version, route.floor) {
             let seat =
                 *seats(map.settled_members(id).collect()).first().ok_or(Refusal::Unreachable)?;
-            // All that was acknowledged below the floor is there, unless it has been deleted.
             match self.stat(&route, seat, key).await? {
-                None => return Ok(true),
-                Some(theirs) if theirs.version < stat.version => return Ok(!self.is_in(id)),
-                Some(_) => {}
+                Some(theirs) if theirs.version == stat.version => {}
+                // That may be a failed put, and this a value which the others know to be deleted.
+                // So it goes to no other member.
+                Some(theirs) if theirs.version > stat.version => {
+                    return self.give_to(1, &route, &[seat], key, *stat).await.map(|()| true);
+                }
+                _ => return Ok(true),
             }
         }
         if self.is_in(id) {
@@ -156,15 +161,40 @@ impl<'a> HandOver<'a> {
 
         let heirs = heirs(&map, id);
         let needed = heirs.len().clamp(1, QUORUM);
-        let seats = seats(heirs);
-        let outcomes =
-            join_all(seats.iter().map(|&seat| self.give(&route, seat, key, *stat))).await;
-        if outcomes.iter().flatten().count() >= needed {
-            return Ok(true);
+        self.give_to(needed, &route, &seats(heirs), key, *stat).await.map(|()| true)
+    }
+
+    /// Done when `needed` of `seats` have `ours` or better, or there is nothing to give.
+    async fn give_to(
+        &self,
+        needed: usize,
+        route: &Route,
+        seats: &[Seat],
+        key: &Key,
+        ours: Stat,
+    ) -> Result<(), Refusal> {
+        let ask = async |&seat| Some((seat, self.stat(route, seat, key).await.ok()?));
+        let answers: Vec<_> = join_all(seats.iter().map(ask)).await.into_iter().flatten().collect();
+        // A later conditional write found this one absent, so it had failed and must stay so. That
+        // goes for a member which has missed the conditional write, too.
+        let mut versions = answers.iter().filter_map(|(_, theirs)| Some(theirs.as_ref()?.version));
+        if route.doubt.is_none() && versions.any(|it| is_later_conditional(it, ours.version)) {
+            return Ok(());
         }
-        // Reading it may have shown that there is nothing intact to give.
-        if self.store.stat(key.clone()).await?.is_some_and(|ours| ours.is_damaged()) {
-            return Ok(true);
+        if answers.len() < needed {
+            return Err(Refusal::Unreachable);
+        }
+        let gifts = answers.iter().map(|&(seat, theirs)| self.give(route, seat, key, ours, theirs));
+        let outcomes = join_all(gifts).await;
+        if outcomes.iter().flatten().count() >= needed {
+            return Ok(());
+        }
+        // The mark alone may be from a fault that has passed. It takes a read that has just failed to
+        // show that there is nothing intact to give.
+        if outcomes.contains(&Err(Refusal::Damaged))
+            && self.store.stat(key.clone()).await?.is_some_and(|ours| ours.is_damaged())
+        {
+            return Ok(());
         }
         Err(outcomes.into_iter().find_map(Result::err).unwrap_or(Refusal::Unreachable))
     }
@@ -176,16 +206,17 @@ impl<'a> HandOver<'a> {
         }
     }
 
-    async fn give(&self, route: &Route, seat: Seat, key: &Key, ours: Stat) -> Result<(), Refusal> {
+    async fn give(
+        &self,
+        route: &Route,
+        seat: Seat,
+        key: &Key,
+        ours: Stat,
+        theirs: Option<Stat>,
+    ) -> Result<(), Refusal> {
         let (node, version) = (&self.host.node, ours.version);
-        let target = match self.stat(route, seat, key).await? {
+        let target = match theirs {
             theirs if holds(theirs, version) => return Ok(()),
-            // A later conditional write found this one absent, so it had failed and must stay so.
-            Some(theirs)
-                if is_later_conditional(theirs.version, version) && route.doubt.is_none() =>
-            {
-                return Ok(());
-            }
             // The newer version is damaged, so this may be the last good value.
             Some(theirs) if theirs.version > version && key::is_object(key) => {
                 key::as_kind(key, Kind::Salvage)
