@@ -19,7 +19,9 @@ mod system;
 
 use std::process::ExitCode;
 
-pub use admin::api::{Command, DiskState, DiskStatus, Done, KeyStatus, NodeStatus, Status, Target};
+pub use admin::api::{
+    Command, DiskState, DiskStatus, Done, KeyStatus, NodeJobs, NodeStatus, Status, Target,
+};
 pub use admin::{READY_PATH, WHOLE_PATH};
 pub use manifest::{Manifest, ManifestNode};
 pub use operator::AdminClient;

@@ -277,20 +277,23 @@ pub(crate) struct Page {
 }
 
 /// Why a request was not served.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub(crate) enum Refusal {
-    /// The caller's map is too old: it needs this epoch at least.
+    #[error("the caller's map is too old: it needs {0} at least")]
     Stale(Epoch),
-    /// No answer came, or the disk is not there, has failed or holds no such partition.
+    #[error("no answer came, or the disk is not there, has failed or holds no such partition")]
     Unreachable,
-    /// Too much is queued for the disk.
+    #[error("too much is queued for the disk")]
     Busy,
+    #[error("the disk is full")]
     Full,
+    #[error("the object is too large for the disk")]
     TooLarge,
+    #[error("the copy is damaged")]
     Damaged,
-    /// The version is from before the partition's seal.
+    #[error("the version is from before the partition's seal")]
     Sealed,
-    /// The lease, the parts or the source's copy are gone.
+    #[error("the lease, the parts or the source's copy are gone")]
     Missing,
 }
 

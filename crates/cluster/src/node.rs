@@ -15,6 +15,7 @@ use crate::cache::Cache;
 use crate::coordinator::{Absentees, Committed};
 use crate::counters::Counters;
 use crate::follower::{Follower, ProposeError};
+use crate::jobs::{Job, JobStatus, Jobs};
 use crate::memory::Memory;
 use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
 use crate::policy::{AdmissionControl, Budget, DiskHealth};
@@ -32,6 +33,7 @@ pub struct Node {
     pub(crate) cache: Cache,
     pub(crate) health: DiskHealth,
     pub(crate) counters: Counters,
+    jobs: Jobs,
     pub(crate) transfers: Budget,
     /// For the first windows that its disks are reading. No coordinator knows their sizes yet.
     pub(crate) first_windows: Budget,
@@ -62,6 +64,7 @@ impl Node {
             cache: Cache::new(config.cache_bytes, config.window_bytes),
             health: DiskHealth::new(config.min_hedge / 2),
             counters: Counters::default(),
+            jobs: Jobs::new(env.runtime.clone()),
             transfers: Budget::new(config.transfer_bytes),
             first_windows: Budget::new(config.transfer_bytes / 4),
             lead: Budget::new(config.lead_bytes),
@@ -183,14 +186,24 @@ impl Node {
         self.replicas.load().values().cloned().collect()
     }
 
-    /// False once `replica` is detached, even if its disk has been attached again.
-    pub(crate) fn serves(&self, replica: &Arc<Replica>) -> bool {
-        self.replica(replica.disk).is_some_and(|served| Arc::ptr_eq(&served, replica))
-    }
-
     /// The name, meaning and value of each of the data path's counters.
     pub fn counters(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
         self.counters.read()
+    }
+
+    /// What each background job is doing.
+    pub fn jobs(&self) -> Vec<JobStatus> {
+        self.jobs.statuses(&self.map())
+    }
+
+    /// Lists a job of the whole node, or of the device at `path`, which counts its work in `unit`.
+    pub(crate) fn job(&self, name: &str, path: Option<&str>, unit: &str) -> Job {
+        self.jobs.add(name, path, unit)
+    }
+
+    /// The same, for a disk that is in the map.
+    pub(crate) fn disk_job(&self, name: &str, disk: DiskId, unit: &str) -> Job {
+        self.job(name, self.peek_map().disk(disk).map(|disk| &*disk.path), unit)
     }
 
     /// How much of [`Config::cache_bytes`] is in use.

@@ -8,6 +8,7 @@ use cairn_map::Right;
 use serde::{Deserialize, Serialize};
 
 pub const STATUS_PATH: &str = "/v1/status";
+pub const JOBS_PATH: &str = "/v1/jobs";
 pub const LOCATE_PATH: &str = "/v1/locate";
 pub const VERIFY_PATH: &str = "/v1/verify";
 pub const COMMANDS_PATH: &str = "/v1/commands";
@@ -230,6 +231,15 @@ pub enum DiskState {
     Lost,
     /// It is configured, but is not part of the cluster.
     Unused,
+}
+
+/// The background jobs of one node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeJobs {
+    /// Its name.
+    pub node: String,
+    /// `None` if it does not answer.
+    pub jobs: Option<Vec<cairn_cluster::JobStatus>>,
 }
 
 /// Names an object.

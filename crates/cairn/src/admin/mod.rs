@@ -22,7 +22,8 @@ use hyper::body::Incoming;
 use tower::ServiceExt;
 
 use self::api::{
-    COMMANDS_PATH, Command, Done, LOCATE_PATH, Location, ObjectName, STATUS_PATH, Status,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, ObjectName,
+    STATUS_PATH, Status,
 };
 use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
@@ -55,6 +56,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
     let tickets = objects::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
+        .route(JOBS_PATH, get(jobs))
         .route(COMMANDS_PATH, post(command))
         .route(LOCATE_PATH, get(locate))
         .merge(plots::routes())
@@ -111,6 +113,10 @@ async fn whole(State(daemon): Shared) -> Answer<&'static str> {
 
 async fn status(State(daemon): Shared) -> Answer<Json<Status>> {
     status::gather(&daemon).await.map(Json).map_err(unavailable)
+}
+
+async fn jobs(State(daemon): Shared) -> Answer<Json<Vec<NodeJobs>>> {
+    status::jobs(&daemon).await.map(Json).map_err(unavailable)
 }
 
 async fn locate(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<Json<Location>> {

@@ -9,7 +9,8 @@ use cairn_store::Stat;
 use futures::{StreamExt, stream};
 
 use super::api::{
-    ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeStatus, Replica, Status,
+    ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeJobs, NodeStatus, Replica,
+    Status,
 };
 use crate::daemon::{Daemon, Errand, LocalDisk};
 
@@ -39,6 +40,17 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         public_buckets: public.map(|bucket| bucket.name.clone()).collect(),
         keys: key_statuses(&map),
     })
+}
+
+/// Asks every node what its background jobs are doing.
+pub async fn jobs(daemon: &Daemon) -> Result<Vec<NodeJobs>> {
+    let map = daemon.host()?.node().map();
+    let mut nodes: Vec<_> = map.nodes().cloned().collect();
+    nodes.sort_by_key(|node| shortest_first(&node.name));
+    let ask = |node: cairn_map::Node| async move {
+        NodeJobs { jobs: daemon.send(&node, Errand::Jobs).await.ok(), node: node.name }
+    };
+    Ok(stream::iter(nodes).map(ask).buffered(NODES_AT_ONCE).collect().await)
 }
 
 fn doubts(map: &Map) -> Vec<Doubt> {

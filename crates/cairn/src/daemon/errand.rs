@@ -27,6 +27,8 @@ pub enum Errand {
     AddDisks(Option<PathBuf>),
     /// Takes this disk into service, whatever is on it.
     ReplaceDisk(PathBuf),
+    /// Answered with the status of each background job.
+    Jobs,
     /// Answered with the node's counters, for the console.
     Vitals,
     /// Answered with each disk's path and a picture of its extents, in so many cells.
@@ -44,7 +46,7 @@ impl Errand {
 
     fn patience(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::Look | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
+            Self::Look | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
     }
@@ -83,6 +85,7 @@ impl Daemon {
             Errand::Look => {}
             Errand::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
             Errand::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
+            Errand::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
             Errand::Vitals => return Ok(to_value(self.console.vitals())?),
             Errand::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
             Errand::Picture(cells) => {

@@ -12,8 +12,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body};
 
 use crate::admin::api::{
-    COMMANDS_PATH, Command, Done, LOCATE_PATH, Location, ObjectName, STATUS_PATH, Status,
-    VERIFY_PATH,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, ObjectName,
+    STATUS_PATH, Status, VERIFY_PATH,
 };
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
@@ -52,7 +52,15 @@ impl AdminClient {
 
     /// The cluster, as this node sees it.
     pub fn status(&self) -> Result<Status> {
-        let request = self.agent(QUESTION_TIMEOUT).get(format!("{}{STATUS_PATH}", self.url));
+        self.get(STATUS_PATH)
+    }
+
+    pub(crate) fn jobs(&self) -> Result<Vec<NodeJobs>> {
+        self.get(JOBS_PATH)
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let request = self.agent(QUESTION_TIMEOUT).get(format!("{}{path}", self.url));
         self.parse(request.header("authorization", &self.authorization).call())
     }
 

@@ -56,6 +56,12 @@ enum Action {
     Disks,
     /// Lists the partitions that wait for `accept-survivors`, and what is left of each
     Doubts,
+    /// Lists the background jobs that have work to do, and what holds each back
+    Jobs {
+        /// Include those that are idle
+        #[arg(long)]
+        all: bool,
+    },
     /// Lists the buckets
     Buckets,
     /// Shows where an object's copies are, and what each holds
@@ -76,6 +82,10 @@ pub fn run(args: AdminArgs) -> Result<()> {
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
         Action::Doubts => args.show(&status.doubts, tables::doubts(&status, None)),
+        Action::Jobs { all } => {
+            let nodes = client.jobs()?;
+            args.show(&nodes, tables::jobs(&nodes, *all))
+        }
         Action::Buckets => args.show(&status.buckets, tables::buckets(&status)),
         Action::Locate(name) => {
             let location = client.locate(name)?;

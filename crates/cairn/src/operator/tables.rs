@@ -1,8 +1,9 @@
 //! The admin endpoint's answers, for people.
 
 use bytesize::ByteSize;
+use cairn_cluster::{JobState, JobStatus};
 
-use crate::admin::api::{DiskStatus, Done, Location, Status};
+use crate::admin::api::{DiskStatus, Done, Location, NodeJobs, Status};
 
 pub fn headline(status: &Status) -> String {
     let mut text = match &status.troubles[..] {
@@ -50,6 +51,32 @@ pub fn doubts(status: &Status, only: Option<u32>) -> String {
         true => "No partition is in doubt.".into(),
         false => table(&["PARTITION", "SURVIVORS", "LOST OR OUT OF REACH"], rows),
     }
+}
+
+pub fn jobs(nodes: &[NodeJobs], with_idle: bool) -> String {
+    let mut rows = Vec::new();
+    for NodeJobs { node, jobs } in nodes {
+        rows.extend(jobs.is_none().then(|| vec![format!("{node} (silent)")]));
+        let shown = jobs.iter().flatten().filter(|job| with_idle || job.state != JobState::Idle);
+        rows.extend(shown.map(|job| job_cells(node, job)));
+    }
+    let heads = ["NODE", "DISK", "JOB", "STATE", "PROGRESS", "WAITING FOR", "LAST ERROR"];
+    if rows.is_empty() { "Every job is idle.".into() } else { table(&heads, rows) }
+}
+
+fn job_cells(node: &str, job: &JobStatus) -> Vec<String> {
+    let JobStatus { done, left, unit, bytes, .. } = job;
+    let bytes = if *bytes > 0 { format!(", {}", ByteSize(*bytes)) } else { String::new() };
+    let error = job.last_error.as_ref().zip(job.last_error_age_s);
+    vec![
+        node.into(),
+        job.disk.clone().unwrap_or("-".into()),
+        job.name.clone(),
+        format!("{:?}", job.state).to_lowercase(),
+        format!("{done} {unit}, {left} left{bytes}"),
+        job.waiting_for.iter().take(2).cloned().collect::<Vec<_>>().join("; "),
+        error.map(|(error, age_s)| format!("{age_s} s ago: {error}")).unwrap_or_default(),
+    ]
 }
 
 pub fn location(location: &Location) -> String {

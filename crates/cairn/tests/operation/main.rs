@@ -11,6 +11,7 @@ mod etcd;
 mod harness;
 mod identity;
 mod inspection;
+mod jobs;
 mod membership;
 mod runbook;
 mod secrets;

@@ -87,7 +87,7 @@ impl Node {
         let put_lost = |_: &Route| replica.store.put_lost(header, object.size_bytes);
         self.visit(replica, &route)?.admit(key, put_lost).await?.await?;
         tracing::error!(path = "loss-copied", "no replica has a good copy of {key:?}");
-        self.report_damage(replica.disk, key.clone());
+        replica.report_damage(key.clone());
         Ok(())
     }
 

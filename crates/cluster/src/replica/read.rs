@@ -45,7 +45,7 @@ impl Visit<'_> {
         let stat = *reader.stat();
         let Some(object) = stat.object else { return Ok(Reply::Opened(Some(stat), None)) };
         if stat.is_damaged() {
-            self.node.report_damage(self.replica.disk, key.clone());
+            self.replica.report_damage(key.clone());
         }
         let range = range.clip(object.size_bytes);
         let priority = if background { Priority::Background } else { Priority::Foreground };

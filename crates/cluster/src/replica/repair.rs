@@ -4,58 +4,63 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_map::DiskId;
 use cairn_store::Key;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::Replica;
 use crate::counters::Event;
+use crate::jobs::Blocker;
 use crate::policy::Backoff;
 use crate::{Node, key};
 
 /// A disk with more damage than this is mended over several scrubs, which report the rest again.
 const MAX_KEYS: usize = 100_000;
 
-/// The keys that await repair. A task runs for as long as there are any.
+/// The keys that await repair.
 #[derive(Default)]
-pub(super) struct Damage(Mutex<BTreeSet<Key>>);
+pub(super) struct Damage {
+    keys: Mutex<BTreeSet<Key>>,
+    reported: Notify,
+}
 
 impl Replica {
     /// How many objects are known to be damaged, and not yet repaired.
     pub fn damaged_count(&self) -> usize {
-        self.damage.0.lock().len()
+        self.damage.keys.lock().len()
+    }
+
+    /// Has `key` repaired, however long it takes for a peer to supply it.
+    pub fn report_damage(&self, key: Key) {
+        let mut keys = self.damage.keys.lock();
+        if keys.len() < MAX_KEYS {
+            keys.insert(key);
+        }
+        self.damage.reported.notify_one();
     }
 }
 
 impl Node {
-    /// Has `key` on `disk` repaired, however long it takes for a peer to supply it.
-    pub fn report_damage(self: &Arc<Self>, disk: DiskId, key: Key) {
-        let Some(replica) = self.replica(disk) else { return };
-        let mut keys = replica.damage.0.lock();
-        let idle = keys.is_empty();
-        if keys.len() < MAX_KEYS {
-            keys.insert(key);
-        }
-        drop(keys);
-        if idle {
-            self.spawn(self.clone().repair_all(replica));
-        }
-    }
-
-    async fn repair_all(self: Arc<Self>, replica: Arc<Replica>) {
-        let mut backoff = Backoff::new(self.config.behind_after, self.config.quorum_timeout);
-        while self.serves(&replica) {
-            let keys: Vec<Key> = replica.damage.0.lock().iter().cloned().collect();
-            for key in keys {
-                if self.repair(&replica, &key).await {
-                    let mut left = replica.damage.0.lock();
-                    left.remove(&key);
-                    if left.is_empty() {
-                        return;
+    pub(super) async fn keep_repairing(self: &Arc<Self>, replica: &Arc<Replica>) {
+        let (job, damage) = (self.disk_job("repair", replica.disk, "objects"), &replica.damage);
+        loop {
+            damage.reported.notified().await;
+            let mut backoff = Backoff::new(self.config.behind_after, self.config.quorum_timeout);
+            while replica.damaged_count() > 0 {
+                let keys: Vec<Key> = damage.keys.lock().iter().cloned().collect();
+                job.set_left(keys.len());
+                for key in keys {
+                    if self.repair(replica, &key).await {
+                        damage.keys.lock().remove(&key);
+                        job.advance(1);
+                    } else {
+                        job.fail(format_args!("no peer gave an intact copy of {key:?}"));
                     }
                 }
+                if replica.damaged_count() > 0 {
+                    job.wait(Blocker::Peers, self.env.runtime.sleep(backoff.next_delay())).await;
+                }
             }
-            self.env.runtime.sleep(backoff.next_delay()).await;
         }
     }
 

@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use super::Replica;
 use crate::Node;
 use crate::counters::Event;
+use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
 use crate::message::Refusal;
 
@@ -29,18 +30,18 @@ impl Node {
             }
         };
         let sweeps = async {
-            while self.serves(&replica) {
+            let job = self.disk_job("sweep", replica.disk, "passes");
+            loop {
                 let removed = self.peek_map().removed_buckets().len();
-                if let Err(error) = self.sweep(&replica).await {
-                    tracing::debug!(disk = ?replica.disk, ?error, "a sweep was cut short");
-                }
+                job.attempt(Blocker::Index, self.sweep(&replica)).await.ok();
                 // The jitter keeps a partition's replicas from all expiring the same uploads.
                 let jitter = config.sweep_every.mul_f64(runtime.random() as f64 / u64::MAX as f64);
                 let deleted = |map: &Map| map.removed_buckets().len() != removed;
                 runtime.within((config.sweep_every + jitter) / 2, self.map_where(deleted)).await;
             }
         };
-        futures::future::select(std::pin::pin!(leases), std::pin::pin!(sweeps)).await;
+        let jobs = futures::future::join(sweeps, self.keep_repairing(&replica));
+        futures::future::select(std::pin::pin!(leases), std::pin::pin!(jobs)).await;
     }
 
     /// Visits each bucket that has keys on the disk, skipping the objects of those that exist.

@@ -70,7 +70,7 @@ impl Stage {
                 (Start::Format { label: Label([0; 32]), geometry }, Arc::downgrade(node));
             let events = move |event| {
                 if let (Event::Damaged { key, .. }, Some(node)) = (event, owner.upgrade()) {
-                    node.report_damage(id, key);
+                    node.replica(id).unwrap().report_damage(key);
                 }
             };
             let device =

@@ -5,6 +5,7 @@ use cairn_map::{DiskId, Epoch};
 use futures::future::BoxFuture;
 
 use super::Host;
+use crate::jobs::Blocker;
 
 /// A map of so many partitions is saved at most once in each reporting period; a larger one, less
 /// often in proportion.
@@ -53,21 +54,23 @@ impl Host {
     }
 
     pub(super) async fn keep_flush_counts(&self) {
+        let job = self.node.job("save-flush-counts", None, "times");
         loop {
-            self.persist(|| self.archive_flush_counts()).await;
+            self.persist(|| job.attempt(Blocker::StateDir, self.archive_flush_counts())).await;
             self.report_due.notify_one();
             self.sleep(self.upkeep.report_every).await;
         }
     }
 
     pub(super) async fn keep_archive(&self) {
+        let job = self.node.job("save-map", None, "times");
         let mut epoch = Epoch(0);
         loop {
             let map = self.follower().after(epoch).await;
             let periods = map.partition_count().div_ceil(PARTITIONS_PER_PERIOD);
             epoch = map.epoch();
             drop(map);
-            self.persist(|| self.node.archive_through(epoch)).await;
+            self.persist(|| job.attempt(Blocker::StateDir, self.node.archive_through(epoch))).await;
             // The first requests wait for the first placement to be saved, so it skips the queue.
             let placed = self.follower().until(|map| {
                 let placed_at = map.placed_at();

@@ -20,6 +20,7 @@ use super::latch::Latch;
 use super::reach::Reach;
 use super::{Archive, DiskReport, DiskSpec, FlushCounts, Upkeep};
 use crate::follower::{Estranged, Follower, ProposeError};
+use crate::jobs::Blocker;
 use crate::memory::Memory;
 use crate::{Config, Env, Node};
 
@@ -174,9 +175,10 @@ impl Host {
 
     async fn run(self: Arc<Self>, enrolment: Enrolment, devices: Vec<Arc<dyn Device>>) {
         let work = async {
-            self.persist(|| self.enrol(&enrolment, &devices)).await;
+            let job = self.node.job("join", None, "times");
+            self.persist(|| job.attempt(Blocker::Registry, self.enrol(&enrolment, &devices))).await;
             // A device that the node gives up must be closed, so that it can be pulled.
-            drop(devices);
+            drop((devices, job));
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
             futures::join!(
                 self.keep_reporting(),

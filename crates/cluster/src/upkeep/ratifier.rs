@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 
 use super::Host;
+use crate::jobs::Blocker;
 
 /// A canvass is followed by a rest of this long for each node, which bounds the calls that it makes.
 const REST_PER_NODE: Duration = Duration::from_micros(200);
@@ -16,8 +17,9 @@ const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or
 
 impl Host {
     pub(super) async fn keep_ratifying(&self) {
-        let follower = self.follower();
+        let (follower, job) = (self.follower(), self.node.job("ratify", None, "times"));
         loop {
+            job.set_left(self.node.map().awaits_ratification().into());
             let map = follower.until(cairn_map::Map::awaits_ratification).await;
             let (ratified, nodes) = (map.ratified(), map.node_count() as u32);
             drop(map);
@@ -32,7 +34,10 @@ impl Host {
                 self.lacks_majority.store(false, Relaxed);
                 continue;
             }
-            let carried = self.node.ratify(self.upkeep.peer_timeout).await;
+            let ratify = async {
+                self.node.ratify(self.upkeep.peer_timeout).await.then_some(()).ok_or(NO_MAJORITY)
+            };
+            let carried = job.attempt(Blocker::Majority, ratify).await.is_ok();
             self.lacks_majority.store(!carried, Relaxed);
             let retry = if carried { Duration::ZERO } else { self.upkeep.retry_after };
             self.sleep(retry + REST_PER_NODE * nodes).await;

@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 
 use super::{Answer, Host, Question};
 use crate::Instant;
+use crate::jobs::Blocker;
 
 const PROBES_AT_ONCE: usize = 16;
 /// A peer is severed when it has failed to answer for so many times as long as the controller takes
@@ -75,10 +76,13 @@ impl Host {
 
     /// Notices when a peer answers again, even if no round has any more use for it.
     pub(super) async fn keep_probing(&self) {
+        let job = self.node.job("probe", None, "silent peers");
         loop {
             self.sleep(self.upkeep.silent_after).await;
             let peers: Vec<_> = self.reach.unanswered.lock().keys().copied().collect();
-            join_all(peers.into_iter().map(|peer| self.probe(peer))).await;
+            job.set_left(peers.len());
+            job.wait(Blocker::Peers, join_all(peers.into_iter().map(|peer| self.probe(peer))))
+                .await;
         }
     }
 

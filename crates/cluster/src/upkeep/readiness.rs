@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::Host;
+use crate::jobs::Blocker;
 use crate::{Instant, Node};
 
 /// Why a node that has started cannot serve.
@@ -50,8 +51,10 @@ impl Readiness {
     }
 
     async fn keep_checking(self: Arc<Self>, retry_after: Duration) {
+        let job = self.node.job("check-readiness", None, "times");
         loop {
-            let (failure, now) = (self.check().await.err(), self.node.now());
+            let failure = job.attempt(Blocker::Peers, self.check()).await.err();
+            let now = self.node.now();
             {
                 let mut checks = self.checks.lock();
                 *checks = (if failure.is_none() { Some(now) } else { checks.0 }, failure);

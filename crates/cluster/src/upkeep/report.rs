@@ -10,6 +10,7 @@ use futures::future::select;
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, FlushCounts, Host, Question};
+use crate::jobs::Blocker;
 
 /// The first byte of a report.
 const FORMAT: u8 = 1;
@@ -195,7 +196,7 @@ impl Host {
         self.note(DiskReport { disk, flush_count, ..DiskReport::default() });
         self.node.memory.archive.note_flush_count(disk, flush_count);
         self.archive_flush_counts().await?;
-        self.send_report().await.map(drop).ok_or_else(|| "the registry does not answer".into())
+        self.send_report().await.map(drop)
     }
 
     /// Compares this node's last report with what it remembers sending. A machine that is restored
@@ -221,9 +222,9 @@ impl Host {
     }
 
     /// Gives what was sent.
-    async fn send_report(&self) -> Option<NodeReport> {
+    async fn send_report(&self) -> Result<NodeReport, String> {
         let _turn = self.reporting.lock().await;
-        self.confirm_last_report().await?;
+        self.confirm_last_report().await.ok_or("the registry did not confirm the last report")?;
         let mut report = self.report();
         // The registry may lose its reports, so it must never be alone in knowing a count.
         let saved = self.archived_flush_counts.lock().clone();
@@ -233,14 +234,16 @@ impl Host {
                 serving.reported_flush_count.fetch_max(disk.flush_count, SeqCst);
             }
         }
-        self.node.env.registry.report(self.id(), Some(report.encode())).await.ok()?;
-        Some(report)
+        let sent = self.node.env.registry.report(self.id(), Some(report.encode())).await;
+        sent.map(|()| report).map_err(|error| error.to_string())
     }
 
     pub(super) async fn keep_reporting(&self) {
+        let job = self.node.job("report", None, "times");
         loop {
             // A failure needs no handling: the next report is due soon, and says more.
-            let had_started = self.send_report().await.is_none_or(|report| report.started);
+            let sent = job.attempt(Blocker::Registry, self.send_report()).await;
+            let had_started = sent.ok().is_none_or(|report| report.started);
             let started =
                 self.bays.until(|bays| !had_started && bays.values().all(|bay| bay.is_decided()));
             let due = self.report_due.notified();

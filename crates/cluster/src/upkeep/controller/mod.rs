@@ -16,6 +16,7 @@ use self::liveness::Liveness;
 use super::Host;
 use super::operate::stored_bytes;
 use crate::Instant;
+use crate::jobs::{Blocker, Job};
 
 /// How many partitions may be joining one disk for no more urgent reason than balance.
 const IDLE_JOINS: usize = 32;
@@ -30,10 +31,13 @@ const PARTITIONS_PER_LOG: u32 = 32 * 1024;
 
 struct Controller<'a> {
     host: &'a Host,
+    job: Job,
     liveness: Liveness,
     /// What the last plan was made for, and until when it is good.
     planned: Option<(u64, Instant)>,
     lost_disks: usize,
+    /// How many partitions were moving when it last looked.
+    moving: usize,
     /// No plan is made before then.
     hold_until: Instant,
     /// When it last compacted the log, or else was elected.
@@ -69,9 +73,11 @@ impl<'a> Controller<'a> {
     fn new(host: &'a Host) -> Self {
         Self {
             host,
+            job: host.node.job("controller", None, "moves"),
             liveness: Liveness::default(),
             planned: None,
             lost_disks: 0,
+            moving: 0,
             hold_until: Instant::default(),
             compacted_at: host.node.map().epoch(),
         }
@@ -91,7 +97,7 @@ impl<'a> Controller<'a> {
             }
             let epoch = node.map().epoch();
             if let Err(error) = self.act().await {
-                tracing::debug!("the controller will try again: {error}");
+                self.job.fail(error);
                 self.planned = None;
             }
             self.host.sleep(upkeep.retry_after.max(self.host.lull() / 2)).await;
@@ -105,11 +111,15 @@ impl<'a> Controller<'a> {
         let mut changes = self.liveness.verdicts(&map, upkeep);
         let spent = map.disks().filter(|disk| disk.partitions.is_empty() && map.may_erase(disk.id));
         changes.extend(spent.map(|disk| Change::RemoveDisk { disk: disk.id }));
-        node.follower.propose_each(changes).await?;
+        self.job.wait(Blocker::Registry, node.follower.propose_each(changes)).await?;
 
         let map = node.map();
         let changes = if map.partition_count() == 0 { self.place(&map) } else { self.plan(&map) };
-        node.follower.propose_each(changes).await?;
+        self.job.wait(Blocker::Registry, node.follower.propose_each(changes)).await?;
+        let moving = node.map().moving().count();
+        self.job.advance(std::mem::replace(&mut self.moving, moving).saturating_sub(moving));
+        self.job.set_left(moving);
+        self.host.shortfall.lock().iter().for_each(|shortfall| self.job.fail(shortfall));
 
         // At fixed epochs, so that a change of controller neither hastens it nor puts it off.
         let logs = map.partition_count().div_ceil(PARTITIONS_PER_LOG).max(1);

@@ -190,9 +190,12 @@ impl Host {
         self.phase.until(|phase| *phase >= Phase::Running).await;
         let mut admission = Admission::new(&self, &spec, leave);
         let mut backoff = self.upkeep.backoff();
+        let job = self.node.job("open", Some(&spec.path), "times");
+        job.set_left(1);
         while let Some(admitted) = self.unless_stopping(admission.attempt()).await {
             let setback = match admitted {
                 Ok(opened) => {
+                    job.advance(1);
                     self.update_bay(&spec.path, |bay| bay.handing_over = None);
                     self.set_state(&spec.path, DiskState::Serving(opened.disk));
                     match self.serve(opened).await {
@@ -225,6 +228,8 @@ impl Host {
                     DiskState::Kept(disk)
                 }
             };
+            job.set_left(1);
+            job.fail(&state);
             self.set_state(&spec.path, state);
             let released = self.bays.until(|bays| bays[&spec.path].released);
             let pause = self.node.env.runtime.within(backoff.next_delay(), released);

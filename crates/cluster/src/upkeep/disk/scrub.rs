@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::ServingDisk;
 use crate::counters::Event;
+use crate::jobs::Blocker;
 use crate::upkeep::Host;
 
 /// Small enough that a hard disk's clients do not notice one.
@@ -18,17 +19,22 @@ impl Host {
         let step =
             Duration::from_secs_f64(STEP_BYTES as f64 / upkeep.scrub_bytes_per_second as f64);
         let mut due = runtime.now() + GRACE.min(upkeep.scrub_every);
+        let job = self.node.disk_job("scrub", disk.id(), "passes");
         loop {
             runtime.within(due - runtime.now(), disk.scrub_now.notified()).await;
             due = runtime.now() + upkeep.scrub_every;
-            while let Ok(finished) = disk.replica.store.scrub(STEP_BYTES).await {
+            job.set_left(1);
+            let store = &disk.replica.store;
+            while let Ok(finished) = store.scrub(STEP_BYTES).await.inspect_err(|it| job.fail(it)) {
                 if finished {
                     self.node.counters.note(Event::Scrub);
                     break;
                 }
-                self.sleep(step).await;
+                job.add_bytes(STEP_BYTES);
+                job.wait(Blocker::ScrubRate, self.sleep(step)).await;
             }
-            self.gather_strays(disk, |_| true).await;
+            self.gather_strays(&job, disk, |_| true).await;
+            job.advance(1);
         }
     }
 }

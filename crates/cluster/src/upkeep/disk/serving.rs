@@ -133,7 +133,7 @@ impl Host {
         let failure = async {
             while let Some(event) = events.recv().await {
                 match event {
-                    Event::Damaged { key, .. } => self.node.report_damage(disk.id(), key),
+                    Event::Damaged { key, .. } => disk.replica.report_damage(key),
                     Event::Failed(error) => return Ending::Failed(error),
                 }
             }

@@ -11,6 +11,7 @@ use crate::upkeep::disk::ServingDisk;
 impl Host {
     pub(in crate::upkeep) async fn keep_comparing(&self, disk: &ServingDisk) {
         let unfinished = &disk.replica.unfinished;
+        let job = self.node.disk_job("compare", disk.id(), "partitions");
         let mut backoff = self.upkeep.backoff();
         // A disk that has served a partition since it was created has missed nothing of it.
         let map = self.follower().until(|map| map.partition_count() > 0).await;
@@ -26,7 +27,8 @@ impl Host {
             let map = self.node.map();
             let wanted = due(&map, disk, &unfinished.fenced_off(&map));
             let (count, is_there) = (wanted.len(), |peer| !map.seated(peer).is_lost());
-            let Some(mut compared) = self.gather(disk, &map, wanted, is_there).await else {
+            job.set_left(count);
+            let Some(mut compared) = self.gather(&job, disk, &map, wanted, is_there).await else {
                 continue;
             };
             // The disk may have left a partition meanwhile.
@@ -34,6 +36,7 @@ impl Host {
             let seated_at = |map: &Map, id| map.partition(id).map(|it| it.seated_at);
             compared.retain(|&id| seated_at(&map, id) == seated_at(&latest, id));
             unfinished.note_comparison(&map, &compared);
+            job.advance(compared.len());
             if compared.len() == count {
                 backoff = self.upkeep.backoff();
             }

@@ -8,6 +8,7 @@ use cairn_store::{Key, Stat};
 use futures::future::try_join_all;
 
 use super::HandOver;
+use crate::jobs::Blocker;
 use crate::replica::counts;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
@@ -19,6 +20,7 @@ impl Host {
     pub(in crate::upkeep) async fn keep_forgetting(&self, disk: &ServingDisk) {
         let has_leftovers =
             |map: &Map| map.disk(disk.id()).is_some_and(|it| !it.leftover.is_empty());
+        let job = self.node.disk_job("garbage-collection", disk.id(), "passes");
         let mut dropped = Floors::new();
         let mut backoff = self.upkeep.backoff();
         loop {
@@ -26,7 +28,16 @@ impl Host {
             let leftovers = self.follower().until(has_leftovers);
             self.node.env.runtime.within(self.upkeep.seal_every / 2, leftovers).await;
             self.sleep(backoff.next_delay()).await;
-            if self.forget(disk, &mut dropped).await == Some(true) {
+            let pass = async {
+                match self.forget(disk, &mut dropped).await {
+                    Some(true) => Ok(()),
+                    Some(false) => {
+                        Err("it could not hand over all keys of the partitions that it has left")
+                    }
+                    None => Err("the pass was cut short"),
+                }
+            };
+            if job.attempt(Blocker::Index, pass).await.is_ok() {
                 backoff = self.upkeep.backoff();
             }
         }

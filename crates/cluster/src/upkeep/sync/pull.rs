@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::digests::Table;
 use crate::counters::Event;
+use crate::jobs::{Blocker, Job};
 use crate::key;
 use crate::message::Refusal;
 use crate::policy::{Direction, Share};
@@ -56,6 +57,7 @@ impl Crew {
 /// One disk's pull from one peer, as of one map.
 pub(super) struct Pull<'a> {
     pub host: &'a Host,
+    pub job: &'a Job,
     pub disk: &'a ServingDisk,
     pub map: &'a Map,
     pub table: &'a Table,
@@ -122,6 +124,7 @@ impl Pull<'_> {
             && self.lacks(key, stat).await != Some(false)
         {
             tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
+            self.job.fail(format_args!("cannot copy {key:?} from {}: {refusal}", self.source));
             shortfalls.lock().insert(partition, refusal);
         }
     }
@@ -131,13 +134,20 @@ impl Pull<'_> {
         let size_bytes = stat.size_bytes();
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
         let _room = (size_bytes > 0).then(|| self.claim_room(size_bytes, joining)).transpose()?;
-        replica.throttle_copy(node, Direction::In, size_bytes.min(node.config.window_bytes)).await;
+        let turn =
+            replica.throttle_copy(node, Direction::In, size_bytes.min(node.config.window_bytes));
+        self.job.wait(Blocker::CopyThrottle, turn).await;
         let held_kib = size_bytes.min(2 * node.config.window_bytes).div_ceil(1024) as u32;
-        let _memory = self.host.copy_kib.acquire_many(held_kib).await;
+        let _memory =
+            self.job.wait(Blocker::CopyMemory, self.host.copy_kib.acquire_many(held_kib)).await;
+        let _copying = self.job.block(Blocker::Source(self.source));
         tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);
         match node.copy(replica, key, self.source, Priority::Background).await {
             Err(Refusal::Damaged) => node.copy_loss(replica, key, self.source).await,
-            outcome => outcome.inspect(|()| node.counters.add(Event::CopiedByte, size_bytes)),
+            outcome => outcome.inspect(|()| {
+                node.counters.add(Event::CopiedByte, size_bytes);
+                self.job.add_bytes(size_bytes);
+            }),
         }
     }
 

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::digests::Table;
 use super::pull::{Crew, Pull};
 use crate::Instant;
+use crate::jobs::{Blocker, Job};
 use crate::message::Refusal;
 use crate::policy::Backoff;
 use crate::upkeep::disk::ServingDisk;
@@ -43,6 +44,9 @@ struct Rounds<'a> {
     host: &'a Host,
     disk: &'a ServingDisk,
     lane: Lane,
+    job: &'a Job,
+    /// What made the last round fail.
+    obstacles: Vec<Blocker>,
     /// A disk that is too slow falls behind again and again. Each time costs a few puts a wait for
     /// the registry, so it tries ever less often.
     begin_backoff: Backoff,
@@ -56,11 +60,15 @@ struct Rounds<'a> {
 
 impl Host {
     pub(in crate::upkeep) async fn keep_syncing(&self, disk: &ServingDisk, lane: Lane) {
+        let name = if lane == Lane::CatchUp { "catch-up" } else { "rebuild" };
+        let job = &self.node.disk_job(name, disk.id(), "partitions");
         let begin_backoff = self.upkeep.backoff();
         let mut rounds = Rounds {
             host: self,
             disk,
             lane,
+            job,
+            obstacles: Vec::new(),
             begin_backoff,
             began_at: None,
             seen_opening: None,
@@ -76,7 +84,9 @@ impl Host {
             }
             let map = self.node.map();
             let epoch = map.epoch();
-            if rounds.errands(&map, |_| true).is_empty() {
+            let left = rounds.errands(&map, |_| true).len();
+            job.set_left(left);
+            if left == 0 {
                 drop(map);
                 disk.lacks_room.lock()[lane as usize] = false;
                 backoff = self.upkeep.backoff();
@@ -88,11 +98,19 @@ impl Host {
             }
             drop(map);
             // While it works out its digests the disk is slow, and had better stay on record as behind.
-            self.table(disk).await.ok();
+            job.wait(Blocker::Index, self.table(disk)).await.ok();
             let map = rounds.await_calm().await;
-            if rounds.run(&map).await.is_some() {
+            if let Some(count) = rounds.run(&map).await {
+                job.advance(count);
                 backoff = self.upkeep.backoff();
             } else {
+                let _blocked: Vec<_> = rounds.obstacles.iter().map(|&it| job.block(it)).collect();
+                if let Some(obstacle) = rounds.obstacles.first() {
+                    job.fail(format_args!(
+                        "a round failed for want of {}",
+                        obstacle.describe(&map)
+                    ));
+                }
                 self.node.env.runtime.within(backoff.next_delay(), rounds.peer_opened(&map)).await;
             }
         }
@@ -128,11 +146,14 @@ impl Rounds<'_> {
         }
     }
 
-    /// One round. `None` if it achieved nothing.
-    async fn run(&mut self, map: &Map) -> Option<()> {
-        let (host, id) = (self.host, self.disk.id());
+    /// One round. Gives the number of partitions that it recorded, or `None` if it achieved nothing.
+    async fn run(&mut self, map: &Map) -> Option<usize> {
+        let (host, job, id) = (self.host, self.job, self.disk.id());
         let present = self.probe(map).await;
         let present = |disk| present.contains(&disk);
+        let wanted = self.errands(map, |_| true).into_iter().flat_map(|it| it.sources);
+        let absent: BTreeSet<_> = wanted.filter(|&it| !present(it)).map(Blocker::Absent).collect();
+        self.obstacles = absent.into_iter().collect();
         self.begin_if_behind(map, &self.errands(map, present)).await?;
 
         let map = &host.node.map();
@@ -143,12 +164,19 @@ impl Rounds<'_> {
         // So that a registry rebuilt from the nodes lacks at most the end of one move (after two,
         // none of the members that it knew of need have the latest writes), and knows who has copies.
         let seated = errands.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
-        host.node.secure(map.landmark(seated.max()?)).await.ok()?;
+        let secured = host.node.secure(map.landmark(seated.max()?));
+        job.wait(Blocker::Majority, secured)
+            .await
+            .inspect_err(|_| self.obstacles = vec![Blocker::Majority])
+            .ok()?;
         host.node.vow(map.landmark(map.epoch())).await.ok()?;
 
         let failures = self.pull(map, &table, &errands).await;
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
         self.disk.lacks_room.lock()[self.lane as usize] = no_room;
+        if no_room {
+            self.obstacles = vec![Blocker::Room];
+        }
 
         for Errand { partition, sources } in &mut errands {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
@@ -165,9 +193,10 @@ impl Rounds<'_> {
         }
         synced.iter().for_each(|synced| trace(id, synced));
         let (stamp, opened_at) = (self.disk.vouch(&host.node).await.ok()?, self.disk.opened_at);
+        let count = synced.len();
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
-        let verdicts = host.persist(|| host.follower().propose_each(record.clone())).await;
-        verdicts.into_iter().find_map(Result::ok)
+        let verdicts = host.persist(|| host.follower().propose_each(record.clone()));
+        job.wait(Blocker::Registry, verdicts).await.iter().any(Result::is_ok).then_some(count)
     }
 
     /// Copies from every source, and says which could not give all that they have of a partition.
@@ -187,11 +216,11 @@ impl Rounds<'_> {
         }
         let crew = &Crew::of(by_source.len().min(SOURCES_AT_ONCE));
         let pull = |(source, partitions): (DiskId, Vec<PartitionId>)| {
-            let pull = Pull { host: self.host, disk: self.disk, map, table, crew, source };
+            let pull =
+                Pull { host: self.host, job: self.job, disk: self.disk, map, table, crew, source };
             async move {
                 let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
-                let shortfalls =
-                    self.host.node.env.runtime.in_background(pull.run(&partitions)).await;
+                let shortfalls = self.job.in_background(pull.run(&partitions)).await;
                 (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
             }
         };
@@ -262,7 +291,7 @@ impl Rounds<'_> {
         // Each node starts with those after itself, or all would dial the same few at once.
         let later = peers.split_off(&self.host.id());
         let serving = join_all(later.into_iter().chain(peers).map(|peer| self.host.probe(peer)));
-        serving.await.into_iter().flatten().collect()
+        self.job.wait(Blocker::Peers, serving).await.into_iter().flatten().collect()
     }
 
     /// A behind record goes on covering new writes until a round has fenced them off.
@@ -279,7 +308,9 @@ impl Rounds<'_> {
             _ => self.begin_backoff = host.upkeep.backoff(),
         }
         self.began_at = Some(host.node.now());
-        host.ensure(Change::BeginRound { disk: disk.id, opened_at: self.disk.opened_at }).await.ok()
+        let begin = Change::BeginRound { disk: disk.id, opened_at: self.disk.opened_at };
+        let begun = self.job.wait(Blocker::Registry, host.ensure(begin)).await;
+        begun.inspect_err(|error| self.job.fail(error)).ok()
     }
 
     /// Puts the partitions with the fewest copies first. Otherwise the order is random, which

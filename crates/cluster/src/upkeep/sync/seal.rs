@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cairn_map::{Change, Epoch, Map, PartitionId};
 
+use crate::jobs::Blocker;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -14,8 +15,9 @@ impl Host {
     /// Seals each partition that has tombstones here, at the epoch that it had one period ago.
     /// Whichever member comes first goes on doing so, and the others see that and leave it.
     pub(in crate::upkeep) async fn keep_sealing(&self, disk: &ServingDisk) {
+        let job = self.node.disk_job("seal", disk.id(), "times");
         // Works out the digests before a round waits for them, and finds damage from earlier runs.
-        self.table(disk).await.ok();
+        job.attempt(Blocker::Index, self.table(disk)).await.ok();
         // Disks that started together would otherwise fence every partition at the same moment.
         self.sleep(self.some_of(self.upkeep.seal_every)).await;
         loop {
@@ -30,7 +32,7 @@ impl Host {
                     .then_some(Change::Seal { partition: id, seal: epoch })
             };
             let seals = earlier.into_iter().filter_map(due).collect();
-            self.follower().propose_each(seals).await.ok();
+            job.attempt(Blocker::Registry, self.follower().propose_each(seals)).await.ok();
         }
     }
 }

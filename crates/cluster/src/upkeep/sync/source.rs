@@ -11,7 +11,7 @@ use crate::upkeep::disk::ServingDisk;
 
 impl Host {
     pub(super) async fn table(&self, disk: &ServingDisk) -> Result<Arc<Table>, cairn_store::Error> {
-        let damaged = |key| self.node.report_damage(disk.id(), key);
+        let damaged = |key| disk.replica.report_damage(key);
         disk.digests.table(&disk.replica.store, &self.node.map(), damaged).await
     }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::pull::{Crew, Pull};
+use crate::jobs::Job;
 use crate::upkeep::disk::ServingDisk;
 use crate::upkeep::{Host, Question};
 
@@ -46,10 +47,13 @@ impl Host {
     }
 
     pub(in crate::upkeep) async fn keep_gathering(&self, disk: &ServingDisk) {
+        let job = self.node.disk_job("anti-entropy", disk.id(), "peers");
         loop {
             disk.strays.told.notified().await;
             let holders = std::mem::take(&mut *disk.strays.holders.lock());
-            self.gather_strays(disk, |peer| holders.contains(&peer)).await;
+            job.set_left(holders.len());
+            self.gather_strays(&job, disk, |peer| holders.contains(&peer)).await;
+            job.advance(holders.len());
         }
     }
 
@@ -57,6 +61,7 @@ impl Host {
     /// needs no epoch of its own, and what it misses is left for the next time.
     pub(in crate::upkeep) async fn gather_strays(
         &self,
+        job: &Job,
         disk: &ServingDisk,
         wanted: impl Fn(DiskId) -> bool,
     ) -> Option<()> {
@@ -64,12 +69,13 @@ impl Host {
         let joined = map.partitions_of(map.disk(disk.id())?);
         let partitions = joined.filter(|(_, it)| !it.is_joined_by(disk.id())).map(|(id, _)| id);
         let wanted = |peer| wanted(peer) && !map.seated(peer).is_gone();
-        self.gather(disk, map, partitions.collect(), wanted).await.map(drop)
+        self.gather(job, disk, map, partitions.collect(), wanted).await.map(drop)
     }
 
     /// Gives those of `partitions` in which nothing was missed.
     pub(super) async fn gather(
         &self,
+        job: &Job,
         disk: &ServingDisk,
         map: &Map,
         mut partitions: BTreeSet<PartitionId>,
@@ -88,7 +94,8 @@ impl Host {
             }
         }
         for (source, shared) in by_source {
-            let pull = Pull { host: self, disk, map, table: &table, crew: &Crew::of(1), source };
+            let pull =
+                Pull { host: self, job, disk, map, table: &table, crew: &Crew::of(1), source };
             let missed = pull.run(&shared).await.map_or(shared, |it| it.into_keys().collect());
             missed.iter().for_each(|id| _ = partitions.remove(id));
         }
