@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
-use super::primer::Primer;
 use crate::{Buffer, Command, IoError};
 
 /// The unit of every request to a real disk.
@@ -49,7 +48,6 @@ pub(super) struct DiskFile {
     file: File,
     size_bytes: u64,
     direct: bool,
-    primer: Primer,
 }
 
 impl DiskFile {
@@ -92,12 +90,7 @@ impl DiskFile {
         }
         let len = file.seek(SeekFrom::End(0))?;
         let direct = bypass_page_cache(&file)?;
-        Ok(Self {
-            file,
-            size_bytes: len - len % SECTOR_BYTES as u64,
-            direct,
-            primer: Primer::new(),
-        })
+        Ok(Self { file, size_bytes: len - len % SECTOR_BYTES as u64, direct })
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -131,12 +124,11 @@ impl DiskFile {
     }
 
     pub fn write(&self, offset: u64, data: &Bytes) -> io::Result<()> {
-        self.primer.write(&self.file, offset, &Buffer::aligned(data))
+        self.file.write_all_at(&Buffer::aligned(data), offset)
     }
 
     pub fn flush(&self) -> io::Result<()> {
-        let began = Instant::now();
-        self.file.sync_data().inspect(|()| self.primer.note_flush(began.elapsed()))
+        self.file.sync_data()
     }
 }
 

@@ -12,7 +12,6 @@ mod faulty;
 mod file;
 mod inbox;
 mod paced;
-mod primer;
 mod queue;
 mod ring;
 mod threads;
