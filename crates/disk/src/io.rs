@@ -63,7 +63,7 @@ pub enum Priority {
     Foreground,
     /// A client waits for it, but only as part of something long, such as a large get.
     Bulk,
-    /// Housekeeping, which may be overtaken but not starved.
+    /// Work that no client waits for, which may be overtaken but not starved.
     Background,
 }
 

@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU32;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::{IoError, Priority};
@@ -262,13 +261,4 @@ pub enum Sight {
         /// Writes with versions from earlier epochs are waited for all the same.
         epoch: u64,
     },
-}
-
-/// What it would cost to read from a disk that seeks.
-#[derive(Debug, Clone, Copy)]
-pub struct ReadWait {
-    /// About how long it would take the disk to come to it.
-    pub queued: Duration,
-    /// How much longer a wait for another replica is better, as this one needs its time to reclaim.
-    pub penalty: Duration,
 }

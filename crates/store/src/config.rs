@@ -1,6 +1,8 @@
 //! The settings with which a disk is opened.
 
-use crate::{Edge, Geometry, Label};
+use std::time::Duration;
+
+use crate::{Edge, Geometry, Label, Policy};
 
 /// Whether to open what is on a disk, or to start afresh.
 #[derive(Debug, Clone, Copy)]
@@ -16,14 +18,19 @@ pub enum Start {
     },
 }
 
-/// How garbage collection chooses the next extent to empty.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum Policy {
-    /// The one with the least to move.
-    Greedy,
-    /// The one whose room is cheapest, given that room gained among old data stays free longer.
-    #[default]
-    CostBenefit,
+/// The latencies that 99 requests in 100 should stay under.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LatencyLimits {
+    /// Until the first byte of a get.
+    pub get: Duration,
+    /// Until a put of up to 1 MiB is acknowledged.
+    pub put: Duration,
+}
+
+impl Default for LatencyLimits {
+    fn default() -> Self {
+        Self { get: Duration::from_millis(50), put: Duration::from_millis(100) }
+    }
 }
 
 /// Settings that may differ each time a disk is opened. Sizes shrink to suit a small disk.
@@ -46,7 +53,9 @@ pub struct Config {
     pub slice_entries: usize,
     /// The device is known to be a hard disk. Otherwise the store judges that by timing its reads.
     pub rotational: bool,
-    /// How garbage collection chooses.
+    /// A hard disk spaces its commits by the limit for puts.
+    pub latency_limits: LatencyLimits,
+    /// How garbage collection chooses its victims.
     pub policy: Policy,
     /// Commits as a store without chained batches must: chunks, flush, the record of them, flush,
     /// a write pointer, flush. Slow, and only here to be measured against.
@@ -66,6 +75,7 @@ impl Default for Config {
             window_bytes: 16 << 20,
             slice_entries: 1024,
             rotational: false,
+            latency_limits: LatencyLimits::default(),
             policy: Policy::default(),
             barriers: false,
             omit: None,

@@ -8,6 +8,7 @@ use std::convert::identity;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use cairn_disk::{Device, IoError, Priority, Sink};
 use futures::FutureExt;
@@ -20,7 +21,7 @@ use crate::published::Published;
 use crate::store::{HoldId, Outcome, Output, Store, replaced};
 use crate::{
     Block, Config, Error, Event, Fill, Header, Key, Observer, OpenError, Opened, Page, Pending,
-    Piece, ReadWait, Sight, Span, Start, Stat, Stats, Version, Written, recovery,
+    Piece, Sight, Span, Start, Stat, Stats, Version, Written, recovery,
 };
 
 /// The store of one disk.
@@ -221,8 +222,8 @@ impl Handle {
         replaced::is_slow(self.seeks(), self.queued_bytes())
     }
 
-    /// What a get of `bytes` would cost, if the disk seeks.
-    pub fn read_wait(&self, bytes: u64) -> Option<ReadWait> {
+    /// About how long a get of `bytes` would be queued, if the disk seeks.
+    pub fn read_wait(&self, bytes: u64) -> Option<Duration> {
         self.seeks().then(|| self.step(|store| store.read_wait(bytes)).ok())?
     }
 
@@ -268,10 +269,10 @@ impl Handle {
         self.request(Store::close)
     }
 
-    /// To be called about once a second. It has the last batches confirmed, and lets an idle
-    /// disk reclaim ahead of need.
-    pub fn tick(&self) {
-        drop(self.step(Store::handle_tick));
+    /// To be called about once a second, so that the last batches are confirmed. Returns the name
+    /// of each [`Control`](crate::Control) that has started (`true`) or stopped, for the log.
+    pub fn tick(&self) -> Vec<(&'static str, bool)> {
+        self.step(Store::handle_tick).unwrap_or_default()
     }
 
     /// The extents from first to last, in at most `cells` equal stretches.
@@ -376,14 +377,13 @@ impl Handle {
         outcome: Outcome<T>,
         wrap: impl FnOnce(T) -> U + Send + 'static,
     ) -> Pending<U> {
-        let accepted = matches!(outcome, Outcome::Accepted(_));
         match outcome {
             Outcome::Now(result) => Pending::Now(Some(result.map(wrap))),
-            Outcome::Later(receiver) | Outcome::Accepted(receiver) => {
+            Outcome::Later(receiver) => {
                 let handle = self.clone();
                 let unanswered = move |_| Err(handle.refusal());
                 let answer = receiver.map(|sent| sent.unwrap_or_else(unanswered).map(wrap)).boxed();
-                Pending::Later { answer, accepted }
+                Pending::Later(answer)
             }
         }
     }

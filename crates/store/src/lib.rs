@@ -1,8 +1,9 @@
 //! The store of one disk: objects and their index, appended into large extents.
 //!
-//! There is no journal. What must reach the disk before what is a graph of dependencies, whose
-//! kinds of [`Edge`] are all listed in one place, and one scheduler turns that graph into writes,
-//! flushes and resets. Start at [`Handle`].
+//! Index updates are appended to the same log as the data, and replayed from it after a crash.
+//! What must reach the disk before what is a graph of dependencies, whose kinds of [`Edge`] are all
+//! listed in one place, and one scheduler turns that graph into writes, flushes and resets. Start
+//! at [`Handle`].
 //!
 //! This crate knows nothing of networks or replicas, and has no thread, clock or randomness.
 
@@ -11,6 +12,7 @@ mod block;
 mod chunk;
 mod codec;
 mod config;
+mod control;
 mod edge;
 mod entry;
 mod extent;
@@ -24,6 +26,7 @@ mod log;
 mod medium;
 mod pending;
 mod place;
+mod policy;
 mod probe;
 mod published;
 mod recovery;
@@ -32,13 +35,16 @@ mod scheduler;
 mod stats;
 mod store;
 mod superblock;
+mod tuning;
 
 pub use api::*;
 pub use block::{BLOCK_BYTES, Block};
-pub use config::{Config, Policy, Start};
+pub use config::{Config, LatencyLimits, Start};
+pub use control::{Control, Controls};
 pub use edge::Edge;
 pub use geometry::Geometry;
 pub use handle::{Handle, Reader, Upload};
 pub use pending::Pending;
+pub use policy::{Policy, Watermarks};
 pub use scheduler::IoStats;
 pub use stats::{Fill, Stats};

@@ -13,15 +13,7 @@ pub enum Pending<T> {
     #[doc(hidden)]
     Now(Option<Result<T, Error>>),
     #[doc(hidden)]
-    Later { answer: BoxFuture<'static, Result<T, Error>>, accepted: bool },
-}
-
-impl<T> Pending<T> {
-    /// Whether it took effect at once, so that only a crash or a failed disk can undo it. Says no
-    /// of a request that has to wait for room or for the index.
-    pub fn is_accepted(&self) -> bool {
-        matches!(self, Self::Now(Some(Ok(_))) | Self::Later { accepted: true, .. })
-    }
+    Later(BoxFuture<'static, Result<T, Error>>),
 }
 
 impl<T> Unpin for Pending<T> {}
@@ -32,7 +24,7 @@ impl<T> Future for Pending<T> {
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         match self.get_mut() {
             Self::Now(result) => Poll::Ready(result.take().expect("polled after it was ready")),
-            Self::Later { answer, .. } => answer.poll_unpin(context),
+            Self::Later(answer) => answer.poll_unpin(context),
         }
     }
 }

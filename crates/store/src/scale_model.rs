@@ -5,9 +5,8 @@
 //! of its spare room, and it always counts as short of room.
 //!
 //! So the model has the extents of 16 TB, and gets extra ones for its reserves. With this number of
-//! them, the free room that garbage collection aims for also lies well above the thresholds for a
-//! shortage, as it does on 16 TB. The index is still a small one, so reverse indexes and
-//! compactions are far shorter.
+//! them, the high watermark also lies well above the point where writes are throttled, as it does
+//! on 16 TB. The index is still a small one, so walks over it are far shorter.
 
 use crate::Geometry;
 

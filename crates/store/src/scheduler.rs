@@ -19,12 +19,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::elevator::Elevator;
-pub use self::elevator::GAP_BYTES;
-use crate::Edge;
 use crate::place::ExtentId;
-
-/// So much keeps flash busy. More would only wait, in memory and in front of small puts.
-const FLASH_QUEUE_BYTES: u64 = 4 << 20;
+use crate::tuning::FLASH_QUEUE_BYTES;
+use crate::{Config, Edge};
 
 /// Something that will become durable. Later ones compare greater.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -152,7 +149,7 @@ pub struct Scheduler<A, R> {
 }
 
 impl<A, R> Scheduler<A, R> {
-    pub fn new(window_bytes: u64, omit: Option<Edge>) -> Self {
+    pub fn new(config: &Config) -> Self {
         Self {
             nodes: FxHashMap::default(),
             last_node: 0,
@@ -164,10 +161,10 @@ impl<A, R> Scheduler<A, R> {
             flush_due: None,
             awaited_writes: BTreeSet::new(),
             pending_bytes: 0,
-            window_bytes,
+            window_bytes: config.window_bytes,
             writing_bytes: 0,
-            omit,
-            elevator: Elevator::default(),
+            omit: config.omit,
+            elevator: Elevator::new(config),
             notices: VecDeque::new(),
             stats: IoStats::default(),
         }
@@ -223,11 +220,6 @@ impl<A, R> Scheduler<A, R> {
 
     pub fn now(&self) -> Duration {
         self.elevator.now
-    }
-
-    /// Says, before any request, whether the device is known to be a hard disk.
-    pub fn set_rotational(&mut self, rotational: bool) {
-        self.elevator.set_rotational(rotational);
     }
 
     /// Whether the device behaves like a hard disk.

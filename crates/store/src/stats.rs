@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::IoStats;
+use crate::{Controls, IoStats, Watermarks};
 
 /// The state of a store, and what it has done since it was opened.
 #[derive(Debug, Clone, Copy, Default)]
@@ -20,6 +20,14 @@ pub struct Stats {
     pub free_extents: u32,
     /// Extents that will be free once what their reset waits for is durable.
     pub resetting_extents: u32,
+    /// The counts of free extents at which garbage collection starts and writes wait.
+    pub watermarks: Watermarks,
+    /// The free extents that are kept for compacting the index, and are not lent to clients.
+    pub compaction_reserve_extents: u32,
+    /// Writes that have been admitted, and wait to join the log.
+    pub waiting_writes: usize,
+    /// The control loops that are acting.
+    pub controls: Controls,
     /// Objects and tombstones.
     pub entries: u64,
     /// How many runs the index has.
@@ -59,7 +67,7 @@ pub struct Stats {
     pub abandoned_compactions: u64,
     /// Reads that failed or did not verify. On a healthy disk there are none.
     pub rereads: u64,
-    /// Times that writers waited for room which garbage collection alone could not make.
+    /// Times that writers waited for room, and nothing under way would have brought any.
     pub stalls: u64,
     /// Times that no remedy helped, and writes that had been admitted were refused after all.
     pub refused_after_admission: u64,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cairn_cluster::Host;
 use cairn_disk::Activity;
-use cairn_store::Stats;
+use cairn_store::{Control, Stats};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -24,6 +24,12 @@ const DISK_METRICS: &[DiskMetric] = &[
     ("used_bytes", Gauge, "Bytes that count against the capacity", |s| s.used_bytes),
     ("live_bytes", Gauge, "Bytes of objects that are not deleted", |s| s.live_bytes),
     ("free_extents", Gauge, "Extents that are ready for writing", |s| s.free_extents.into()),
+    ("min_watermark_extents", Gauge, "With so few free, puts wait", |s| s.watermarks.min.into()),
+    ("throttle_watermark_extents", Gauge, "With fewer free, large writes wait", |s| s.watermarks.throttle.into()),
+    ("high_watermark_extents", Gauge, "With fewer free, garbage is collected", |s| s.watermarks.high.into()),
+    ("compaction_reserve_extents", Gauge, "Kept free for the index", |s| s.compaction_reserve_extents.into()),
+    ("waiting_writes", Gauge, "Writes that wait to join the log", |s| s.waiting_writes as u64),
+    ("index_runs", Gauge, "Sorted runs in the index", |s| s.index_runs as u64),
     ("entries", Gauge, "Entries in the index", |s| s.entries),
     ("index_memory_bytes", Gauge, "Memory that the index takes", |s| s.index_memory_bytes),
     ("queued_bytes", Gauge, "Bytes that wait to be written", |s| s.queued_bytes),
@@ -33,6 +39,8 @@ const DISK_METRICS: &[DiskMetric] = &[
     ("flushes", Counter, "Flushes of the device", |s| s.io.flushes),
     ("written_bytes", Counter, "Bytes written to the device", |s| s.io.written_bytes),
     ("moved_bytes", Counter, "Bytes copied by garbage collection", |s| s.moved_bytes),
+    ("compactions", Counter, "Compactions of the index", |s| s.compactions),
+    ("stalls", Counter, "Waits for room that nothing under way would end", |s| s.stalls),
 ];
 
 /// Every metric of this process.
@@ -140,6 +148,14 @@ fn disks(out: &mut DescriptorEncoder, disks: &[LocalDisk]) -> fmt::Result {
                 Counter => metric.encode_counter::<NoLabelSet, _, u64>(&read(stats), None)?,
                 _ => metric.encode_gauge(&read(stats))?,
             }
+        }
+    }
+    let help = "Whether a control loop of the store has acted in the last half minute";
+    let mut family = out.encode_descriptor("disk_control_active", help, None, Gauge)?;
+    for (path, stats) in disks.iter().filter_map(|(path, disk)| Some((&**path, disk.stats?))) {
+        for (control, name) in Control::ALL {
+            let active = u64::from(stats.controls.is_active(control));
+            family.encode_family(&[("disk", path), ("control", name)])?.encode_gauge(&active)?;
         }
     }
     let help = "Where the time of a disk on the hdd profile goes";

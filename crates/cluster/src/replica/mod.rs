@@ -141,7 +141,7 @@ impl Visit<'_> {
             Op::Open { key, range, opener } => Box::pin(self.open(key, range, opener)).await?,
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => Box::pin(self.read(lease, range)).await?,
-            Op::Queue => Reply::Queue(replica.store.read_wait(0).map(|wait| wait.queued)),
+            Op::Queue => Reply::Queue(replica.store.read_wait(0)),
             Op::Room { size_bytes } => self.room_for(size_bytes)?,
             Op::Append { lease, size_bytes, offset, home, blocks } => {
                 Box::pin(self.append(lease, size_bytes, offset, home, blocks)).await?

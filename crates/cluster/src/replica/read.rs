@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_store::{Handle, Key, ReadWait, Reader, Sight, Span, Version};
+use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
@@ -120,11 +120,10 @@ impl Visit<'_> {
         max_wait: Option<Duration>,
     ) -> Option<Duration> {
         let max_wait = max_wait.filter(|_| !range.is_empty())?;
-        let ReadWait { queued, penalty } = self.replica.store.read_wait(range.end - range.start)?;
-        let wait = queued + penalty;
+        let wait = self.replica.store.read_wait(range.end - range.start)?;
         let first = self.node.config.first_window(range);
         let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);
-        if wait <= max_wait || (selection::is_worth_caching(queued, max_wait) && keeps()) {
+        if wait <= max_wait || (selection::is_worth_caching(wait, max_wait) && keeps()) {
             return None;
         }
         if opened.home {

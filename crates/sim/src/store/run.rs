@@ -136,7 +136,7 @@ impl Conformance {
             }
             Op::Compact => client.store.compact(),
             Op::Reclaim => client.store.reclaim(),
-            Op::Tick => client.store.tick(),
+            Op::Tick => drop(client.store.tick()),
             Op::Io(count) => return self.run_until((*count).into(), |_| false),
             Op::Settle => return self.settle(),
             Op::Rot(spoil) => self.rot(*spoil),

@@ -32,25 +32,6 @@ fn a_full_disk_refuses_puts_serves_gets_and_takes_puts_again_after_deletes() {
 }
 
 #[test]
-fn a_hard_disk_is_reluctant_to_read_only_while_it_is_short_of_free_extents() {
-    let disk = Fixture::new(256);
-    disk.rig.seek();
-    let (mut random, mut counter) = (Xoshiro256PlusPlus::seed_from_u64(1), 0);
-    let mut most_penalty = |objects: u64, overwrites: u64| {
-        let names = (0..objects).chain((0..overwrites).map(|_| random.random_range(0..objects)));
-        let write_and_read = |name| {
-            counter += 1;
-            disk.put(name, counter, &body(name, 8_000)).unwrap();
-            disk.get(name).unwrap();
-            disk.store.read_wait(0).map(|wait| wait.penalty)
-        };
-        names.filter_map(write_and_read).max().expect("it seeks")
-    };
-    assert!(most_penalty(100, 2_000).is_zero());
-    assert!(!most_penalty(disk.store.stats().capacity_bytes / 9_000, 2_000).is_zero());
-}
-
-#[test]
 fn tombstones_for_keys_that_were_never_here_cannot_wedge_it() {
     let disk = Fixture::new(32);
     let stored = (0..).find(|&n| disk.delete(n, 1) == Err(Error::Full)).unwrap();

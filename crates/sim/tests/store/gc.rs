@@ -86,26 +86,7 @@ fn with_room_to_spare_a_reset_waits_for_a_batch_that_comes_anyway() {
 }
 
 #[test]
-fn headroom_is_built_up_only_while_nothing_is_put_and_is_a_third_of_what_could_be_free() {
-    for (keys, headroom) in [(1_000, 38..48), (1_400, 18..30)] {
-        let disk = Fixture::new(256);
-        let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
-        for n in 1..6_000 {
-            disk.put(rng.random_range(0..keys), n, &body(n, 4_000)).unwrap();
-            disk.tick();
-        }
-        let busy = disk.store.stats().free_extents;
-        (0..2).for_each(|_| disk.tick());
-        let idle = disk.store.stats();
-        println!("{busy} and then {}", idle.free_extents);
-        assert!(busy < 26 && headroom.contains(&idle.free_extents));
-        disk.tick();
-        assert_eq!(disk.store.stats().moved_bytes, idle.moved_bytes);
-    }
-}
-
-#[test]
-fn the_padding_of_tiny_objects_is_squeezed_out_long_before_the_disk_is_short_of_room() {
+fn the_padding_of_tiny_objects_is_collected_long_before_the_disk_is_short_of_room() {
     const KEYS: u64 = 30_000;
     let geometry = Geometry {
         disk_bytes: 64 << 20,

@@ -86,5 +86,5 @@ fn a_flip_in_a_commit_of_several_batches_costs_that_alone() {
 
 #[test]
 fn a_flip_in_the_empty_batch_of_an_idle_disk_costs_no_key() {
-    assert!(flip_each_byte(10, 1, Handle::tick) >= 128);
+    assert!(flip_each_byte(10, 1, |store| drop(store.tick())) >= 128);
 }

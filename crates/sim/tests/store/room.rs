@@ -113,8 +113,25 @@ fn when_room_runs_short_long_bodies_wait_and_small_puts_go_on() {
     let long: Vec<_> = (0..100).map(long).collect();
     let stuck = store.stats().put_bytes;
     assert!(stuck < before + 100 * 10_000);
+    assert!(store.stats().controls.is_active(Control::LargeWriteThrottle));
 
     let small: Vec<_> = (0..3).map(|_| churn.submit()).collect();
     assert_eq!(store.stats().put_bytes, stuck + 3 * 3_000);
     long.into_iter().chain(small).for_each(|put| assert!(churn.disk.wait(put).is_ok()));
+}
+
+#[test]
+fn a_control_loop_is_reported_once_when_it_starts_and_once_when_it_stops() {
+    let mut churn = Churn::new(Fixture::new(EXTENTS), 3_600, 3_000);
+    let store = churn.disk.store.clone();
+    churn.step();
+    assert_eq!(store.tick(), []);
+    churn.turn_over(2);
+    assert!(store.tick().contains(&("gc", true)));
+    churn.turn_over(1);
+    churn.disk.settle();
+    assert!(store.stats().controls.is_active(Control::Gc));
+    let changes = (0..60).flat_map(|_| store.tick()).filter(|(name, _)| *name == "gc");
+    assert_eq!(changes.collect::<Vec<_>>(), [("gc", false)]);
+    assert!(!store.stats().controls.is_active(Control::Gc));
 }

@@ -17,27 +17,12 @@ use cairn_disk::{Command, Completion, Io, IoId, Priority};
 use rustc_hash::FxHashMap;
 
 use super::seek_detector::{SeekDetector, transfer_time};
-
-/// The longest from one turn until the next has written its bytes. The rest of the 100 ms that a
-/// put may take is for a seek, the flush, and first bytes that cut in.
-const TURN_INTERVAL: Duration = Duration::from_millis(55);
-/// A turn may come this much later if a large get, which has a client too, would pay for it.
-const MARGIN: Duration = Duration::from_millis(15);
-/// Long bodies and copies wait while this much is queued for the next turn.
-const TURN_BYTES: u64 = 2560 << 10;
-/// A longer run of reads would hold up a first byte for more than three seeks' time.
-const RUN_BYTES: u64 = 2700 << 10;
-/// Lazy writes let background reads pass until there are this many bytes of them, which go as one
-/// run.
-const GATHER_BYTES: u64 = 4 << 20;
-/// Reading through a gap this short is quicker than seeking over it.
-pub const GAP_BYTES: u32 = 768 << 10;
-/// How far down each queue to look for neighbours.
-const LOOKAHEAD: usize = 1024;
-/// Of a long queue of first reads, the disk gets one in so many at once, to sort by what only it
-/// knows. That also lets a device that is slow but parallel show that it is no hard disk.
-const SORTED_SHARE: usize = 4;
-const MOST_SORTED: usize = 16;
+use crate::Config;
+use crate::tuning::{
+    BACKGROUND_DEADLINE, BULK_DEADLINE, COMMIT_DEADLINE, GAP_BYTES, GATHER_BYTES, LAZY_DEADLINE,
+    LOOKAHEAD, MOST_SORTED, RUN_BYTES, SCAN_DEADLINE, SORTED_SHARE, TURN_BYTES, TURN_DELAY_PERCENT,
+    TURN_PERCENT,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Class {
@@ -55,14 +40,13 @@ enum Class {
     Lazy,
 }
 
-/// For how long each class may be passed over, so that none starves. A run that has waited so long
-/// overtakes first bytes that were told of no such wait, so for long runs it has to be rare.
+/// So that no class starves. If several are overdue, the first of these goes.
 const DEADLINES: [(Class, Duration); 5] = [
-    (Class::Commit, Duration::from_millis(10)),
-    (Class::Lazy, Duration::from_millis(800)),
-    (Class::Background, Duration::from_millis(250)),
-    (Class::Scan, Duration::from_millis(600)),
-    (Class::Bulk, Duration::from_millis(300)),
+    (Class::Commit, COMMIT_DEADLINE),
+    (Class::Lazy, LAZY_DEADLINE),
+    (Class::Background, BACKGROUND_DEADLINE),
+    (Class::Scan, SCAN_DEADLINE),
+    (Class::Bulk, BULK_DEADLINE),
 ];
 
 impl Class {
@@ -119,6 +103,7 @@ impl Queue {
 #[derive(Default)]
 pub struct Elevator {
     pub now: Duration,
+    put_limit: Duration,
     detector: SeekDetector,
     /// By [`Class`].
     queues: [Queue; 6],
@@ -136,8 +121,10 @@ pub struct Elevator {
 }
 
 impl Elevator {
-    pub fn set_rotational(&mut self, rotational: bool) {
-        self.detector.rotational = rotational;
+    pub fn new(config: &Config) -> Self {
+        let mut elevator = Self { put_limit: config.latency_limits.put, ..Self::default() };
+        elevator.detector.rotational = config.rotational;
+        elevator
     }
 
     pub fn seeks(&self) -> bool {
@@ -200,13 +187,15 @@ impl Elevator {
         // It is due if it could not wait for the next run to end.
         let is_due = |next: Class| {
             let run = self.detector.price(1, self.queue(next).next_run_bytes(next));
-            let margin = if self.has(Class::Bulk) { MARGIN } else { Duration::ZERO };
+            let delay =
+                self.put_limit * TURN_DELAY_PERCENT / 100 * u32::from(self.has(Class::Bulk));
             let writing = transfer_time(self.queue(Class::Commit).bytes);
-            self.now + run + writing >= self.next_turn_at + margin
+            self.now + run + writing >= self.next_turn_at + delay
         };
         let granted = self.is_free() && self.choose(false).is_none_or(is_due);
         if granted {
-            (self.turn, self.next_turn_at) = (Some(self.now), self.now + TURN_INTERVAL);
+            self.turn = Some(self.now);
+            self.next_turn_at = self.now + self.put_limit * TURN_PERCENT / 100;
         }
         self.turn_awaited = !granted;
         granted

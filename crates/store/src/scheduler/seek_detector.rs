@@ -4,20 +4,9 @@
 //! time, so however much it is given, a read that needs a seek completes milliseconds after
 //! whatever completed before it. Writes are no evidence, as a cache hides their seeks.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// No hard disk seeks this fast, and no flash leaves such pauses while it has work.
-const SHORTEST_SEEK: Duration = Duration::from_millis(2);
-/// About what a hard disk manages, in the middle of its platters.
-const BYTES_PER_MICROSECOND: u64 = 200;
-/// A slow read counts one towards seeking, and a quick one so much against.
-const QUICK_WEIGHT: i32 = 2;
-/// Requests are ordered once the count is this high, and until it is back at zero.
-const COUNT_TO_BEGIN: i32 = 12;
-/// Flash has slow spells, while it collects garbage or serves others, and one run at a time would
-/// prolong them. So it has a long credit, and a hard disk a short one.
-const COUNTS: RangeInclusive<i32> = -256..=20;
+use crate::tuning::{BYTES_PER_MICROSECOND, COUNT_TO_BEGIN, COUNTS, QUICK_WEIGHT, SHORTEST_SEEK};
 
 /// How long a hard disk takes over `bytes`, once its head is there.
 pub fn transfer_time(bytes: u64) -> Duration {

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use cairn_disk::{Activity, Priority};
 
 use super::operation::Reply;
+use super::space::Need;
 use super::walks::Job;
 use super::{Outcome, Output, Phase, Store};
 use crate::extent::Role;
@@ -142,7 +143,7 @@ impl Store {
             openings: self.checkpoints.openings,
             closed: self.phase == Phase::Closing,
             log,
-            gc_head: self.gc.logged_gc_head,
+            gc_head: self.gc.logged_head,
             tally: self.index.tally,
             usages: self.medium.extents.iter().map(|(_, extent)| extent.usage).collect(),
             runs: Vec::new(),
@@ -227,7 +228,8 @@ impl Store {
         self.checkpoints.completed += 1;
         self.stats.checkpoints += 1;
         self.review_index(grew);
-        self.review_compaction_room();
+        self.compaction_reserve.recalled &=
+            self.medium.extents.free_count() <= self.reserve_for(Need::Chunk);
         for reply in replies {
             self.answer(reply, Ok(()), Dependency::NONE);
         }

@@ -12,12 +12,8 @@ use super::walks::{Job, WalkId};
 use crate::Edge;
 use crate::index::{IndexStream, Run, RunBuilder, half_bytes};
 use crate::place::ExtentId;
+use crate::policy::runs_to_compact;
 use crate::scheduler::Dependency;
-
-/// Fewer runs than this are not worth compacting.
-const LEAST_RUNS: usize = 4;
-/// A run joins a compaction unless it is this many times larger than all the newer ones together.
-const TIER_RATIO: u64 = 2;
 
 /// How much room a compaction must have before it starts. One that runs out is abandoned.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -138,7 +134,8 @@ impl Store {
             |run: &Arc<Run>| self.compactions.running.values().any(|m| m.inputs[0].id == run.id);
         let idle = &runs[..runs.iter().position(compacting).unwrap_or(runs.len())];
         let all = self.compactions.all_due && self.compactions.running.is_empty();
-        let inputs = if all { idle } else { &idle[..tier(idle)] };
+        let inputs =
+            if all { idle } else { &idle[..runs_to_compact(idle.iter().map(|run| run.bytes))] };
         if inputs.is_empty() {
             self.compactions.all_due &= !all;
             return self.admit_compaction(None);
@@ -197,7 +194,7 @@ impl Store {
             compactions.failed_with_free = 0;
             index.install(compaction.builder.run, &compaction.inputs);
             self.stats.compactions += 1;
-            self.gc.reconsider();
+            self.victims.reconsider();
             // Or writers would wait for the room that it replaced until the next one is due.
             if compaction.own_stream.is_some() {
                 self.checkpoints.request();
@@ -214,16 +211,4 @@ impl Store {
         }
         true
     }
-}
-
-/// How many of `runs`, from the newest, should be compacted now.
-fn tier(runs: &[Arc<Run>]) -> usize {
-    let (mut newer_bytes, mut count) = (0, 0);
-    for (nth, run) in runs.iter().enumerate() {
-        if run.bytes <= TIER_RATIO * newer_bytes {
-            count = nth + 1;
-        }
-        newer_bytes += run.bytes;
-    }
-    if count >= LEAST_RUNS { count } else { 0 }
 }

@@ -7,7 +7,7 @@ use crate::extent::Role;
 impl Store {
     pub fn extent_map(&self, cells: usize) -> Vec<Fill> {
         let extent_bytes = u64::from(self.medium.geometry.extent_bytes);
-        let heads = [Some(self.log.head()), self.gc.logged_gc_head];
+        let heads = [Some(self.log.head()), self.gc.logged_head];
         let upcoming = &self.log.extents()[1..];
         let bytes = self.medium.extents.iter().map(|(id, extent)| {
             let head = heads.iter().flatten().find(|head| head.extent == id);

@@ -19,13 +19,8 @@ use crate::entry::Entry;
 use crate::extent::Role;
 use crate::place::{ExtentId, Place};
 use crate::probe::ATTEMPTS;
+use crate::tuning::{REVERSE_INDEX_ENTRIES, REVERSE_INDEX_SHARE};
 use crate::{Edge, Geometry};
-
-/// A reverse index takes on no more extents once it expects this many entries, as they stay in
-/// memory.
-const REVERSE_INDEX_ENTRIES: u64 = 128 * 1024;
-/// Nor more than this share of the disk.
-const REVERSE_INDEX_SHARE: u32 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {

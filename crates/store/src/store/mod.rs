@@ -10,19 +10,18 @@
 mod audit;
 mod checkpoint;
 mod compaction;
-mod compaction_room;
-mod cushion;
+mod compaction_reserve;
 mod extent_map;
 mod extent_scan;
 mod gc;
 mod holds;
 mod operation;
-mod peak;
 mod read;
 pub mod replaced;
 mod reverse_index;
 mod scrub;
 mod space;
+mod victims;
 mod walks;
 mod write;
 
@@ -35,7 +34,6 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::checkpoint::Checkpoints;
 use self::compaction::Compactions;
-use self::compaction_room::CompactionRoom;
 use self::extent_scan::Purpose;
 use self::gc::Gc;
 pub use self::holds::HoldId;
@@ -45,14 +43,17 @@ use self::operation::{Kind, Operation, Queues};
 use self::read::ObjectRead;
 use self::replaced::Replacements;
 use self::scrub::Scrub;
+use self::space::Loan;
+use self::victims::Victims;
 use self::walks::{WalkId, Walks};
 use crate::chunk::Sectors;
 use crate::index::{Index, IndexStream, Load, Loaded};
 use crate::log::{Log, Position};
 use crate::medium::{Answer, ReadTag};
+use crate::policy::{CompactionReserve, Headroom, PaddingBudget};
 use crate::recovery::Recovered;
 use crate::scheduler::{Dependency, Notice, Scheduler};
-use crate::{Config, Edge, Error, Event, Stats};
+use crate::{Config, Control, Controls, Edge, Error, Event, Stats};
 
 type Medium = crate::medium::Medium<Reading>;
 
@@ -120,8 +121,12 @@ pub struct Store {
     walks: Walks,
     checkpoints: Checkpoints,
     compactions: Compactions,
-    compaction_room: CompactionRoom,
+    compaction_reserve: CompactionReserve,
+    headroom: Headroom,
     gc: Gc,
+    victims: Victims,
+    /// Garbage collection may use the compaction reserve, until clients can write again.
+    gc_loan: Option<Loan>,
     scrub: Scrub,
     /// The records so far are to be confirmed even if no other batch comes.
     confirm_due: bool,
@@ -130,6 +135,7 @@ pub struct Store {
     nonces: Xoshiro256PlusPlus,
     outputs: VecDeque<Output>,
     stats: Stats,
+    controls: Controls,
 }
 
 impl Store {
@@ -137,8 +143,7 @@ impl Store {
     pub fn new(recovered: Recovered, config: Config, seed: u64) -> (Self, Outcome<()>) {
         let Recovered { opened, geometry, extents, runs, memtable, tally, .. } = recovered;
         let config = config.fitted_to(&geometry);
-        let mut scheduler = Scheduler::new(config.window_bytes, config.omit);
-        scheduler.set_rotational(config.rotational);
+        let mut scheduler = Scheduler::new(&config);
 
         // What recovery read may be only in a cache that the last process left behind.
         let inherited = scheduler.inherited();
@@ -162,14 +167,18 @@ impl Store {
             walks: Walks::default(),
             checkpoints: Checkpoints::new(&opened, recovered.generation, settled),
             compactions: Compactions::new(recovered.index_worn),
-            compaction_room: CompactionRoom::default(),
+            compaction_reserve: CompactionReserve::default(),
+            headroom: Headroom::default(),
             gc: Gc::new(recovered.gc_head),
+            victims: Victims::default(),
+            gc_loan: None,
             scrub: Scrub::default(),
             confirm_due: false,
             last_resort: false,
             nonces,
             outputs: VecDeque::new(),
             stats: Stats::default(),
+            controls: Controls::default(),
             config,
         };
         store.warm_index();
@@ -191,11 +200,15 @@ impl Store {
         self.medium.scheduler.seeks()
     }
 
-    /// Marks the passing of about a second.
-    pub fn handle_tick(&mut self) {
+    /// About a second has passed. Returns the control loops that have started or stopped.
+    pub fn handle_tick(&mut self) -> Vec<(&'static str, bool)> {
         self.confirm_due = true;
-        self.gc.tick();
+        self.victims.padding_budget = PaddingBudget::default();
         self.advance();
+        if self.seeks() {
+            self.controls.note(Control::Elevator);
+        }
+        self.controls.tick()
     }
 
     pub fn poll_io(&mut self) -> Option<Io> {
@@ -232,6 +245,10 @@ impl Store {
             live_bytes: extents.live_bytes,
             free_extents: extents.free_count(),
             resetting_extents: extents.resetting,
+            watermarks: self.watermarks(),
+            compaction_reserve_extents: self.compaction_reserve.kept(self.compaction_demand()),
+            waiting_writes: self.queues.waiting_count(),
+            controls: self.controls,
             entries: self.index.tally.entries,
             index_runs: self.index.runs.len(),
             index_bytes: self.index.runs.iter().map(|run| run.bytes).sum(),

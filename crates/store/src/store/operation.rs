@@ -20,8 +20,6 @@ pub enum Outcome<T> {
     Now(Result<T, Error>),
     /// If the sender is dropped, the store has stopped serving such requests.
     Later(oneshot::Receiver<Result<T, Error>>),
-    /// The same, but it has taken effect and waits only to be durable.
-    Accepted(oneshot::Receiver<Result<T, Error>>),
 }
 
 impl<T> Outcome<T> {
@@ -92,8 +90,8 @@ pub struct Queues {
 }
 
 impl Queues {
-    pub fn has_waiters(&self) -> bool {
-        self.waiting_for_room.iter().any(|queue| !queue.is_empty())
+    pub fn waiting_count(&self) -> usize {
+        self.waiting_for_room.iter().map(VecDeque::len).sum()
     }
 
     pub fn has_writes(&self) -> bool {
@@ -134,9 +132,9 @@ impl Store {
                 if self.medium.scheduler.is_durable(after) {
                     return Outcome::Now(Ok(value));
                 }
-                let (reply, receiver) = oneshot::channel();
+                let (reply, outcome) = Outcome::later();
                 self.answer(reply, Ok(value), after);
-                return Outcome::Accepted(receiver);
+                return outcome;
             }
             Err(Halt::Refused(error)) => {
                 self.finish(kind, None);

@@ -1,6 +1,7 @@
 //! Gets and scans. Nothing is shown before it is durable, and no byte before it is verified.
 
 use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
@@ -12,15 +13,9 @@ use crate::chunk::{Chunk, Sectors, Slot};
 use crate::entry::{Entry, Tally};
 use crate::index::{Found, Layers, Stop};
 use crate::probe::ATTEMPTS;
-use crate::scheduler::{Dependency, GAP_BYTES};
-use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, ReadWait, Sight, Span, Stat, Version};
-
-/// The most that one read brings, not counting checksums.
-const READ_BYTES: u32 = 1 << 20;
-/// On flash a second read costs little. This much lets one go on from a batch to the next.
-const FLASH_GAP_BYTES: u32 = 32 << 10;
-/// The most entries that one page goes through.
-const PAGE_ENTRIES: usize = 4096;
+use crate::scheduler::Dependency;
+use crate::tuning::{FLASH_GAP_BYTES, GAP_BYTES, PAGE_ENTRIES, READ_BYTES};
+use crate::{Edge, Error, Event, Geometry, Key, Page, Piece, Sight, Span, Stat, Version};
 
 /// The reading of one [`Span`].
 pub struct ObjectRead {
@@ -166,9 +161,8 @@ impl Store {
         }
     }
 
-    pub fn read_wait(&self, bytes: u64) -> ReadWait {
-        let queued = self.medium.scheduler.read_wait(bytes > READ_BYTES.into());
-        ReadWait { queued, penalty: self.penalty() }
+    pub fn read_wait(&self, bytes: u64) -> Duration {
+        self.medium.scheduler.read_wait(bytes > READ_BYTES.into())
     }
 
     /// Where within `range` one read of a disk that seeks would end, and the next begin.

@@ -10,10 +10,8 @@ use std::collections::VecDeque;
 use super::{HoldId, Store};
 use crate::index::Found;
 use crate::scheduler::Dependency;
+use crate::tuning::SLOW_QUEUE_BYTES;
 use crate::{Edge, Key, Stat, Version};
-
-/// A commit on flash is over too soon to be worth looking past, unless so much is ahead of it.
-const SLOW_QUEUE_BYTES: u64 = 1 << 20;
 
 /// Whether what a write replaces is kept, on a disk in this state.
 pub fn is_slow(seeks: bool, queued_bytes: u64) -> bool {

@@ -1,9 +1,9 @@
 //! Who may use how much of the disk, so that it never fills up in a way that it cannot undo.
 //!
 //! There are two limits. *Admission* compares what is stored with what garbage collection can be
-//! sure to fit, and refuses a put outright. *Room* compares the free extents with what those who
-//! free extents need, and only makes an admitted write wait for them. The closer a writer's work is
-//! to freeing room, the deeper it may dip: chunks least, then records, moves, compactions,
+//! sure to fit, and refuses a put outright. The *reserve* is the free extents that the work of
+//! freeing extents needs, and only makes an admitted write wait. The closer a writer's work is to
+//! freeing room, the deeper it may dip: chunks least, then records, moves, compactions,
 //! checkpoints.
 
 use cairn_disk::Priority;
@@ -13,23 +13,10 @@ use super::operation::Halt;
 use super::{HoldId, Output, Phase, Store};
 use crate::block::CHECKSUM_BYTES;
 use crate::index::half_bytes;
-use crate::{Error, Event};
-
-/// Extents that never count towards capacity: three for the log, one for GC output, four for the
-/// index's rounding, five between the levels of [`Need`], and two for garbage collection to start
-/// early.
-const RESERVED_EXTENTS: u32 = 15;
-
-/// A byte of the index is stored twice, needs as much again while it is compacted, and has
-/// overhead.
-pub const INDEX_WEIGHT: u64 = 5;
-
-/// The last extents that clients may fill are for small puts. A hard disk adds them to its
-/// headroom.
-const THROTTLED_EXTENTS: u32 = 2;
-
-/// With this many runs, lookups are slow enough that writers should wait for compactions.
-const MOST_RUNS: usize = 32;
+use crate::tuning::{
+    HEADROOM_SHARE, HEADROOM_WAIT_SHARE, INDEX_WEIGHT, MOST_RUNS, RESERVED_EXTENTS,
+};
+use crate::{Control, Error, Event, Watermarks};
 
 /// What somebody is about to append. Each may take at most one extent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,7 +59,7 @@ pub enum Loan {
 impl Store {
     pub fn capacity_bytes(&self) -> u64 {
         let geometry = &self.medium.geometry;
-        let extents = geometry.extents() - RESERVED_EXTENTS - self.headroom_extents();
+        let extents = geometry.extents() - RESERVED_EXTENTS - Watermarks::step(geometry);
         u64::from(extents) * u64::from(geometry.packed_bytes()) / 100 * 99
     }
 
@@ -122,7 +109,10 @@ impl Store {
         match self.phase {
             Phase::ReadOnly => Err(Error::Unknown.into()),
             _ if self.has_room(need) || std::mem::take(&mut self.last_resort) => Ok(()),
-            _ => Err(Halt::NoRoom(need)),
+            _ => {
+                self.controls.note(self.reason_to_wait(need));
+                Err(Halt::NoRoom(need))
+            }
         }
     }
 
@@ -143,29 +133,59 @@ impl Store {
         pace_is_right && medium.extents.free_count() > self.reserve_for(need)
     }
 
-    /// Whether the disk is reclaiming and not keeping up. What room it makes then goes to small
-    /// puts first, which are most of the requests and few of the bytes.
-    fn is_throttling(&self) -> bool {
-        let least = || match self.medium.scheduler.seeks() {
-            true => self.low_water() + THROTTLED_EXTENTS + 1,
-            false => self.low_water().min(self.reserve_for(Need::Chunk) + THROTTLED_EXTENTS + 1),
-        };
-        (self.gc.is_moving() || self.gc.is_reading()) && self.medium.extents.free_count() < least()
+    fn reason_to_wait(&self, need: Need) -> Control {
+        if self.medium.extents.free_count() <= self.reserve_for(need) {
+            Control::SpaceWait
+        } else if need == Need::Stream && self.is_throttling() {
+            Control::LargeWriteThrottle
+        } else {
+            Control::WriteBackpressure
+        }
     }
 
-    /// Whether any writer waits for free extents.
-    pub(super) fn is_short_of_room(&self) -> bool {
-        self.queues.has_waiters()
+    /// Whether garbage collection runs and does not keep up. Small puts then get its room first.
+    fn is_throttling(&self) -> bool {
+        (self.gc.is_moving() || self.gc.is_reading())
+            && self.medium.extents.free_count() < self.watermarks().throttle
+    }
+
+    pub(super) fn watermarks(&self) -> Watermarks {
+        let (geometry, min) = (&self.medium.geometry, self.reserve_for(Need::Chunk));
+        let extents_of = |bytes| (bytes / u64::from(geometry.extent_bytes)) as u32;
+        let marks = match self.seeks() {
+            true => Watermarks::for_hard_disk(geometry, min, extents_of(self.spare_bytes())),
+            false => Watermarks::for_flash(geometry, min, extents_of(self.headroom.bytes)),
+        };
+        let unsaved = self.compaction_reserve.unsaved(self.compaction_demand());
+        Watermarks { high: marks.high.max(marks.low + unsaved), ..marks }
+    }
+
+    pub(super) fn adapt_headroom(&mut self) {
+        let waiting = self.queues.waiting_count() > 0
             && (self.medium.extents.free_count() <= self.reserve_for(Need::Chunk)
-                || self.is_throttling())
+                || self.is_throttling());
+        let too_long = self.config.latency_limits.put / HEADROOM_WAIT_SHARE;
+        self.headroom.observe(waiting, self.medium.scheduler.now(), too_long);
+        let extent_bytes = self.medium.geometry.extent_bytes.into();
+        let most_bytes = self.spare_bytes() / u64::from(HEADROOM_SHARE);
+        self.headroom.adapt(self.medium.extents.clock, extent_bytes, most_bytes);
+        if self.headroom.bytes >= extent_bytes && !self.seeks() {
+            self.controls.note(Control::Headroom);
+        }
+    }
+
+    /// What would be free if there were no garbage.
+    fn spare_bytes(&self) -> u64 {
+        self.medium.geometry.disk_bytes.saturating_sub(self.used_bytes())
     }
 
     /// The free extents that `need` must leave alone.
     pub(super) fn reserve_for(&self, need: Need) -> u32 {
-        let compaction = match (self.gc.borrows, need) {
+        let kept = self.compaction_reserve.kept(self.compaction_demand());
+        let compaction = match (self.gc_loan, need) {
             (Some(Loan::All), Need::Move) => 0,
-            (Some(_), Need::Move | Need::GcOutput) => self.kept_for_compactions().min(1),
-            _ => self.kept_for_compactions(),
+            (Some(_), Need::Move | Need::GcOutput) => kept.min(1),
+            _ => kept,
         };
         self.checkpoint_extents() + compaction + need.spare_extents()
     }
@@ -174,13 +194,8 @@ impl Store {
     /// neither can go on. Moves then borrow that room, as they give back more. Returns whether that
     /// is new.
     fn lend_to_gc(&mut self) -> bool {
-        let loan = Some(if self.gc.borrows.is_none() { Loan::Most } else { Loan::All });
-        self.gc.is_moving() && std::mem::replace(&mut self.gc.borrows, loan) != loan
-    }
-
-    /// The free extents that garbage collection keeps ready even when the disk is busy.
-    pub(super) fn low_water(&self) -> u32 {
-        self.reserve_for(Need::Chunk) + self.headroom_extents().max(2)
+        let loan = Some(if self.gc_loan.is_none() { Loan::Most } else { Loan::All });
+        self.gc.is_moving() && std::mem::replace(&mut self.gc_loan, loan) != loan
     }
 
     /// What writing out the updates so far may take.
@@ -203,15 +218,10 @@ impl Store {
         if short { Priority::Bulk } else { Priority::Background }
     }
 
-    /// A larger disk takes longer to reverse index, and so starts reclaiming sooner.
-    fn headroom_extents(&self) -> u32 {
-        self.medium.geometry.extents() / 256
-    }
-
-    /// If somebody waits for room and nothing under way will bring any, tries the next remedy,
-    /// down to refusing them. So nothing ever hangs. Returns whether it did anything.
+    /// A *stall* is when somebody waits for room and nothing under way will bring any. This tries
+    /// the next remedy, down to refusing them, so nothing ever hangs. Returns whether it did one.
     pub(super) fn relieve_stall(&mut self) -> bool {
-        let waiting = self.queues.has_waiters() || self.checkpoints.is_running();
+        let waiting = self.queues.waiting_count() > 0 || self.checkpoints.is_running();
         if !waiting || self.medium.scheduler.is_busy() || self.walks.any() || self.gc.is_reading() {
             return false;
         }
@@ -221,13 +231,14 @@ impl Store {
             return false;
         }
         self.stats.stalls += 1;
+        self.controls.note(Control::Stall);
         if !self.log.filled().is_empty()
             || self.index.unwritten_bytes() > 0
             || self.compactions.retired
         {
             self.checkpoints.request();
-        } else if self.recall_compaction_room() {
-            self.gc.reconsider();
+        } else if self.recall_compaction_reserve() {
+            self.victims.reconsider();
         } else if !self.compactions.compact_all_if_useful()
             && !self.start_compaction(Room::Untried)
             && !self.lend_to_gc()

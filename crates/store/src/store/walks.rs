@@ -20,15 +20,8 @@ use super::{Loader, Medium, Outcome, Store};
 use crate::entry::Entry;
 use crate::index::{Layers, Load, PinnedLeaves, Stop};
 use crate::scheduler::Dependency;
-use crate::{Geometry, Observer};
-
-/// For so many slices after a reader came, each is one part in so many of the usual, and is
-/// followed by a rest about twice as long as itself.
-const GENTLE_SLICES: u32 = 8;
-const GENTLE_SHARE: usize = 8;
-const REST: Duration = Duration::from_micros(80);
-/// A slice also ends after so many bytes, as the entry of a large object has tens of thousands.
-const SLICE_BYTES: usize = 256 << 10;
+use crate::tuning::{GENTLE_SHARE, GENTLE_SLICES, REST, SLICE_BYTES};
+use crate::{Control, Geometry, Observer};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WalkId(u64);
@@ -159,6 +152,9 @@ impl Store {
     pub(super) fn schedule_walks(&mut self) {
         let Walks { walks, yielding, gentle_slices, .. } = &mut self.walks;
         let ready = walks.values().filter(|walk| walk.is_ready(&self.medium)).count() as u32;
+        if walks.values().filter(|walk| !walk.loading).count() as u32 > ready {
+            self.controls.note(Control::IndexBackpressure);
+        }
         if ready > 0 && !std::mem::replace(yielding, true) {
             let rest = if *gentle_slices > 0 { REST * ready } else { Duration::ZERO };
             self.medium.scheduler.yield_for(rest);
@@ -168,6 +164,9 @@ impl Store {
     /// Gives each walk that is not waiting for the disk one slice.
     pub(super) fn step_walks(&mut self) {
         self.walks.yielding = false;
+        if self.walks.gentle_slices > 0 {
+            self.controls.note(Control::WalkThrottle);
+        }
         let ready = self.walks.walks.iter().filter(|(_, walk)| walk.is_ready(&self.medium));
         for id in ready.map(|(id, _)| *id).collect::<Vec<_>>() {
             let Some(mut walk) = self.walks.walks.remove(&id) else { continue };

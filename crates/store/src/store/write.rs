@@ -14,13 +14,8 @@ use crate::index::{Found, PinnedLeaves};
 use crate::log::Record;
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
+use crate::tuning::{INDEXED_METADATA_BYTES, UPLOAD_BUFFER_BYTES};
 use crate::{Block, Edge, Error, Header, Key, MAX_KEY_BYTES, Version, Written, codec};
-
-/// An upload gathers this much before it writes, so that it can be read back in long stretches
-/// however many others are being written beside it.
-const GATHER_BYTES: u32 = 1 << 20;
-/// The most metadata that the index keeps a copy of.
-const INDEXED_METADATA_BYTES: usize = 256;
 
 impl Store {
     pub fn new_upload(&mut self, size_bytes: u64, priority: Priority) -> HoldId {
@@ -41,7 +36,7 @@ impl Store {
 
     pub fn append(&mut self, upload: HoldId, blocks: Vec<Block>) -> Outcome<()> {
         self.receive(upload, blocks);
-        let gather_bytes = GATHER_BYTES.min(self.medium.geometry.batch_bytes());
+        let gather_bytes = UPLOAD_BUFFER_BYTES.min(self.medium.geometry.batch_bytes());
         let mut gathered = false;
         self.request(Kind::Write, move |store, _| {
             let state = store.upload(upload)?;
@@ -112,7 +107,7 @@ impl Store {
             return Err(Error::TooLarge.into());
         }
         self.need(Need::Record)?;
-        let long = body_bytes(&chunks) > geometry.batch_bytes().min(GATHER_BYTES).into();
+        let long = body_bytes(&chunks) > geometry.batch_bytes().min(UPLOAD_BUFFER_BYTES).into();
         let copied = long && (1..=INDEXED_METADATA_BYTES).contains(&header.metadata.len());
         let metadata = copied.then(|| header.metadata[..].into());
         let object = Some(Object { attributes: *attributes, damage: None, chunks, metadata });
@@ -322,7 +317,7 @@ impl Store {
         let chunk = self.log.append_chunk(&mut self.medium, body, bytes, metadata, nonce);
         self.holds.add_chunk(upload, chunk, &mut self.medium);
         self.stats.put_bytes += u64::from(bytes);
-        self.gc.disturb();
+        self.victims.padding_budget.note_put();
         Ok(())
     }
 }

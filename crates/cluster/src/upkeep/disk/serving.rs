@@ -146,7 +146,10 @@ impl Host {
         let ticks = async {
             loop {
                 self.sleep(self.upkeep.report_every).await;
-                disk.replica.store.tick();
+                for (control, active) in disk.replica.store.tick() {
+                    let change = if active { "started" } else { "stopped" };
+                    tracing::info!(disk = %disk.id(), control, "a control loop has {change}");
+                }
             }
         };
         let chores = [

@@ -8,6 +8,7 @@ const SECTOR: u64 = 4096;
 /// Every seek takes the same here, so that a test can count what fits into a turn.
 const SEEK: Duration = Duration::from_millis(7);
 const FLUSH: Duration = Duration::from_millis(8);
+const TURN_INTERVAL: Duration = Duration::from_millis(55);
 const NANOS_PER_BYTE: u64 = 5;
 
 /// An elevator over a hard disk whose every byte is the number of its sector.
@@ -20,7 +21,7 @@ struct Bench {
 
 impl Bench {
     fn seeking() -> Self {
-        let mut bench = Self::default();
+        let mut bench = Self { elevator: Elevator::new(&Config::default()), ..Self::default() };
         for _ in 0..16 {
             bench.read(MIB, Priority::Foreground);
             bench.serve();
@@ -105,7 +106,7 @@ fn a_slow_spell_does_not_make_flash_a_hard_disk() {
 fn reads_from_the_drives_buffer_hide_a_hard_disk_unless_it_is_declared() {
     for rotational in [false, true] {
         let mut bench = Bench::seeking();
-        bench.elevator.set_rotational(rotational);
+        bench.elevator = Elevator::new(&Config { rotational, ..Config::default() });
         for nth in 0..100 {
             bench.read(nth * SECTOR, Priority::Foreground);
             bench.serve();
@@ -140,6 +141,16 @@ fn commits_take_turns_with_other_work_and_do_not_wait_on_an_idle_disk() {
     for _ in 0..3 {
         assert!(bench.elevator.admit_flush());
     }
+}
+
+#[test]
+fn a_lower_latency_limit_brings_the_next_turn_forward() {
+    let latency_limits =
+        crate::LatencyLimits { put: Duration::from_millis(40), ..Default::default() };
+    let mut elevator =
+        Elevator::new(&Config { latency_limits, rotational: true, ..Config::default() });
+    assert!(elevator.take_turn());
+    assert_eq!(elevator.next_turn_at, Duration::from_millis(22));
 }
 
 #[test]

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use cairn_disk::{Command, Completion, Priority};
-
 use super::*;
-use crate::store::Reading;
+use crate::scheduler::Dependency;
+use crate::store::space::Loan;
 use crate::{Config, Geometry, Label, recovery};
 
 /// A store whose table of extents is made up, and that does no I/O of its own accord.
@@ -40,20 +38,13 @@ impl Bench {
         }
     }
 
-    fn best(&self) -> ExtentId {
-        self.store.rank([self.old, self.young].into_iter())[0]
+    fn kept_and_unsaved(&self) -> (u32, u32) {
+        let (reserve, demand) = (&self.store.compaction_reserve, self.store.compaction_demand());
+        (reserve.kept(demand), reserve.unsaved(demand))
     }
 
-    fn show_that_it_seeks(&mut self) {
-        let (medium, place) = (&mut self.store.medium, Place::start_of(self.old));
-        while !medium.scheduler.seeks() {
-            let span = (place, place.plus(1));
-            medium.read(span, Priority::Foreground, Dependency::NONE, Reading::IndexScrub);
-            let mut issued = std::iter::from_fn(|| medium.scheduler.poll_io());
-            let id = issued.find(|io| matches!(io.command, Command::Read { .. })).unwrap().id;
-            medium.scheduler.set_time(medium.scheduler.now() + Duration::from_millis(8));
-            medium.scheduler.handle_completion(Completion { id, result: Ok(Bytes::from("read")) });
-        }
+    fn best(&self) -> ExtentId {
+        self.store.rank([self.old, self.young].into_iter())[0]
     }
 }
 
@@ -70,53 +61,39 @@ fn with_no_room_even_for_deletes_the_emptiest_extent_goes_first() {
 }
 
 #[test]
-fn a_hard_disk_that_is_short_of_room_is_greedy_only_for_as_long_as_a_peak_can_last() {
-    let mut bench = Bench::new();
-    bench.show_that_it_seeks();
-    bench.store.medium.extents.clock += 100_000;
-    bench.store.medium.extents.claim(bench.young, Role::Closed);
-    bench.store.advance_gc();
-    assert_eq!(bench.best(), bench.old);
-    bench.leave_free(bench.store.low_water());
-    assert_eq!(bench.best(), bench.young);
-    bench.store.medium.extents.clock += 100_000;
-    bench.store.medium.extents.claim(bench.young, Role::Closed);
-    assert_eq!(bench.best(), bench.old);
-}
-
-#[test]
 fn flash_keeps_more_extents_free_once_a_writer_has_waited_for_one() {
     let mut bench = Bench::new();
     let extent_bytes = u64::from(bench.store.medium.geometry.extent_bytes);
-    bench.leave_free(bench.store.low_water());
+    let wait = |store: &mut Store| {
+        for now in [Duration::ZERO, Duration::from_secs(1)] {
+            store.headroom.observe(true, now, Duration::from_millis(25));
+        }
+        store.adapt_headroom();
+    };
+    bench.leave_free(bench.store.watermarks().high);
     assert!(!bench.store.wants_room());
-    for waited in [Duration::ZERO, Duration::from_secs(1)] {
-        bench.store.gc.cushion.observe(true, waited);
-    }
-    bench.store.adapt_cushion();
-    assert!(bench.store.wants_room() && bench.store.gc.cushion.bytes == extent_bytes);
+    wait(&mut bench.store);
+    assert!(bench.store.wants_room() && bench.store.headroom.bytes == extent_bytes);
     bench.store.medium.extents.resetting += 1;
     assert!(!bench.store.wants_room());
 
     for _ in 0..20 {
-        bench.store.gc.cushion.observe(true, Duration::ZERO);
-        bench.store.gc.cushion.observe(true, Duration::from_secs(1));
         bench.store.medium.extents.clock += 1;
-        bench.store.adapt_cushion();
+        wait(&mut bench.store);
     }
-    assert_eq!(bench.store.gc.cushion.bytes / extent_bytes, 256 / CUSHION_SHARE);
+    assert_eq!(bench.store.headroom.bytes / extent_bytes, 256 / 8);
 }
 
 #[test]
-fn padding_is_squeezed_out_only_with_room_to_spare_and_then_to_the_end_of_the_survey() {
+fn padding_is_collected_only_with_room_to_spare_and_then_to_the_last_victim_chosen() {
     let mut bench = Bench::new();
     bench.store.medium.extents.padded.extend((0..40).map(ExtentId));
-    assert_eq!(bench.store.low_water(), 8);
+    assert_eq!(bench.store.watermarks().low, 8);
     bench.leave_free(18);
     assert!(bench.store.wants_victim() && bench.store.index_victims());
     bench.leave_free(17);
     assert!(bench.store.wants_victim());
-    bench.store.gc.victims_left = 0;
+    bench.store.victims.left = 0;
     assert!(!bench.store.wants_victim());
 }
 
@@ -125,22 +102,23 @@ fn moves_borrow_until_a_delete_has_room_again() {
     for (spare, loan) in [(0, Some(Loan::Most)), (1, None)] {
         let mut bench = Bench::new();
         bench.leave_free(bench.store.reserve_for(Need::Record) + spare);
-        bench.store.gc.borrows = Some(Loan::Most);
+        bench.store.gc_loan = Some(Loan::Most);
         bench.store.advance_gc();
-        assert_eq!(bench.store.gc.borrows, loan);
+        assert_eq!(bench.store.gc_loan, loan);
     }
 }
 
 #[test]
-fn an_extent_that_is_dear_is_passed_over_while_room_is_owed_and_until_the_next_compaction() {
+fn an_extent_that_is_unprofitable_is_passed_over_while_room_is_owed_and_until_the_next_compaction()
+{
     let mut bench = Bench::new();
     bench.store.index.tally.bytes = 100_000;
-    bench.store.gc.dear.insert(bench.old);
+    bench.store.victims.unprofitable.insert(bench.old);
     bench.leave_free(13);
     assert_eq!(bench.best(), bench.old);
     bench.leave_free(12);
     assert_eq!(bench.best(), bench.young);
-    bench.store.gc.reconsider();
+    bench.store.victims.reconsider();
     assert_eq!(bench.best(), bench.old);
 }
 
@@ -148,16 +126,16 @@ fn an_extent_that_is_dear_is_passed_over_while_room_is_owed_and_until_the_next_c
 fn a_compaction_that_lacks_room_is_saved_for_at_half_the_pace_of_the_log() {
     let mut bench = Bench::new();
     bench.store.index.tally.bytes = 100_000;
-    let (low_water, needed) = (bench.store.low_water(), 8);
-    bench.leave_free(low_water);
-    assert!(!bench.store.wants_room() && bench.store.kept_for_compactions() == 1);
+    let (high, needed) = (bench.store.watermarks().high, 8);
+    bench.leave_free(high);
+    assert!(!bench.store.wants_room() && bench.kept_and_unsaved().0 == 1);
     assert!(!bench.store.admit_compaction(Some(needed)) && bench.store.wants_room());
     for (filled, kept) in [(1, 1), (5, 3), (100, needed)] {
         bench.store.medium.extents.clock += filled;
-        let room = (bench.store.kept_for_compactions(), bench.store.unsaved_for_compactions());
+        let room = bench.kept_and_unsaved();
         assert_eq!(room, (kept, needed - kept));
     }
     bench.store.admit_compaction(None);
-    assert!(bench.store.owes_compaction_room() && bench.store.recall_compaction_room());
-    assert!(bench.store.kept_for_compactions() == needed && !bench.store.owes_compaction_room());
+    assert!(bench.store.owes_compaction_reserve() && bench.store.recall_compaction_reserve());
+    assert!(bench.kept_and_unsaved().0 == needed && !bench.store.owes_compaction_reserve());
 }

@@ -1,0 +1,61 @@
+//! The rule for free space: marks on the count of free extents, as a kernel has for free pages.
+
+use crate::Geometry;
+use crate::tuning::{BURST_BYTES, HEADROOM_SHARE, THROTTLED_EXTENTS, WATERMARK_SHARE};
+
+/// Counts of free extents at which the store changes what it does.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Watermarks {
+    /// The reserve. With no more than this, puts wait and garbage collection goes ahead of them.
+    pub min: u32,
+    /// Below this, large writes wait for garbage collection while small puts go on.
+    pub throttle: u32,
+    /// Below this, resets are flushed at once and do not wait for the next commit.
+    pub low: u32,
+    /// Below this, garbage collection runs.
+    pub high: u32,
+}
+
+impl Watermarks {
+    /// For flash, which keeps so many extents of [`Headroom`](super::Headroom).
+    pub(crate) fn for_flash(geometry: &Geometry, min: u32, headroom: u32) -> Self {
+        let (low, throttle) = (min + Self::step(geometry).max(2), min + THROTTLED_EXTENTS + 1);
+        Self { min, throttle, low, high: low.max(throttle) + headroom }
+    }
+
+    /// For a hard disk whose `spare` extents would be free if it had no garbage. At peak load it is
+    /// written faster than it can collect, so it keeps far ahead.
+    pub(crate) fn for_hard_disk(geometry: &Geometry, min: u32, spare: u32) -> Self {
+        let low = min + Self::step(geometry).max(2);
+        let burst = (BURST_BYTES / u64::from(geometry.extent_bytes)) as u32;
+        let high = (low + spare / HEADROOM_SHARE).max((low + burst).min(spare * 3 / 4));
+        Self { min, throttle: low + THROTTLED_EXTENTS + 1, low, high }
+    }
+
+    /// From `min` to `low` on a large disk.
+    pub(crate) fn step(geometry: &Geometry) -> u32 {
+        geometry.extents() / WATERMARK_SHARE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flash_collects_before_large_writes_take_the_extents_that_are_for_small_puts() {
+        for extents in [32, 512, 2_000] {
+            let marks = Watermarks::for_flash(&Geometry::tiny(extents), 6, 0);
+            assert!(marks.high >= marks.throttle && marks.throttle > 6 + THROTTLED_EXTENTS);
+        }
+    }
+
+    #[test]
+    fn a_hard_disk_keeps_a_share_of_its_spare_room_or_enough_for_a_burst() {
+        let high = |disk_bytes, spare| {
+            Watermarks::for_hard_disk(&Geometry::new(disk_bytes, None), 6, spare).high
+        };
+        assert_eq!([high(5 << 30, 200), high(5 << 30, 1_000)], [150, 10 + 256]);
+        assert_eq!(high(16_000_000_000_000, 16_000), 471 + 2_000);
+    }
+}

@@ -1,0 +1,138 @@
+//! The store's tuned numbers, each with what it trades. None of them bears on safety.
+//!
+//! Sizes that follow from a disk are in `geometry.rs`, and those that can be set are in `Config`.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+// Free space. A free extent absorbs a burst, but it is not garbage, so it makes each victim fuller.
+
+/// Extents that never count towards capacity: three for the log, one for GC output, four for the
+/// index's rounding, five between the levels of the reserve, and two for GC to start early.
+pub const RESERVED_EXTENTS: u32 = 15;
+/// A byte of the index is stored twice, needs as much again while it is compacted, and has
+/// overhead.
+pub const INDEX_WEIGHT: u64 = 5;
+/// What the index holds for a small object, beside its key.
+pub const VALUE_BYTES: u64 = 64;
+/// The low watermark lies this share of the disk above the reserve, as a larger index takes longer
+/// to search for the owners of a victim's chunks.
+pub const WATERMARK_SHARE: u32 = 256;
+/// A hard disk keeps this share of its spare extents free, which on 16 TB is hours of peak load.
+/// Flash keeps at most as many, and only once writers have waited.
+pub const HEADROOM_SHARE: u32 = 8;
+/// A wait for room of this share of a put's latency limit makes flash keep more free. That then
+/// loses one part in so many for each extent that the log fills.
+pub const HEADROOM_WAIT_SHARE: u32 = 4;
+pub const HEADROOM_DECAY: u64 = 128;
+/// A small hard disk keeps up to this much free, which is about a minute of peak load.
+pub const BURST_BYTES: u64 = 1 << 30;
+/// Large writes leave so many extents to small puts, which are most requests and few of the bytes.
+pub const THROTTLED_EXTENTS: u32 = 2;
+/// Clients fill so many extents for each that is saved for a waiting compaction. With fewer they
+/// would wait for it, and with more the runs would pile up.
+pub const FILLED_PER_SAVED: u64 = 2;
+
+// Garbage collection.
+
+/// How many copies may be written and not yet in the index. More share a flush, and take memory.
+pub const MOVES_IN_FLIGHT: usize = 8;
+/// A reverse index covers at most about so many entries, and this share of the disk. A larger one
+/// spares passes over the index, but takes memory, and its choice of victims goes stale.
+pub const REVERSE_INDEX_ENTRIES: u64 = 128 * 1024;
+pub const REVERSE_INDEX_SHARE: u32 = 8;
+/// Extents of padding are collected once there is this much of them. Later, their entries would
+/// have left the newest runs, and finding them would cost passes over the whole index.
+pub const PADDING_BYTES: u64 = 256 << 20;
+/// That moves so many chunks a second, and so many more for each that is put. Faster would hold
+/// the store's lock against clients.
+pub const PADDED_MOVES_PER_TICK: usize = 1024;
+pub const PADDED_MOVES_PER_PUT: usize = 2;
+
+// The index.
+
+/// Fewer runs than this are not compacted. A higher number writes less, and makes lookups longer.
+pub const LEAST_RUNS: usize = 4;
+/// With this many runs, lookups are so slow that writers wait for compactions.
+pub const MOST_RUNS: usize = 32;
+/// A run joins a compaction unless it is this many times larger than all newer ones together.
+pub const TIER_RATIO: u64 = 2;
+/// The most metadata that the index keeps a copy of, which spares a large object's get a seek.
+pub const INDEXED_METADATA_BYTES: usize = 256;
+/// The most entries that one page of a listing goes through, with the store locked.
+pub const PAGE_ENTRIES: usize = 4096;
+/// A walk lets others in after so many bytes, as the entry of a large object is long.
+pub const SLICE_BYTES: usize = 256 << 10;
+/// For so many slices after a reader came, each is one part in so many of the usual, and is
+/// followed by a rest about twice as long as itself. Gets wait less, and the walk takes longer.
+pub const GENTLE_SLICES: u32 = 8;
+pub const GENTLE_SHARE: usize = 8;
+pub const REST: Duration = Duration::from_micros(80);
+
+// Reads and writes.
+
+/// The most that one read of an object brings. More takes memory, and holds up other reads.
+pub const READ_BYTES: u32 = 1 << 20;
+/// An upload buffers this much, so that it lies in long stretches beside others being written.
+pub const UPLOAD_BUFFER_BYTES: u32 = 1 << 20;
+/// Reading through a gap this short is quicker than a second read: on a hard disk, and on flash.
+pub const GAP_BYTES: u32 = 768 << 10;
+pub const FLASH_GAP_BYTES: u32 = 32 << 10;
+/// So much keeps flash busy. More would only wait, in memory and in front of small puts.
+pub const FLASH_QUEUE_BYTES: u64 = 4 << 20;
+/// A commit on flash is over too soon to be worth reading past, unless so much is ahead of it.
+pub const SLOW_QUEUE_BYTES: u64 = 1 << 20;
+
+// The elevator of a hard disk.
+
+/// The longest from one commit's turn until the next has written its bytes, in percent of the
+/// latency limit of a put. The rest is for a seek, the flush, and first bytes that cut in.
+pub const TURN_PERCENT: u32 = 55;
+/// A turn may come so many percent later if a large get would otherwise pay for it.
+pub const TURN_DELAY_PERCENT: u32 = 15;
+/// Large writes wait while this much is queued for the next turn, or small puts would be late.
+pub const TURN_BYTES: u64 = 2560 << 10;
+/// A longer run of reads would hold up a first byte for more than three seeks' time.
+pub const RUN_BYTES: u64 = 2700 << 10;
+/// Background writes let background reads pass until there is this much to write in one run.
+pub const GATHER_BYTES: u64 = 4 << 20;
+/// How far down each queue to look for neighbours, which costs processor time.
+pub const LOOKAHEAD: usize = 1024;
+/// Of a long queue of first reads, the drive gets one in so many at once, up to a limit. It sorts
+/// them better than the elevator can, but nothing can then overtake them.
+pub const SORTED_SHARE: usize = 4;
+pub const MOST_SORTED: usize = 16;
+/// For how long each class of request may be passed over. One that has waited so long overtakes
+/// first bytes, so for long runs that has to be rare.
+pub const COMMIT_DEADLINE: Duration = Duration::from_millis(10);
+pub const BACKGROUND_DEADLINE: Duration = Duration::from_millis(250);
+pub const BULK_DEADLINE: Duration = Duration::from_millis(300);
+pub const SCAN_DEADLINE: Duration = Duration::from_millis(600);
+pub const LAZY_DEADLINE: Duration = Duration::from_millis(800);
+
+// Telling a hard disk from flash.
+
+/// No hard disk seeks this fast, and no flash leaves such pauses while it has work.
+pub const SHORTEST_SEEK: Duration = Duration::from_millis(2);
+/// About what a hard disk manages, in the middle of its platters.
+pub const BYTES_PER_MICROSECOND: u64 = 200;
+/// A slow read adds one to the evidence of seeking, and a quick one takes so much off.
+pub const QUICK_WEIGHT: i32 = 2;
+/// The elevator is used once the evidence is this high, and until it is back at zero.
+pub const COUNT_TO_BEGIN: i32 = 12;
+/// The bounds of the evidence. The lower one is far, as flash is slow at times, and the elevator
+/// would prolong that.
+pub const COUNTS: RangeInclusive<i32> = -256..=20;
+
+/// A control loop counts as stopped after so many ticks without acting. Fewer would fill the log.
+pub const QUIET_TICKS: u8 = 30;
+
+const _: () = {
+    assert!(LEAST_RUNS < MOST_RUNS, "writers would wait for a compaction that is not due");
+    assert!(PADDED_MOVES_PER_PUT > 1, "padding would pile up faster than it is collected");
+    assert!(TURN_PERCENT + TURN_DELAY_PERCENT < 100);
+    assert!(READ_BYTES as u64 <= RUN_BYTES && FLASH_GAP_BYTES < GAP_BYTES);
+    assert!(UPLOAD_BUFFER_BYTES as u64 <= TURN_BYTES && SLOW_QUEUE_BYTES < FLASH_QUEUE_BYTES);
+    assert!(SCAN_DEADLINE.as_millis() < LAZY_DEADLINE.as_millis(), "writes could not gather");
+    assert!(*COUNTS.start() < 0 && COUNT_TO_BEGIN <= *COUNTS.end());
+};
