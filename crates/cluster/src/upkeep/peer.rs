@@ -25,6 +25,8 @@ pub(crate) enum Question {
     List { disk: DiskId, partition_count: u32, slices: Selection, listing: Listing },
     /// What the disk has under each of these keys. Gives [`Answer::Stats`].
     LookUp { disk: DiskId, keys: Vec<Key> },
+    /// Read a stretch of this object, to find rot. Gives [`Answer::Verified`].
+    Verify { disk: DiskId, key: Key, offset: u64 },
     /// Copy soon whatever the disk `from` has that is newer. Gives [`Answer::Done`].
     Gather { disk: DiskId, from: DiskId },
     /// Check with the registry that this node has not been turned back. Gives [`Answer::Done`].
@@ -49,6 +51,8 @@ pub(crate) enum Answer {
     Differing(Vec<(PartitionId, Vec<Digest>)>),
     Entries(Stretch),
     Stats(Vec<Option<Stat>>),
+    /// Where the next stretch begins, if there is more.
+    Verified(Option<u64>),
     Paths(Vec<String>),
     Report(NodeReport),
     /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.
@@ -98,6 +102,9 @@ impl Host {
             }
             Question::LookUp { disk, keys } => {
                 serving(disk)?.look_up(&keys).await.map(Answer::Stats)
+            }
+            Question::Verify { disk, key, offset } => {
+                serving(disk)?.verify(key, offset).await.map(Answer::Verified)
             }
             Question::Gather { disk, from } => {
                 serving(disk)?.strays.expect_at(from);

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 
 use super::layout::ms;
 use super::machinery::executor::{self, Process};
-use super::machinery::{Drive, Network, SimRegistry, SimRuntime, address_of, dice, trace};
+use super::machinery::{
+    Contents, Drive, Network, SimRegistry, SimRuntime, address_of, dice, trace,
+};
 use super::{Folder, Layout};
 use crate::Counters;
 
@@ -135,6 +137,16 @@ impl Machine {
             [first, between @ .., last] if !last.by_fault => {
                 last.lies > first.lies || between.iter().any(|it| it.by_fault)
             }
+            _ => false,
+        }
+    }
+
+    /// Whether, at `time`, its node was still using a drive that had since become impossible to open.
+    pub(super) fn runs_on_a_wreck(&self, drive: &Drive, time: Duration) -> bool {
+        let start = self.starts.borrow().iter().map(|start| start.at).rfind(|&at| at <= time);
+        let opens = |it: &Arc<Contents>| it.autopsy().opened.is_ok();
+        match &drive.between(start.unwrap_or(time), time)[..] {
+            [.., before, last] => last.by_fault && opens(before) && !opens(last),
             _ => false,
         }
     }

@@ -1,8 +1,8 @@
 //! Bugs that random runs found, each acted out so that it does not depend on a seed.
 
 use cairn_cluster::{Error, Operation};
-use cairn_map::Change;
 use cairn_map::registry::State;
+use cairn_map::{Change, NodeId};
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
@@ -84,11 +84,15 @@ async fn strand_a_put(stage: &Stage) {
 
 /// Flips a bit in A's copy of that put.
 pub async fn rot_at_a(stage: &Stage) {
-    let (replica, key) = (stage.machine(A).replicas().remove(0), stage.store_key(KEY));
-    let stat = stage.machine(A).perform(move |_| replica.store.stat(key)).await;
-    let copy = stat.and_then(|stat| stat.ok()??.object).expect("the put reached A");
+    rot_at(stage, A).await;
+}
+
+async fn rot_at(stage: &Stage, node: NodeId) {
+    let (replica, key) = (stage.machine(node).replicas().remove(0), stage.store_key(KEY));
+    let stat = stage.machine(node).perform(move |_| replica.store.stat(key)).await;
+    let copy = stat.and_then(|stat| stat.ok()??.object).expect("the put reached it");
     assert_eq!(copy.size_bytes, 200);
-    stage.machine(A).drives()[0].disk().flip_bit(copy.position + 100);
+    stage.machine(node).drives()[0].disk().flip_bit(copy.position + 100);
 }
 
 async fn start_and_sync_b_and_c(stage: &Stage) -> Played {
@@ -282,6 +286,22 @@ fn a_lost_disk_is_not_erased_for_a_sole_member_whose_copy_has_rotted_unnoticed()
         sleep(ms(2000)).await;
         stage.machine(C).offer_drives();
         sleep(ms(1000)).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lost_disk_is_not_erased_for_two_members_whose_copies_have_rotted_unnoticed() {
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        sleep(ms(1500)).await;
+        rot_at(&stage, A).await;
+        rot_at(&stage, B).await;
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        sleep(ms(2000)).await;
+        stage.machine(C).offer_drives();
+        sleep(ms(1000)).await;
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(200)));
         Ok(())
     });
 }

@@ -24,6 +24,10 @@ impl Admission<'_> {
                 Err(Error::Unknown) => is_readable = false,
                 page => {
                     let page = page?;
+                    // A registry rebuilt from before the first placement has no members to ask.
+                    if map.partition_count() == 0 && !page.entries.is_empty() {
+                        return Err(Setback::Kept(disk));
+                    }
                     hand_over.release(page.entries).await;
                     next = page.next;
                 }

@@ -287,6 +287,12 @@ impl Table {
         self.tally.lock().partitions.get(&partition).map_or(0, |summary| summary.entries)
     }
 
+    /// The partitions in which it has entries.
+    pub fn occupied(&self) -> Vec<PartitionId> {
+        let tally = self.tally.lock();
+        tally.partitions.iter().filter(|(_, it)| it.entries > 0).map(|(&id, _)| id).collect()
+    }
+
     pub fn all_entries(&self) -> u64 {
         self.tally.lock().entries
     }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::{Change, Epoch, Map, PartitionId};
+use cairn_map::{Change, Disk, Epoch, Map, PartitionId};
 use cairn_store::{Key, Stat};
 use futures::future::try_join_all;
 
@@ -55,8 +55,8 @@ impl Host {
             *floor > dropped.get(id).copied().unwrap_or_default() && table.has_tombstones(*id)
         };
         let mut hand_over = HandOver::new(self, disk.id(), store, &map);
-        let (possible, impossible): (BTreeSet<_>, _) = (entry.leftover.iter())
-            .filter(|&id| table.entries(id) > 0)
+        let (possible, impossible): (BTreeSet<_>, _) = (table.occupied().into_iter())
+            .filter(|&id| is_surplus(entry, id))
             .partition(|&id| hand_over.is_possible(id));
         hand_over.unfinished = impossible;
 
@@ -79,13 +79,12 @@ impl Host {
             // An earlier word that they were forgotten may have reached the map only now, and the
             // disk have joined again. Whatever it took in since shows under a map that says so.
             let latest = self.node.map();
-            let still_left = &latest.disk(disk.id())?.leftover;
+            let now = latest.disk(disk.id())?;
             if latest.partition_count() != map.partition_count() {
                 return None;
             }
-            released.retain(|(key, _)| {
-                table.partition_of(key).is_some_and(|id| still_left.contains(id))
-            });
+            released
+                .retain(|(key, _)| table.partition_of(key).is_some_and(|id| is_surplus(now, id)));
             let forget = |(key, stat): (Key, Stat)| {
                 tracing::trace!(path = "entry-forgotten");
                 store.forget(key, stat.version)
@@ -105,4 +104,10 @@ impl Host {
         }
         Some(hand_over.unfinished.is_empty())
     }
+}
+
+/// Whether a disk's keys of a partition are to be gone through. It may have some that the map knows
+/// nothing of, if it comes from a history that a restored registry has lost.
+fn is_surplus(disk: &Disk, id: PartitionId) -> bool {
+    disk.leftover.contains(id) || !disk.partitions.contains(id)
 }

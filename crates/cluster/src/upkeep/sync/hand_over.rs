@@ -20,6 +20,7 @@ use crate::key::{self, Kind};
 use crate::message::{Content, LeaseId, Op, Refusal, Reply, Source, length};
 use crate::replica::{counts, holds};
 use crate::route::{Route, Seat};
+use crate::upkeep::disk::ServingDisk;
 use crate::upkeep::{Answer, Host, Question};
 
 const KEYS_AT_ONCE: usize = 32;
@@ -96,7 +97,9 @@ impl<'a> HandOver<'a> {
             let stays = is_alive || !is_below(stat.version, floor);
             return (stays || holders > 0).then_some(!stays);
         }
-        (holders >= QUORUM || !self.map.obeys(Rule::HandOver)).then_some(true)
+        // Among three holders is the one that took this disk's place, and its copy is fresh.
+        let is_safe = holders >= if stat.object.is_some() { REPLICAS } else { QUORUM };
+        (is_safe || !self.map.obeys(Rule::HandOver)).then_some(true)
     }
 
     fn is_in(&self, id: PartitionId) -> bool {
@@ -162,10 +165,7 @@ impl<'a> HandOver<'a> {
         let needed = heirs.len().clamp(1, QUORUM);
         let seats = seats(heirs);
         self.give_to(needed, &route, &seats, key, *stat).await?;
-        if let [only] = seats[..] {
-            self.verify(&route, only, key).await?;
-        }
-        Ok(true)
+        self.verify(&route, &seats, key).await.map(|()| true)
     }
 
     /// Done when `needed` of `seats` have `ours` or better, or there is nothing to give.
@@ -207,13 +207,22 @@ impl<'a> HandOver<'a> {
         Ok(is_noted || self.store.flush().await == Err(cairn_store::Error::Unknown))
     }
 
-    /// Reads what is about to be the only copy, as its index knows nothing of rot that nobody has
-    /// met. If that fails the copy is known to be damaged, and the next pass replaces it.
-    async fn verify(&self, route: &Route, seat: Seat, key: &Key) -> Result<(), Refusal> {
-        let theirs = self.stat(route, seat, key).await?;
-        if let Some(stat) = theirs.filter(|it| it.object.is_some() && !it.is_damaged()) {
-            let mut body = self.host.node.body_of(key, stat, Priority::Background);
-            while body.next().await.map_err(|_| Refusal::Damaged)?.is_some() {}
+    /// Has one of `seats` read its copy, as an index knows nothing of rot that nobody has met. If
+    /// that fails the copy is known to be damaged, and the next pass replaces it.
+    async fn verify(&self, route: &Route, seats: &[Seat], key: &Key) -> Result<(), Refusal> {
+        for &seat in seats {
+            let theirs = self.stat(route, seat, key).await?;
+            if theirs.is_some_and(|it| it.object.is_some() && !it.is_damaged()) {
+                let (member, mut next) = (&route.disks[seat], Some(0));
+                while let Some(offset) = next {
+                    let read = Question::Verify { disk: member.disk, key: key.clone(), offset };
+                    match self.host.ask(member.node, read).await {
+                        Some(Answer::Verified(rest)) => next = rest,
+                        _ => return Err(Refusal::Unreachable),
+                    }
+                }
+                break;
+            }
         }
         Ok(())
     }
@@ -279,6 +288,17 @@ impl<'a> HandOver<'a> {
             }
             offset = end;
         }
+    }
+}
+
+impl ServingDisk {
+    /// Reads a stretch of an object from the medium, and says where the next begins.
+    pub async fn verify(&self, key: Key, offset: u64) -> Result<Option<u64>, Refusal> {
+        let reader = self.replica.store.open(key).await?.ok_or(Refusal::Missing)?;
+        let size_bytes = reader.stat().object.ok_or(Refusal::Missing)?.size_bytes;
+        let range = offset.min(size_bytes)..size_bytes;
+        let piece = reader.read(Span { range, metadata: true, priority: Priority::Bulk }).await?;
+        Ok(Some(offset + length(&piece.blocks)).filter(|&end| end < size_bytes))
     }
 }
 

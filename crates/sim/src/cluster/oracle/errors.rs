@@ -36,7 +36,11 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
     let arrivals: Vec<_> = copies.0.iter().filter_map(arrival).collect();
     // Only a fault may have spoiled a copy, and never a node.
     let is_well = |it: &&Timeline| !it.drive.is_harmed() && !it.machine.is_dead();
-    if copies.0.iter().filter(is_well).any(|it| arrival(it).is_some() && it.at(now).shows(newest)) {
+    let has_spoiled_it = |it: &Timeline| {
+        let mut unbroken = it.until(now).iter().rev().take_while(|state| state.shows(newest));
+        unbroken.any(|state| state.holds(newest))
+    };
+    if copies.0.iter().filter(is_well).any(has_spoiled_it) {
         return false;
     }
     let has_no_witness = |map: &Map| {

@@ -120,6 +120,22 @@ impl Destruction<'_> {
                 None => !self.uncovers_a_value(map) || self.was_handed_over(&maps),
             }
             || self.is_void_below_the_floor(map)
+            || self.was_slipped_under_the_node()
+    }
+
+    /// Whether a fault put the entry on the drive while the node was running, and the store that
+    /// was open then, and is open still, wrote over what it never knew to be there.
+    fn was_slipped_under_the_node(&self) -> bool {
+        let before = &self.past[..self.past.partition_point(|it| it.since < self.at)];
+        let shows = |it: &Arc<Contents>| it.autopsy().shows(self.key, self.entry.version);
+        let Some(last) = before.iter().rposition(|it| !shows(it)) else { return false };
+        let Some(arrival) = before.get(last + 1).filter(|it| it.by_fault) else { return false };
+        let label = |it: &Contents| it.autopsy().opened.as_ref().ok().map(|it| it.label.clone());
+        let after = &self.past[before.len()];
+        let is_restarted = |at| arrival.since <= at && at <= self.at;
+        !self.machine.starts().iter().any(|start| is_restarted(start.at))
+            && label(after).is_some()
+            && self.past[..=last].iter().any(|it| label(it) == label(after))
     }
 
     /// Whether a member had it intact at some time since this disk left the partition, or came by
@@ -158,8 +174,9 @@ impl Destruction<'_> {
         if self.world.drive(member).between(since, until).iter().rev().any(holds) {
             return true;
         }
+        let (machine, drive) = (self.world.machine_of(member), self.world.drive(member));
         let is_hidden =
-            self.world.machine_of(member).writes_on_after_harm(&self.world.drive(member), until);
+            machine.writes_on_after_harm(&drive, until) || machine.runs_on_a_wreck(&drive, until);
         is_hidden.then(|| trace::count("hand-overs that rot kept from being checked")).is_some()
     }
 
