@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Change, PartitionId};
+use cairn_map::{Change, Map, PartitionId};
 use futures::future::join_all;
 
 use super::{Answer, Host, OperationError, Question};
@@ -15,6 +15,7 @@ impl Host {
         if partitions.is_empty() {
             return Ok(());
         }
+        let began = self.follower().refresh().await?.epoch();
         let deadline = self.node.now() + self.upkeep.work_timeout();
         let mut backoff = self.upkeep.backoff();
         while let Some(disk) = self.any_handing_over(&partitions).await {
@@ -23,8 +24,14 @@ impl Host {
             }
             self.sleep(backoff.next_delay()).await;
         }
-        let changes = partitions.into_iter().map(|partition| Change::AcceptSurvivor { partition });
-        Ok(self.follower().propose_together(changes.collect(), |_| Ok(())).await??)
+        let changes = partitions.iter().map(|&partition| Change::AcceptSurvivor { partition });
+        let changes = changes.collect();
+        // A doubt that was cast meanwhile is of losses that the operator has not seen.
+        let is_the_same = move |map: &Map| {
+            let mut doubts = partitions.iter().filter_map(|&id| map.partition(id)?.doubt);
+            doubts.all(|doubt| doubt <= began).then_some(()).ok_or(cairn_map::Refusal::Overtaken)
+        };
+        Ok(self.follower().propose_together(changes, is_the_same).await??)
     }
 
     /// Names one such disk. A node that does not answer is out of reach.
