@@ -18,6 +18,8 @@ pub struct Member {
     /// Whether a write whose quorum is from [`Members::epoch`] may be acknowledged, or read, without
     /// this disk having flushed it: it is lost, or on record as behind.
     pub excused: bool,
+    /// Whether it may lack writes that were acknowledged.
+    pub behind: bool,
     previous: bool,
     next: bool,
 }
@@ -65,6 +67,13 @@ impl Members {
         }
         previous > REPLICAS / 2 && next > REPLICAS / 2
     }
+
+    /// Whether two of the chosen members have every write, or all three are chosen. Any other
+    /// quorum rests on the word of one machine, which may have been turned back with its memory.
+    pub fn is_corroborated(&self, chosen: impl Fn(&Member) -> bool) -> bool {
+        let chosen = || self.disks[..REPLICAS].iter().filter(|member| chosen(member));
+        chosen().filter(|it| it.votes && !it.behind).count() > 1 || chosen().count() == REPLICAS
+    }
 }
 
 impl Map {
@@ -96,13 +105,15 @@ impl Map {
             // A joining disk may vote with nothing on it: every quorum has two of the previous
             // three as well, and they have all that it lacks.
             let trusted = joining || !disk.unsynced.contains(id);
-            let on_record = disk.catching_up_since.is_none() && disk.behind.contains(id);
+            let behind = disk.behind.contains(id);
+            let on_record = behind && disk.catching_up_since.is_none();
             disks.push(Member {
                 disk: disk.id,
                 node: disk.node,
                 presence: disk.presence,
                 votes: !disk.is_lost() && (trusted || !self.obeys(Rule::UnsyncedDoNotVote)),
                 excused: disk.is_lost() || on_record || !self.obeys(Rule::BehindRecords),
+                behind,
                 previous: if self.obeys(Rule::JointQuorums) { counts && !joining } else { next },
                 next,
             });

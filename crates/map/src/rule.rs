@@ -31,6 +31,8 @@ pub enum Rule {
     DeletedValuesAreDropped,
     /// A disk forgets its keys, or is erased, only once the members have them.
     HandOver,
+    /// A member whose word a read rests on alone first checks that it has not been turned back.
+    SoleWitnessesConfirm,
     /// A replica vouches for a write only once its node cannot forget the map that it rests on.
     Vows,
     /// The end of a move changes who makes a quorum only once it is ratified.
@@ -61,7 +63,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::WriteBack,
         Self::Fencing,
         Self::DurableVersions,
@@ -75,6 +77,7 @@ impl Rule {
         Self::OldDisks,
         Self::DeletedValuesAreDropped,
         Self::HandOver,
+        Self::SoleWitnessesConfirm,
         Self::Vows,
         Self::Probation,
         Self::Reservations,

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::attempts::Verdict;
 use super::behind::{Lacking, StragglerWait};
 use super::calls::{Calls, News, Purpose};
+use super::confirm::sole_witnesses;
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::message::{Contents, Op, Opener, Refusal, Reply, Reservation, Response};
@@ -116,6 +117,11 @@ impl<'a> Inquiry<'a> {
                 // Before the wait, in which the bytes of a newer version may take their place.
                 let opened =
                     self.opened.take_if(|(stat, ..)| Some(stat.version) == version(&holding));
+                if self.tally.corroborated_least(&self.calls.route).is_none() {
+                    let Calls { node, route, .. } = &self.calls;
+                    let witnesses = sole_witnesses(route, |seat| self.tally.has_answered(seat));
+                    Box::pin(node.clone().confirm(witnesses)).await?;
+                }
                 if let Some(stat) = holding.filter(|stat| self.needs_every_seat(stat)) {
                     self.await_the_rest(stat).await?;
                 }
@@ -194,10 +200,7 @@ impl<'a> Inquiry<'a> {
 
     /// Gives the answer, or asks for what it lacks.
     fn advance(&mut self) -> Option<Holding> {
-        let Some(least) = self.tally.least(&self.calls.route) else {
-            self.seek_votes();
-            return None;
-        };
+        let least = self.least()?;
         if self.avoids_write_back {
             let too_new = self.opened.take_if(|(stat, ..)| Some(stat.version) > version(&least));
             self.discard(too_new);
@@ -223,6 +226,21 @@ impl<'a> Inquiry<'a> {
             }
             _ => Some(choice),
         }
+    }
+
+    /// What the votes show that the key holds at least. Asks for more votes if they are too few.
+    fn least(&mut self) -> Option<Holding> {
+        if let Some(least) = self.tally.corroborated_least(&self.calls.route) {
+            return Some(least);
+        }
+        let Some(least) = self.tally.least(&self.calls.route) else {
+            self.seek_votes();
+            return None;
+        };
+        // One of the quorum is behind. The third member is cheaper to ask than the registry.
+        self.vote_once_more();
+        let is_awaited = |(seat, _)| !self.tally.has_answered(seat);
+        (!self.calls.expected().any(is_awaited)).then_some(least)
     }
 
     /// The oldest report from `least` on for which no more bytes are needed.

@@ -13,6 +13,7 @@ mod commit;
 mod committed;
 mod completion;
 mod conditional;
+mod confirm;
 mod failed_writes;
 mod feed;
 mod get;

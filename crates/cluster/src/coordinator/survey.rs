@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Map, Member, PartitionId, Presence, REPLICAS};
+use cairn_map::{Disk, DiskId, Map, Member, NodeId, PartitionId, Presence, REPLICAS};
 use cairn_store::Key;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::attempts::Verdict;
+use super::confirm::sole_witnesses;
 use super::tally::{Holding, Tally};
 use crate::message::{Op, Page, Refusal, Reply, Request, Scan, Target};
 use crate::policy::Cost;
@@ -113,7 +114,8 @@ impl Survey {
                 tally.record(seat, at.map(|at| entries[at].1).filter(|it| counts(it, route.floor)));
             }
         }
-        let least = tally.least(&route).filter(|least| tally.is_held(&route, least))?;
+        let least =
+            tally.corroborated_least(&route).filter(|least| tally.is_held(&route, least))?;
         let Some(stat) = least else { return Some(None) };
         let is_committed = tally.lacking(&route, &least).next().is_none()
             || node.knows_committed(&route, key, stat.version);
@@ -182,7 +184,19 @@ impl Pass {
                 None | Some(None) => return Err(verdict.refusal()),
             }
         }
+        node.clone().confirm(self.sole_witnesses()).await?;
         Ok(self)
+    }
+
+    /// The nodes on whose word alone it rests that some partition has no more keys.
+    fn sole_witnesses(&self) -> BTreeSet<NodeId> {
+        let has_page = |member: &Member| self.pages.contains_key(&member.disk);
+        let partitions =
+            self.disks().into_iter().flat_map(|disk| self.map.seated(disk).behind.iter());
+        let members =
+            partitions.filter(|&id| self.concerns(id)).filter_map(|id| self.map.members(id));
+        let weak = members.filter(|members| !members.is_corroborated(has_page));
+        weak.flat_map(|it| sole_witnesses(&it, |seat| has_page(&it.disks[seat]))).collect()
     }
 
     /// Only partitions with a member that is silent or may not vote can lack a quorum.

@@ -50,8 +50,17 @@ impl Tally {
 
     /// The oldest report that some quorum of voters does not exceed; `None` without a quorum.
     pub fn least(&self, route: &Route) -> Option<Holding> {
+        self.least_by(|chosen| route.can_vouch(chosen))
+    }
+
+    /// The same, of the quorums that rest on no single machine.
+    pub fn corroborated_least(&self, route: &Route) -> Option<Holding> {
+        self.least_by(|chosen| route.can_corroborate(chosen))
+    }
+
+    fn least_by(&self, suffice: impl Fn(&dyn Fn(Seat) -> bool) -> bool) -> Option<Holding> {
         let bounds = |bound: &Holding| {
-            route.can_vouch(|seat| {
+            suffice(&|seat| {
                 self.0[seat].is_some_and(|[oldest, _]| version(&oldest) <= version(bound))
             })
         };

@@ -207,6 +207,10 @@ impl Visit<'_> {
         if !map.shows(route.partition, self.replica.disk) {
             return Err(Refusal::Unreachable);
         }
+        // A caller that has been turned back would otherwise take this disk for a full witness.
+        if route.disks[seat].behind && route.basis > self.target.basis.epoch {
+            return Err(Refusal::Stale(route.basis));
+        }
         // A registry rebuilt from the nodes must know of every disk that has keys of a partition.
         // Otherwise they would never be forgotten, and could outlast their own tombstones.
         let may_be_new = seat == REPLICAS || !route.disks[seat].votes;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use cairn_disk::Device;
@@ -62,6 +62,9 @@ pub struct Host {
     pub(super) archiving_flush_counts: tokio::sync::Mutex<()>,
     /// Held while a report is sent, so that an earlier one cannot follow a later.
     pub(super) reporting: tokio::sync::Mutex<()>,
+    /// How often this node has begun to check its last report; and the last check to end, by number.
+    pub(super) confirmations_begun: AtomicU64,
+    pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<()>)>,
     pub(super) phase: Latch<Phase>,
     /// By path.
     pub(super) bays: Latch<BTreeMap<String, Bay>>,
@@ -121,6 +124,8 @@ impl Host {
             report_due: Notify::new(),
             archiving_flush_counts: tokio::sync::Mutex::default(),
             reporting: tokio::sync::Mutex::default(),
+            confirmations_begun: AtomicU64::new(0),
+            latest_confirmation: tokio::sync::Mutex::default(),
             phase: Latch::default(),
             bays: Latch::default(),
             serving: Mutex::default(),

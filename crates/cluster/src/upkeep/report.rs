@@ -200,7 +200,19 @@ impl Host {
 
     /// Compares this node's last report with what it remembers sending. A machine that is restored
     /// from a snapshot with its memory never opens its disks, so nothing else would find it out.
+    ///
+    /// Those who ask while the registry is being read share the next reading.
     pub(super) async fn confirm_last_report(&self) -> Option<()> {
+        let asked_after = self.confirmations_begun.load(SeqCst);
+        let mut latest = self.latest_confirmation.lock().await;
+        if latest.0 <= asked_after {
+            let number = self.confirmations_begun.fetch_add(1, SeqCst) + 1;
+            *latest = (number, self.compare_last_report().await);
+        }
+        latest.1
+    }
+
+    async fn compare_last_report(&self) -> Option<()> {
         let reports = self.node.env.registry.reports(Some(self.id())).await.ok()?;
         let Some(last) = reports.first().and_then(|it| NodeReport::decode(&it.body)) else {
             return Some(());

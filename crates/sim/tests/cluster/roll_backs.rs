@@ -1,11 +1,11 @@
 //! Disks and machines that go back in time, noticed or not.
 
-use cairn_cluster::{NodeReport, Operation};
+use cairn_cluster::{ListQuery, NodeReport, Operation};
 use cairn_map::Rule;
 use cairn_map::registry::Call;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{REGISTRY, trace};
-use cairn_sim::cluster::{Crash, ms, until};
+use cairn_sim::cluster::{Crash, Cut, ms, until};
 
 use crate::stage::*;
 
@@ -100,23 +100,48 @@ fn two_disks_that_lose_their_last_flush_catch_up_and_nothing_is_erased() {
     });
 }
 
-/// The simulator cannot turn memory back, so it gives the registry a report from the future.
+/// The simulator cannot turn memory back, so it gives the registry a report from A's future. A does
+/// not read it until the cut is dropped.
+async fn turn_a_back(stage: &Stage) -> Cut {
+    stage.let_reports_pass().await;
+    let own = stage.machine(A).perform(async |host| host.reports().await).await;
+    let own = own.and_then(Result::ok).into_iter().flatten().find(|(node, _)| *node == A);
+    let mut report: NodeReport = own.expect("it has reported").1;
+    report.disks[0].flush_count += 1000;
+    let unreported = stage.cut(A, [REGISTRY]);
+    sleep(ms(100)).await;
+    let body = Some(report.encode());
+    stage.registry.execute(Call::Report { node: A, body }).expect("it is up");
+    unreported
+}
+
 #[test]
 fn a_running_node_that_finds_a_later_report_of_its_own_gives_up_its_vote() {
     holds(async |stage| {
-        stage.let_reports_pass().await;
         let _rounds = stage.hold_rounds(A);
-        let own = stage.machine(A).perform(async |host| host.reports().await).await;
-        let own = own.and_then(Result::ok).into_iter().flatten().find(|(node, _)| *node == A);
-        let mut report: NodeReport = own.expect("it has reported").1;
-        report.disks[0].flush_count += 1000;
-        let unreported = stage.cut(A, [REGISTRY]);
-        sleep(ms(100)).await;
-        stage
-            .registry
-            .execute(Call::Report { node: A, body: Some(report.encode()) })
-            .expect("it is up");
-        drop(unreported);
+        drop(turn_a_back(&stage).await);
         until("it is on record", || stage.disk(A).rolled_back.contains(PARTITION)).await
     });
+}
+
+#[test]
+fn a_node_that_may_have_been_turned_back_is_not_believed_on_its_own() {
+    for omitted in [None, Some(Rule::SoleWitnessesConfirm)] {
+        holds_with(
+            move |layout| layout.omit = omitted,
+            async move |stage| {
+                let _rounds = stage.hold_rounds(C);
+                stage.put_without(C).await?;
+                let _away = stage.cut(READER, [B]);
+                let reader = || stage.client(READER).hanging_up_after(ms(3000));
+                let list = || reader().list(ListQuery { limit: 10, ..ListQuery::default() });
+                assert!(reader().get("absent").await.is_ok() && list().await.is_ok());
+
+                let _unreported = turn_a_back(&stage).await;
+                let answered = [reader().get("absent").await.is_ok(), list().await.is_ok()];
+                assert_eq!(answered, [omitted.is_some(); 2]);
+                Ok(())
+            },
+        );
+    }
 }

@@ -1,0 +1,40 @@
+//! Reading from a quorum in which only one member must have every write.
+//!
+//! A machine that is restored from a snapshot, memory and all, does not know it. Another member
+//! usually makes up for what it has lost. Where that one is behind and the third is away, only the
+//! registry can tell, by a report that the machine does not remember making.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cairn_map::{Members, NodeId, REPLICAS, Rule};
+use futures::future::try_join_all;
+
+use crate::Node;
+use crate::message::{Refusal, Request};
+use crate::route::Seat;
+use crate::upkeep::Question;
+
+/// The nodes of those voters that `answered`, and for which no other that did can make up.
+pub(super) fn sole_witnesses(
+    members: &Members,
+    answered: impl Fn(Seat) -> bool,
+) -> BTreeSet<NodeId> {
+    let voters = || (0..REPLICAS).filter(|&seat| answered(seat) && members.disks[seat].votes);
+    let is_alone =
+        |&seat: &Seat| voters().all(|other| other == seat || members.disks[other].behind);
+    voters().filter(is_alone).map(|seat| members.disks[seat].node).collect()
+}
+
+impl Node {
+    /// Fails unless each of `nodes` finds now that it has not been turned back.
+    pub(super) async fn confirm(self: Arc<Self>, nodes: BTreeSet<NodeId>) -> Result<(), Refusal> {
+        if !self.peek_map().obeys(Rule::SoleWitnessesConfirm) {
+            return Ok(());
+        }
+        let ask = |node| self.call(node, Request::Upkeep(Question::Confirm.into()));
+        let answers = try_join_all(nodes.into_iter().map(ask));
+        let answers = self.env.runtime.within(self.config.quorum_timeout / 4, answers).await;
+        answers.ok_or(Refusal::Unreachable)?.map(drop)
+    }
+}
