@@ -75,3 +75,11 @@ report, which is the third limit, and the simulator counts such runs apart. One 
 
 The price of the rule about timers is real too. If one member is behind, another crashes and the third stays away, the partition gives errors until an
 operator declares the third lost. It used to serve after ten minutes, and could be wrong.
+
+## A machine that is turned back with its memory
+
+Comparing counts at each report left up to a second in which such a machine could form a read quorum with a member that is behind. Closing that by taking
+the vote from members that are behind would have made a partition unavailable whenever two are briefly behind at once. So a read prefers a quorum that
+rests on no single machine, and if the third member is away, the machine that it does rest on first reads its last report from the registry. Readers that
+arrive together share one reading. What is left needs the member that is behind to be cut off from the registry too, and never to have heard of its own
+record: then both live in one consistent past, and only a lease, and so a clock, could tell them. That case is reasoned, and has not been staged.

@@ -19,6 +19,7 @@ use crate::memory::Memory;
 use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
 use crate::policy::{AdmissionControl, Budget, DiskHealth};
 use crate::route::Route;
+use crate::upkeep::Question;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
 
 /// One node: a replica for each of its disks, and a coordinator for any key.
@@ -218,6 +219,12 @@ impl Node {
                 Box::pin(async move { node.endorse(landmark).await.map(|()| Reply::Done) })
             }
             Request::Clock => Box::pin(async move { Ok(Reply::Clock(node.env.runtime.wall_ms())) }),
+            // A node without upkeep makes no reports, and so has none to have forgotten.
+            Request::Upkeep(question)
+                if matches!(*question, Question::Confirm) && self.host.get().is_none() =>
+            {
+                Box::pin(async { Ok(Reply::Done) })
+            }
             Request::Upkeep(question) => Box::pin(async move {
                 let host = node.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
                 host.answer(*question).await.map(|answer| Reply::Upkeep(answer.into()))
