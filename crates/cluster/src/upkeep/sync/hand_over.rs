@@ -96,8 +96,7 @@ impl<'a> HandOver<'a> {
             let stays = is_alive || !is_below(stat.version, floor);
             return (stays || holders > 0).then_some(!stays);
         }
-        let is_safe = holders >= heirs(self.map, id).len().clamp(1, QUORUM);
-        (is_safe || !self.map.obeys(Rule::HandOver)).then_some(true)
+        (holders >= QUORUM || !self.map.obeys(Rule::HandOver)).then_some(true)
     }
 
     fn is_in(&self, id: PartitionId) -> bool {
@@ -161,7 +160,12 @@ impl<'a> HandOver<'a> {
 
         let heirs = heirs(&map, id);
         let needed = heirs.len().clamp(1, QUORUM);
-        self.give_to(needed, &route, &seats(heirs), key, *stat).await.map(|()| true)
+        let seats = seats(heirs);
+        self.give_to(needed, &route, &seats, key, *stat).await?;
+        if let [only] = seats[..] {
+            self.verify(&route, only, key).await?;
+        }
+        Ok(true)
     }
 
     /// Done when `needed` of `seats` have `ours` or better, or there is nothing to give.
@@ -191,12 +195,27 @@ impl<'a> HandOver<'a> {
         }
         // The mark alone may be from a fault that has passed. It takes a read that has just failed to
         // show that there is nothing intact to give.
-        if outcomes.contains(&Err(Refusal::Damaged))
-            && self.store.stat(key.clone()).await?.is_some_and(|ours| ours.is_damaged())
-        {
+        if outcomes.contains(&Err(Refusal::Damaged)) && self.is_damaged_here(key).await? {
             return Ok(());
         }
         Err(outcomes.into_iter().find_map(Result::err).unwrap_or(Refusal::Unreachable))
+    }
+
+    /// A store that has lost part of its index can no longer make a note of damage.
+    async fn is_damaged_here(&self, key: &Key) -> Result<bool, Refusal> {
+        let is_noted = self.store.stat(key.clone()).await?.is_some_and(|ours| ours.is_damaged());
+        Ok(is_noted || self.store.flush().await == Err(cairn_store::Error::Unknown))
+    }
+
+    /// Reads what is about to be the only copy, as its index knows nothing of rot that nobody has
+    /// met. If that fails the copy is known to be damaged, and the next pass replaces it.
+    async fn verify(&self, route: &Route, seat: Seat, key: &Key) -> Result<(), Refusal> {
+        let theirs = self.stat(route, seat, key).await?;
+        if let Some(stat) = theirs.filter(|it| it.object.is_some() && !it.is_damaged()) {
+            let mut body = self.host.node.body_of(key, stat, Priority::Background);
+            while body.next().await.map_err(|_| Refusal::Damaged)?.is_some() {}
+        }
+        Ok(())
     }
 
     async fn stat(&self, route: &Route, seat: Seat, key: &Key) -> Result<Option<Stat>, Refusal> {

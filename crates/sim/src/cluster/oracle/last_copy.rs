@@ -12,6 +12,7 @@ use cairn_map::{Disk, DiskId, Map};
 use cairn_store::{Key, OpenError, Stat};
 
 use super::copies::Copies;
+use super::limits::{Limits, Write};
 use crate::Violation;
 use crate::cluster::machinery::{Autopsy, Contents, trace};
 use crate::cluster::{Machine, World};
@@ -118,7 +119,7 @@ impl Destruction<'_> {
                 Some(_) => self.was_handed_over(&maps) || self.was_deleted(),
                 None => !self.uncovers_a_value(map) || self.was_handed_over(&maps),
             }
-            || self.failed_for_good(map)
+            || self.is_void_below_the_floor(map)
     }
 
     /// Whether a member had it intact at some time since this disk left the partition, or came by
@@ -157,16 +158,23 @@ impl Destruction<'_> {
         if self.world.drive(member).between(since, until).iter().rev().any(holds) {
             return true;
         }
-        let is_hidden = self.world.writes_on_after_harm(member, until);
+        let is_hidden =
+            self.world.machine_of(member).writes_on_after_harm(&self.world.drive(member), until);
         is_hidden.then(|| trace::count("hand-overs that rot kept from being checked")).is_some()
     }
 
-    /// Whether it was a write that failed on its way to a second drive, long enough ago to be below
-    /// the floor. Nobody has seen it, and if it came back now it could undo a conditional write.
-    fn failed_for_good(&self, map: &Map) -> bool {
-        let partition = key::partition(map, self.key).and_then(|id| map.partition(id));
-        partition.is_some_and(|it| self.entry.version.born < it.floor.0)
-            && Copies::of(self.world, self.key).highest_on_two(self.at) < Some(self.entry.version)
+    /// Whether it lies below the floor, where what the members lack counts as deleted, and they were
+    /// right to lack it: it failed on its way to a second drive, or one of the limits applies to it.
+    fn is_void_below_the_floor(&self, map: &Map) -> bool {
+        let (version, partition) = (self.entry.version, key::partition(map, self.key));
+        partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0) && {
+            let limits = Limits::of(self.world, self.key);
+            let began = limits.copies.first_flush(version).unwrap_or_default();
+            limits.copies.highest_on_two(self.at) < Some(version)
+                || limits
+                    .lapse(Write { version, began, told: began })
+                    .is_some_and(|it| it.0 <= self.at)
+        }
     }
 
     /// Whether a later tombstone had replaced it on two drives. They may have dropped that since.
@@ -177,14 +185,14 @@ impl Destruction<'_> {
         copies.entries(self.at).any(|it| it.object.is_none() && deletes(it))
     }
 
-    /// Whether a member that never had this tombstone still has the value that it deleted.
+    /// Whether a member still has the value that this tombstone deleted. If a fault has brought that
+    /// back, it is for that member to drop it.
     fn uncovers_a_value(&self, map: &Map) -> bool {
-        self.world.members_for(map, self.key).into_iter().any(|member| {
-            let past = self.world.drive(member).between(Duration::ZERO, self.at);
-            let mut autopsies = past.iter().rev().map(|it| it.autopsy()).peekable();
-            let now = autopsies.peek().and_then(|it| it.stat(self.key));
-            now.is_some_and(|it| it.object.is_some())
-                && !autopsies.any(|it| it.shows(self.key, self.entry.version))
+        let drives =
+            self.world.members_for(map, self.key).into_iter().map(|it| self.world.drive(it));
+        drives.filter(|drive| !drive.is_harmed()).any(|drive| {
+            let entry = drive.between(self.at, self.at)[0].autopsy().stat(self.key);
+            entry.is_some_and(|it| it.object.is_some() && it.version < self.entry.version)
         })
     }
 }
