@@ -126,6 +126,7 @@ def main():
     root = Path(tempfile.mkdtemp(prefix="audit-", dir=arguments.dir)).resolve()
     names = [name for name, scenario in SCENARIOS.items() if scenario.short or not arguments.short]
     folders = [root / name for name in names if re.search(arguments.only, name)]
+    assert folders, f"no scenario is called {arguments.only}"
     with ThreadPoolExecutor(arguments.jobs) as threads:
         summaries = list(threads.map(lambda folder: run_apart(arguments, folder), folders))
     report([summary for summary in summaries if summary])

@@ -2,15 +2,26 @@
 
 import time
 
+import episodes
 import history
 import load
 from client import Client
-from episodes import EPISODES
 from history import now
 from scenarios import A, B, C, conclude, in_parallel, insist, scenario, witnesses
 
-# The episodes that destroy nothing, and so need no disk to be formatted.
-KILLS_AND_CUTS = [episode for episode in EPISODES if any(word in episode.__name__ for word in ("kill", "cut_off", "paused", "links", "splits", "overlap", "stutter"))]
+KILLS_AND_CUTS = [
+    episodes.one_is_killed,
+    episodes.one_is_killed_again_while_it_recovers,
+    episodes.one_is_paused,
+    episodes.one_is_cut_off,
+    episodes.links_come_and_go,
+    episodes.the_cluster_splits,
+    episodes.all_stutter,
+    episodes.all_are_killed,
+    episodes.all_are_killed_with_the_registry,
+    episodes.outages_overlap,
+    episodes.the_registry_is_paused_and_a_node_restarts,
+]
 
 
 @scenario(nodes=4, production=True, short=True)

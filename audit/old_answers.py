@@ -29,7 +29,7 @@ def writes_that_failed_are_read_and_both_their_disks_destroyed(rig, client, _sec
     keys = [key for kind in ("replaced", "deleted", "added") for key in keys_on(rig, (A, B, C), witnesses(kind, 200))]
     put_all(rig, A, [key for key in keys if "added" not in key])
     rig.wait_whole()
-    rig.cut([A, B], [C, REGISTRY])
+    rig.cut([A, B], [*rig.others(A, B), REGISTRY])  # Any other node might be the controller, and pass a record on.
     in_parallel(rig, write_and_read, enumerate(keys), width=len(keys))
     rig.kill(A, B)
     rig.block_last_words(A, B)
