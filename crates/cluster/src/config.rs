@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use cairn_store::LatencyLimits;
+
 const MIB: u64 = 1 << 20;
-const BACKGROUND_PATIENCE: u32 = 10;
+const BACKGROUND_TIMEOUT_FACTOR: u32 = 10;
 const SLOWEST_COPY_BYTES_PER_MS: u64 = 5000;
 
 /// A node's settings. Times and sizes bear on speed and memory, never on what is answered.
@@ -34,11 +36,8 @@ pub struct Config {
     pub min_hedge: Duration,
     /// How long a disk that failed to answer is asked last, before it is tried again.
     pub breaker_cooldown: Duration,
-    /// Background copying slows down while clients' reads take a disk longer than this, or their
-    /// writes twice as long.
-    pub yield_above: Duration,
-    /// It never slows to less than this to one disk, nor from one.
-    pub min_copy_bytes_per_second: u64,
+    /// What gets and puts should take at most. Admission control sheds load in order to keep to them.
+    pub latency_limits: LatencyLimits,
     /// How long a replica keeps an unused upload or reader for a coordinator.
     pub lease: Duration,
     /// How often a disk is searched for abandoned uploads and the keys of deleted buckets.
@@ -60,8 +59,7 @@ impl Default for Config {
             behind_after: Duration::from_millis(200),
             min_hedge: Duration::from_millis(10),
             breaker_cooldown: Duration::from_millis(500),
-            yield_above: Duration::from_millis(40),
-            min_copy_bytes_per_second: 14 * MIB,
+            latency_limits: LatencyLimits::default(),
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),
@@ -77,7 +75,7 @@ impl Config {
     /// and goes on with those whose caller has given up: a caller who gave up as soon as a client
     /// would, and asked again, could keep the disk busy for ever and get nothing.
     pub(crate) fn call_timeout(&self, background: bool) -> Duration {
-        self.quorum_timeout * if background { BACKGROUND_PATIENCE } else { 1 }
+        self.quorum_timeout * if background { BACKGROUND_TIMEOUT_FACTOR } else { 1 }
     }
 
     /// How long a conditional writer keeps its place in a key's queue, or its turn, without a word.

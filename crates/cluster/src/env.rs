@@ -51,10 +51,14 @@ pub trait Runtime: Send + Sync + 'static {
     /// A fresh random number. No two processes may give the same sequence.
     fn random(&self) -> u64;
 
-    /// Background work has just had a processor for `worked`. Says how long it should now leave
-    /// them all to clients. Where computing takes no time, it need not.
-    fn pause_after(&self, _worked: Duration) -> Option<Duration> {
-        None
+    /// How many threads run tasks.
+    fn threads(&self) -> usize {
+        1
+    }
+
+    /// How long they have been busy, all together. In a simulation, computing takes no time.
+    fn busy_time(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

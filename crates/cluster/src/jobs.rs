@@ -14,6 +14,8 @@ use cairn_map::{DiskId, Map};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::counters::Counters;
+use crate::policy::CpuThrottle;
 use crate::{Instant, Runtime};
 
 /// What one background job is doing.
@@ -204,12 +206,21 @@ impl Job {
     }
 
     /// Runs `work` under the CPU throttle, and shows when that keeps it from running.
-    pub async fn in_background<T>(&self, work: impl Future<Output = T>) -> T {
+    pub async fn in_background<T>(
+        &self,
+        throttle: &CpuThrottle,
+        counters: &Counters,
+        work: impl Future<Output = T>,
+    ) -> T {
         let (has_run, mut work, mut blocked) = (AtomicBool::new(false), pin!(work), None);
-        let mut throttled = pin!(self.runtime.in_background(poll_fn(|context| {
-            has_run.store(true, Relaxed);
-            work.as_mut().poll(context)
-        })));
+        let mut throttled = pin!(throttle.run(
+            &*self.runtime,
+            counters,
+            poll_fn(|context| {
+                has_run.store(true, Relaxed);
+                work.as_mut().poll(context)
+            })
+        ));
         poll_fn(|context| {
             let outcome = throttled.as_mut().poll(context);
             blocked = (!has_run.swap(false, Relaxed)).then(|| self.block(Blocker::CpuThrottle));

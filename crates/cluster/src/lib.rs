@@ -36,7 +36,6 @@ pub use follower::{Estranged, ProposeError};
 pub use jobs::{JobState, JobStatus};
 pub use message::{Call, Step};
 pub use node::Node;
-pub use policy::CpuThrottle;
 pub use replica::Replica;
 pub use upkeep::{
     Archive, DiskReport, DiskSpec, DiskState, FlushCounts, Format, Host, NodeReport, Operation,

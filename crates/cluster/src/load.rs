@@ -1,4 +1,4 @@
-//! Where a node consults its [admission control](crate::policy), and what a refusal is called.
+//! Where a node consults its [policies](crate::policy), and what a refusal is called.
 
 use crate::counters::Event;
 use crate::policy::Share;
@@ -15,14 +15,19 @@ impl Node {
         self.admission.admits(true, || self.now())
     }
 
-    /// Whether requests are being refused and none answered. When that ends, many may find room.
-    pub fn has_stalled(&self) -> bool {
-        self.admission.has_stalled(self.now())
+    /// The same, for a client that can be kept waiting before it is told.
+    pub async fn admit(&self, writes: bool) -> bool {
+        let Self { admission, env, counters, .. } = self;
+        admission.admits(writes, || self.now())
+            || Box::pin(admission.admits_later(writes, &*env.runtime, counters)).await
     }
 
-    /// How many of its clients' requests this node has lately been getting through.
-    pub fn served_per_second(&self) -> u64 {
-        self.admission.reads.served_per_second()
+    /// Runs `work` in the processor time that clients leave.
+    pub(crate) fn in_background<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> impl Future<Output = T> {
+        self.cpu_throttle.run(&*self.env.runtime, &self.counters, work)
     }
 
     /// Fails if a body that will come to hold `bytes` should not be begun.

@@ -18,7 +18,7 @@ use crate::follower::{Follower, ProposeError};
 use crate::jobs::{Job, JobStatus, Jobs};
 use crate::memory::Memory;
 use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
-use crate::policy::{AdmissionControl, Budget, DiskHealth};
+use crate::policy::{AdmissionControl, Budget, CpuThrottle, DiskHealth};
 use crate::route::Route;
 use crate::upkeep::Question;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
@@ -41,6 +41,7 @@ pub struct Node {
     /// For the windows by which puts are ahead of their replicas.
     pub(crate) lead: Budget,
     pub(crate) admission: CachePadded<AdmissionControl>,
+    pub(crate) cpu_throttle: CpuThrottle,
     pub(crate) absentees: Absentees,
     pub(crate) committed: Committed,
     pub(crate) follower: Arc<Follower>,
@@ -69,7 +70,8 @@ impl Node {
             transfers: Budget::new(config.transfer_bytes),
             first_windows: Budget::new(config.transfer_bytes / 4),
             lead: Budget::new(config.lead_bytes),
-            admission: AdmissionControl::new().into(),
+            admission: AdmissionControl::new(&config).into(),
+            cpu_throttle: CpuThrottle::new(env.runtime.threads()),
             absentees: Absentees::default(),
             committed: Committed::new(config.cache_bytes),
             follower,

@@ -22,15 +22,13 @@ use crate::cors::Rules;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
 use crate::operations::Operations;
-use crate::shedding::{self, LoadShedder};
-use crate::{Config, Handler, keep_alive, text};
+use crate::{Config, Handler, keep_alive, shedding, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
 /// Takes requests through the guard to their operation, and names and counts them.
 pub struct Frontend {
     node: Arc<Node>,
-    shedder: LoadShedder,
     guard: Guard,
     operations: Operations,
     service: S3Service,
@@ -49,7 +47,7 @@ impl Handler for Frontend {
     ) -> HttpResponse {
         let began = Instant::now();
         let id = text::request_id(self.next_request_id.fetch_add(1, Ordering::Relaxed));
-        if !self.shedder.admits(request.method()).await {
+        if !self.node.admit(!request.method().is_safe()).await {
             self.metrics.shed_requests.inc();
             connection.admit();
             let mut response = shedding::shed(request, &id).await;
@@ -117,7 +115,6 @@ impl Frontend {
             Operations { node: node.clone(), config: config.clone(), metrics: metrics.clone() };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
-            shedder: LoadShedder::new(node.clone()),
             node,
             guard,
             operations,

@@ -16,7 +16,7 @@ use cairn_cluster::Upkeep;
 use cairn_disk::{Interface, Profile};
 use cairn_map::REPLICAS;
 use cairn_net::Credentials;
-use cairn_store::Geometry;
+use cairn_store::{Geometry, LatencyLimits};
 use serde::Deserialize;
 
 pub use self::draft::{Draft, Setting};
@@ -87,6 +87,10 @@ pub struct Cluster {
     #[serde(with = "humantime_serde")]
     pub upload_lifetime: Option<Duration>,
     pub scrub_rate: Option<ByteSize>,
+    #[serde(with = "humantime_serde")]
+    pub get_latency_limit: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub put_latency_limit: Option<Duration>,
 }
 
 impl Config {
@@ -162,6 +166,7 @@ impl Config {
         set(&mut config.transfer_bytes, self.storage.transfer_memory.map(|size| size.0));
         config.lead_bytes =
             self.disks.len().max(1) as u64 * cairn_cluster::Config::LEAD_BYTES_PER_DISK;
+        config.latency_limits = self.cluster.latency_limits();
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
         config.sweep_every = config.sweep_every.min(config.upload_lifetime);
         config
@@ -253,7 +258,22 @@ impl Storage {
 }
 
 impl Cluster {
+    /// For admission control, and for the scheduling of each disk.
+    pub fn latency_limits(&self) -> LatencyLimits {
+        let mut limits = LatencyLimits::default();
+        set(&mut limits.get, self.get_latency_limit);
+        set(&mut limits.put, self.put_latency_limit);
+        limits
+    }
+
     fn validate(&self) -> Result<()> {
+        let LatencyLimits { get, put } = self.latency_limits();
+        for (name, limit) in [("get", get), ("put", put)] {
+            ensure!(
+                (Duration::from_millis(10)..=Duration::from_secs(1)).contains(&limit),
+                "`cluster.{name}_latency_limit` must be from 10ms to 1s"
+            );
+        }
         ensure!(
             self.first_nodes.is_none_or(|nodes| nodes >= REPLICAS),
             "`cluster.first_nodes` must be at least {REPLICAS}: each copy of an object is on another node"

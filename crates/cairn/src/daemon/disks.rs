@@ -84,7 +84,10 @@ impl Daemon {
             path: path.to_string_lossy().into(),
             geometry: storage.geometry(device.size_bytes()),
             device,
-            store: storage.store(self.config.disks.len()),
+            store: cairn_store::Config {
+                latency_limits: self.config.cluster.latency_limits(),
+                ..storage.store(self.config.disks.len())
+            },
             format,
         })
     }

@@ -2,23 +2,19 @@
 
 use std::time::{Duration, SystemTime};
 
-use cairn_cluster::{CpuThrottle, Instant, Runtime};
+use cairn_cluster::{Instant, Runtime};
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 /// Usable from any thread: a store's events arrive on its device's.
 pub struct TokioRuntime {
     handle: Handle,
     origin: std::time::Instant,
-    throttle: Mutex<CpuThrottle>,
 }
 
 impl TokioRuntime {
     pub fn current() -> Self {
-        let handle = Handle::current();
-        let throttle = Mutex::new(CpuThrottle::new(handle.metrics().num_workers()));
-        Self { handle, origin: std::time::Instant::now(), throttle }
+        Self { handle: Handle::current(), origin: std::time::Instant::now() }
     }
 }
 
@@ -44,11 +40,12 @@ impl Runtime for TokioRuntime {
         rand::random()
     }
 
-    fn pause_after(&self, worked: Duration) -> Option<Duration> {
-        let busy = || {
-            let metrics = self.handle.metrics();
-            (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
-        };
-        self.throttle.lock().spend(worked, self.now(), busy)
+    fn threads(&self) -> usize {
+        self.handle.metrics().num_workers()
+    }
+
+    fn busy_time(&self) -> Duration {
+        let metrics = self.handle.metrics();
+        (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
     }
 }

@@ -1,72 +1,104 @@
-//! How much processor time clients leave, and sharing that among a node's background work.
+//! Running background work in the processor time that clients leave.
+//!
+//! A task that yields is back as soon as the others have had one turn each. A client's request
+//! needs a dozen turns, so a few tasks that always have work would take most of a busy node.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::ready;
 use std::time::Duration;
 
-use crate::Instant;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
-/// Background work fills the worker threads up to this share of their time. Beyond it, queues
-/// begin to form.
-const COMFORTABLE: f64 = 0.7;
-/// It always gets this share, so that a rebuild ends however busy the node is.
-const LEAST: f64 = 1.0 / 24.0;
+use super::RateLimiter;
+use super::tuning::{
+    MAX_PAUSE_FACTOR, MAX_STRETCH, MIN_BACKGROUND_SHARE, MIN_SLEEP, TARGET_UTILIZATION, TICK,
+};
+use crate::counters::{Counters, Event};
+use crate::{Instant, Runtime};
 
-const MEASURE_EVERY: Duration = Duration::from_millis(50);
-/// A shorter rest is carried over to the next, rather than cost a timer.
-const SHORTEST_REST: Duration = Duration::from_millis(2);
-/// A longer stretch most likely lost its processor, and is not charged for that.
-const LONGEST_STRETCH: Duration = Duration::from_millis(10);
-/// No rest is longer than this many times the stretch before it, however many tasks share the
-/// time. Peers wait for some of them, and must not give up.
-const LONGEST_REST: u32 = 32;
+/// The share of a node's threads that all its background work may have.
+pub(crate) struct CpuThrottle {
+    threads: f64,
+    limiter: RateLimiter,
+    allowance: Mutex<Allowance>,
+}
 
-/// The share of a node's threads that its background work may have.
-pub struct CpuThrottle {
-    workers: f64,
+#[derive(Default)]
+struct Allowance {
     /// How many threads' worth of time background work may have.
     threads: f64,
     measured_at: Instant,
-    /// How long the workers had been busy by then.
+    /// How long the threads had been busy by then.
     busy: Duration,
     /// In the background, since then.
     worked: Duration,
-    spent_until: Instant,
 }
 
 impl CpuThrottle {
-    /// For a node with so many threads.
-    pub fn new(workers: usize) -> Self {
-        let (workers, (measured_at, busy, worked, spent_until)) =
-            (workers as f64, Default::default());
-        Self { workers, threads: workers * LEAST, measured_at, busy, worked, spent_until }
+    pub fn new(threads: usize) -> Self {
+        let threads = threads as f64;
+        let allowance = Allowance { threads: threads * MIN_BACKGROUND_SHARE, ..Default::default() };
+        let limiter = RateLimiter::with_max_debt(MAX_STRETCH * MAX_PAUSE_FACTOR);
+        Self { threads, limiter, allowance: allowance.into() }
     }
 
-    /// Charges a stretch of background work, and gives the rest that is due after it. `busy` says
-    /// how long the workers have been busy in all.
-    pub fn spend(
-        &mut self,
+    pub fn allowed_threads(&self) -> f64 {
+        self.allowance.lock().threads
+    }
+
+    /// Runs `work`, with a pause after each stretch of computing. It must not hold anything across
+    /// an `await` that clients wait for.
+    pub async fn run<T>(
+        &self,
+        runtime: &dyn Runtime,
+        counters: &Counters,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let (mut work, mut pause) = (pin!(work), None::<BoxFuture<()>>);
+        poll_fn(|context| {
+            if let Some(pause) = &mut pause {
+                ready!(pause.as_mut().poll(context));
+            }
+            let began = runtime.now();
+            let outcome = work.as_mut().poll(context);
+            let now = runtime.now();
+            // Only `work` wakes the task, so a pause that passes while it waits costs nothing.
+            pause = self.pause_after(now - began, now, || runtime.busy_time()).map(|duration| {
+                counters.add(Event::BackgroundPause, 1);
+                runtime.sleep(duration)
+            });
+            outcome
+        })
+        .await
+    }
+
+    fn pause_after(
+        &self,
         worked: Duration,
         now: Instant,
         busy: impl FnOnce() -> Duration,
     ) -> Option<Duration> {
-        self.worked += worked;
-        if now - self.measured_at >= MEASURE_EVERY {
-            self.measure(now, busy());
+        let mut allowance = self.allowance.lock();
+        allowance.worked += worked;
+        if now - allowance.measured_at >= TICK / 2 {
+            *allowance = self.next_allowance(&allowance, now, busy());
         }
-        let worked = worked.min(LONGEST_STRETCH);
-        let longest = (worked * LONGEST_REST).max(SHORTEST_REST * 4);
-        let owed = (self.spent_until - now) + worked.div_f64(self.threads);
-        self.spent_until = now + owed.min(LONGEST_STRETCH * LONGEST_REST);
-        Some(owed.saturating_sub(worked).min(longest)).filter(|&rest| rest >= SHORTEST_REST)
+        let worked = worked.min(MAX_STRETCH);
+        let pause = self.limiter.delay(worked.div_f64(allowance.threads), worked, now)?;
+        Some(pause.min((worked * MAX_PAUSE_FACTOR).max(MIN_SLEEP * 4)))
     }
 
     /// The share falls at once, but only doubles: background work also causes some that is not
     /// charged to it, here and on its peers.
-    fn measure(&mut self, now: Instant, busy: Duration) {
-        let threads_for = |time: Duration| time.div_duration_f64(now - self.measured_at);
-        let others = threads_for(busy.saturating_sub(self.busy + self.worked));
-        let left = (self.workers * COMFORTABLE - others).min(2.0 * threads_for(self.worked));
-        self.threads = left.max(self.workers * LEAST);
-        (self.measured_at, self.busy, self.worked) = (now, busy, Duration::ZERO);
+    fn next_allowance(&self, last: &Allowance, now: Instant, busy: Duration) -> Allowance {
+        let threads_for = |time: Duration| time.div_duration_f64(now - last.measured_at);
+        let clients = threads_for(busy.saturating_sub(last.busy + last.worked));
+        let left =
+            (self.threads * TARGET_UTILIZATION - clients).min(2.0 * threads_for(last.worked));
+        let threads = left.max(self.threads * MIN_BACKGROUND_SHARE);
+        Allowance { threads, measured_at: now, busy, worked: Duration::ZERO }
     }
 }
 
@@ -80,12 +112,12 @@ mod tests {
     /// How many threads' worth of time two tasks get that always have work, beside clients who
     /// keep so many threads busy.
     fn taken_beside(clients: f64) -> f64 {
-        let (mut throttle, run) = (CpuThrottle::new(WORKERS), Duration::from_secs(10));
+        let (throttle, run) = (CpuThrottle::new(WORKERS), Duration::from_secs(10));
         let (mut ready_at, mut worked) = ([Instant::default(); 2], Duration::ZERO);
         while ready_at[0].0 < run {
             let now = ready_at[0] + STRETCH;
             worked += STRETCH;
-            let rest = throttle.spend(STRETCH, now, || worked + now.0.mul_f64(clients));
+            let rest = throttle.pause_after(STRETCH, now, || worked + now.0.mul_f64(clients));
             ready_at[0] = now + rest.unwrap_or_default();
             ready_at.sort();
         }

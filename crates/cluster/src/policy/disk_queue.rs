@@ -6,55 +6,45 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
-use crate::message::Refusal;
-use crate::policy::{Budget, Share};
+use super::tuning::{CALL_OVERHEAD_BYTES, STALLED_QUEUE_SHARE};
+use super::{Budget, Share, StallClock};
 use crate::{Config, Instant};
 
-/// What a call weighs beside its payload.
-const CALL_BYTES: u64 = 16 * 1024;
-
-/// A stalled disk is allowed one part in this many of the usual queue.
-const STALLED_SHARE: u64 = 8;
-
+/// The calls that wait for one disk.
 pub(crate) struct DiskQueue {
     waiting: Budget,
-    stalled_bytes: u64,
-    stall: Duration,
-    /// When the disk last had a short queue, or finished a write in good time. Only consulted
-    /// under a long queue, so losing a race for it costs nothing.
-    prompt_at: Mutex<Instant>,
+    max_stall: Duration,
+    /// Progress is a short queue, or a write that was finished in good time.
+    stall: StallClock,
 }
 
 impl DiskQueue {
     pub fn new(config: &Config) -> Self {
-        Self {
-            waiting: Budget::new(config.disk_queue_bytes),
-            stalled_bytes: config.disk_queue_bytes / STALLED_SHARE,
-            stall: config.quorum_timeout / 5,
-            prompt_at: Mutex::default(),
-        }
+        let waiting = Budget::new(config.disk_queue_bytes);
+        Self { waiting, max_stall: config.quorum_timeout / 5, stall: StallClock::default() }
     }
 
-    pub fn enter(&self, payload_bytes: u64, now: Instant) -> Result<Share, Refusal> {
-        if self.waiting.used() < self.stalled_bytes {
-            self.note_prompt(now);
-        } else if now - *self.prompt_at.lock() > self.stall {
-            return Err(Refusal::Busy);
+    pub fn waiting_bytes(&self) -> u64 {
+        self.waiting.used()
+    }
+
+    /// A place in the queue, unless it is full.
+    pub fn enter(&self, payload_bytes: u64, now: Instant) -> Option<Share> {
+        if self.waiting.used() < self.waiting.limit() / STALLED_QUEUE_SHARE {
+            self.progressed(now);
+        } else if self.stall.elapsed(now) > self.max_stall {
+            return None;
         }
-        self.waiting.take(CALL_BYTES + payload_bytes).ok_or(Refusal::Busy)
+        self.waiting.take(CALL_OVERHEAD_BYTES + payload_bytes)
     }
 
     pub fn wrote(&self, began: Instant, now: Instant) {
-        if now - began <= self.stall {
-            self.note_prompt(now);
+        if now - began <= self.max_stall {
+            self.progressed(now);
         }
     }
 
-    fn note_prompt(&self, now: Instant) {
-        if let Some(mut prompt_at) = self.prompt_at.try_lock() {
-            *prompt_at = now;
-        }
+    fn progressed(&self, now: Instant) {
+        self.stall.progressed(now, self.max_stall / 100);
     }
 }

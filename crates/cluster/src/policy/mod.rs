@@ -5,7 +5,6 @@
 //! `docs/overload.md` describes the whole.
 
 mod admission;
-mod background;
 mod backoff;
 mod budget;
 mod circuit_breaker;
@@ -15,7 +14,9 @@ mod disk_queue;
 mod health;
 pub(crate) mod hedge;
 mod latency;
+mod rate_limiter;
 pub(crate) mod selection;
+mod stall;
 mod straggler;
 pub(crate) mod tuning;
 
@@ -24,8 +25,10 @@ pub(crate) use self::backoff::Backoff;
 pub(crate) use self::budget::{Budget, Share};
 pub(crate) use self::circuit_breaker::CircuitBreaker;
 pub(crate) use self::copy_throttle::{CopyThrottle, Direction};
-pub use self::cpu_throttle::CpuThrottle;
+pub(crate) use self::cpu_throttle::CpuThrottle;
 pub(crate) use self::disk_queue::DiskQueue;
 pub(crate) use self::health::{Cost, DiskHealth};
 pub(crate) use self::latency::LatencyEstimator;
+pub(crate) use self::rate_limiter::RateLimiter;
+pub(crate) use self::stall::StallClock;
 pub(crate) use self::straggler::{StragglerDeadlines, StreamAllowance};

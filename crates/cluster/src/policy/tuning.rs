@@ -7,6 +7,9 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+/// A shorter delay is carried over to the next, rather than cost a timer.
+pub const MIN_SLEEP: Duration = ms(2);
+
 // Admission control.
 
 /// How often a queue is assessed. A shorter tick reacts sooner, on fewer samples.
@@ -47,14 +50,29 @@ pub const THROUGHPUT_WINDOW: Duration = ms(400);
 /// A node that sheds begins a long body only while one part in so many of its memory for bodies is
 /// in use. A larger part would begin more bodies than it can finish.
 pub const LONG_BODY_SHARE: u64 = 32;
+/// So many refusals a second for each thread take about a thirtieth of the processors. More would
+/// tell more clients at once, and serve fewer.
+pub const REFUSALS_PER_THREAD: u64 = 750;
+/// Even the smallest node can afford the refusals of so many threads.
+pub const MIN_REFUSAL_THREADS: usize = 4;
+/// A node may also refuse one request for so many that it serves, at about the same cost.
+pub const SERVED_PER_REFUSAL: u64 = 6;
+/// Further refusals are held back, for this long at most. Longer would look like a timeout.
+pub const MAX_REFUSAL_HOLD: Duration = ms(1000);
 
-// Stalls.
+// Stalls, and the queue for a disk.
 
 /// After a stall this long, a request that would be shed waits instead. Less would hold requests
 /// back between two ordinary batches of answers.
 pub const SHORT_STALL: Duration = ms(350);
-/// After a stall this long, commits that fail are counted as if they had been served.
+/// A stall this long is not about to end. Requests wait for it no longer, and commits that time out
+/// count as slow answers. Less would shed load whenever one partition lost its quorum.
 pub const LONG_STALL: Duration = ms(2000);
+/// A stalled disk is allowed one part in so many of the usual queue. A larger part would hold up
+/// the calls for the node's other disks.
+pub const STALLED_QUEUE_SHARE: u64 = 8;
+/// What a call weighs in that queue beside its payload, so that small calls are bounded too.
+pub const CALL_OVERHEAD_BYTES: u64 = 16 * 1024;
 
 // Hedging and disk health.
 
@@ -87,12 +105,37 @@ pub const FAST_WINDOW: Duration = ms(100);
 /// speed several times over, and leaving one behind costs far more than waiting for it.
 pub const STRAGGLER_SHARE: f64 = 0.75;
 
+// Throttles on background work.
+
+/// Background work fills the threads up to this share of their time. Beyond it, queues form.
+pub const TARGET_UTILIZATION: f64 = 0.7;
+/// It always gets this share, so that a rebuild ends however busy the node is.
+pub const MIN_BACKGROUND_SHARE: f64 = 1.0 / 24.0;
+/// A longer stretch of work most likely lost its processor, and is not charged for that.
+pub const MAX_STRETCH: Duration = ms(10);
+/// No pause is longer than so many times the stretch before it, however many tasks share the
+/// time. Peers wait for some of them, and must not give up.
+pub const MAX_PAUSE_FACTOR: u32 = 32;
+/// How fast copies go to a disk, and from it, during a backlog. This trades the clients' latency
+/// for the time that data spends with two copies.
+pub const BACKLOG_COPY_BYTES_PER_SECOND: u64 = 14 << 20;
+/// What a copy counts for however small it is.
+pub const COPY_OVERHEAD_BYTES: u64 = 4096;
+/// A disk gives background work one page of its index in this long. That is twice what a page
+/// takes, or clients would queue for the store's lock however many processors were idle.
+pub const INDEX_PAGE_COST: Duration = Duration::from_micros(300);
+
 const _: () = {
     assert!(BACKLOG_LENGTH < MIN_LIMIT, "background work must yield before clients are refused");
     assert!(MIN_LIMIT < LONG_QUEUE);
     assert!(ascend(&[TICK, SURGE_DELAY, STANDING_DELAY, MAX_DELAY]));
     assert!(ascend(&[TICK, STEADY_REFUSALS, SHED_HOLD_TIME]), "or shedding could not renew itself");
     assert!(ascend(&[TICK, SHORT_STALL, LONG_STALL]), "progress is noted only once a tick");
+    assert!(MIN_BACKGROUND_SHARE < TARGET_UTILIZATION);
+    assert!(
+        MIN_BACKGROUND_SHARE * MAX_PAUSE_FACTOR as f64 >= 1.0,
+        "or one task would exceed its share"
+    );
     assert!(MAX_IN_FLIGHT <= MAX_LEAD + 1);
 };
 

@@ -26,7 +26,7 @@ use self::leases::Leases;
 pub(crate) use self::room::Room;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
-use crate::policy::{CopyThrottle, DiskQueue};
+use crate::policy::{CopyThrottle, Direction, DiskQueue};
 use crate::route::Route;
 use crate::turns::Turns;
 use crate::{Config, Node, key};
@@ -39,8 +39,8 @@ pub struct Replica {
     pub store: Handle,
     fence: fence::Fence,
     noted_flush_count: Mutex<u64>,
-    pub(crate) copy_throttle: CopyThrottle,
-    queue: DiskQueue,
+    copy_throttle: CopyThrottle,
+    pub(crate) queue: DiskQueue,
     reservations: reservations::Reservations,
     pub(crate) unfinished: unfinished::UnfinishedWrites,
     locks: locks::Locks,
@@ -70,6 +70,17 @@ impl Replica {
             copies: Turns::default(),
             damage: repair::Damage::default(),
             detached: tokio::sync::Notify::new(),
+        }
+    }
+
+    /// Waits for the turn of a background copy of `bytes`.
+    pub(crate) async fn throttle_copy(&self, node: &Node, direction: Direction, bytes: u64) {
+        let now = node.now();
+        if node.admission.reads.is_backlogged(now)
+            && let Some(delay) = self.copy_throttle.delay(direction, bytes, now)
+        {
+            node.counters.add(Event::ThrottledCopy, 1);
+            node.env.runtime.sleep(delay).await;
         }
     }
 
@@ -123,7 +134,7 @@ impl Visit<'_> {
         let writes = matches!(op, Op::Append { .. } | Op::Commit { .. });
         let _waiting = match &op {
             Op::Release { .. } | Op::Lock { .. } | Op::Unlock { .. } => None,
-            op => Some(replica.queue.enter(length(op.blocks()), began)?),
+            op => Some(replica.queue.enter(length(op.blocks()), began).ok_or(Refusal::Busy)?),
         };
         // Most requests are votes. The rest are boxed, so that a vote does not carry their state.
         let reply = match op {

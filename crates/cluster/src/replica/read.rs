@@ -182,20 +182,10 @@ impl Visit<'_> {
         range: Range<u64>,
         with_metadata: bool,
     ) -> Result<Contents, Refusal> {
-        let (throttle, read) =
-            (&self.replica.copy_throttle, opened.read_disk(&range, with_metadata));
-        let (metadata, window) = match opened.priority {
-            Priority::Foreground if with_metadata => {
-                throttle.time(self.node, Direction::Out, read).await?
-            }
-            Priority::Foreground | Priority::Bulk => read.await?,
-            Priority::Background => {
-                self.replica
-                    .throttle_copy(self.node, Direction::Out, range.end - range.start)
-                    .await;
-                read.await?
-            }
-        };
+        if opened.priority == Priority::Background {
+            self.replica.throttle_copy(self.node, Direction::Out, range.end - range.start).await;
+        }
+        let (metadata, window) = opened.read_disk(&range, with_metadata).await?;
         if opened.home {
             let stat = *opened.reader.stat();
             self.node.cache.insert(&opened.key, &range, stat, metadata.as_ref(), &window);

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 use super::{Replica, Visit, holds};
 use crate::counters::Event;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
-use crate::policy::{Direction, Share};
+use crate::policy::Share;
 use crate::route::{Route, home_seat};
 use crate::{Node, key};
 
@@ -118,7 +118,7 @@ impl Visit<'_> {
         let header = Header { key: key.clone(), version, attributes, metadata };
         let response = match body {
             Source::Inline(blocks) => {
-                // A call from this very node leaves the backlog when its coordinator stops waiting.
+                // A call from this very node leaves the queue when its coordinator stops waiting.
                 if self.from == self.node.id
                     && self.replica.store.queued_bytes() > self.node.config.disk_queue_bytes
                 {
@@ -216,7 +216,7 @@ impl Visit<'_> {
         };
         let written = self.admit(key, submit).await??;
         if self.node.peek_map().obeys(Rule::DurableVersions) {
-            self.replica.copy_throttle.time(self.node, Direction::In, written).await?;
+            written.await?;
         }
         self.replica.unfinished.finish(key, version);
         Ok(Reply::Done)

@@ -79,7 +79,7 @@ impl Question {
 impl Host {
     pub(crate) async fn answer(self: Arc<Self>, question: Question) -> Result<Answer, Refusal> {
         match question.is_listing() {
-            true => self.node.env.runtime.in_background(self.answer_now(question)).await,
+            true => self.node.in_background(self.answer_now(question)).await,
             false => self.answer_now(question).await,
         }
     }

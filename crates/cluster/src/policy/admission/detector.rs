@@ -39,6 +39,7 @@ pub(super) struct Tick {
 #[derive(Default)]
 pub(super) struct OverloadDetector {
     phase: Phase,
+    latency_limit: Duration,
     /// What a request waits in a short queue: for distant peers, say. No limit can shorten that.
     base_wait: Option<Duration>,
     pub served_per_second: f64,
@@ -52,8 +53,9 @@ pub(super) struct OverloadDetector {
 /// A period in which the queue is congested again and again.
 struct Episode {
     began: Instant,
-    /// How many had arrived at a moment before whatever caused it, and how fast requests came up to then.
+    /// A moment before whatever caused it, and how many requests had arrived by then.
     before: (Instant, u64),
+    /// Up to that moment.
     demand_per_second: f64,
     served: u64,
     waited: Duration,
@@ -65,7 +67,7 @@ struct Episode {
 }
 
 impl Tick {
-    /// How many were in queue on average, of those that went on to be served.
+    /// How many were waiting on average, of those that went on to be served.
     pub fn mean_waiting(&self) -> u64 {
         self.waited.div_duration_f64(self.length) as u64
     }
@@ -76,8 +78,8 @@ impl Tick {
 }
 
 impl OverloadDetector {
-    pub fn new(phase: Phase) -> Self {
-        Self { phase, ..Self::default() }
+    pub fn new(phase: Phase, latency_limit: Duration) -> Self {
+        Self { phase, latency_limit, ..Self::default() }
     }
 
     /// Says for how long from now the queue is to shed load, if it is.
@@ -94,16 +96,8 @@ impl OverloadDetector {
     /// How long the queue may be while it sheds: a wait of half the latency limit, but enough to keep
     /// distant peers busy.
     pub fn concurrency_limit(&self) -> u64 {
-        let wait = (self.latency_limit() / 2).max(self.base_wait.unwrap_or_default() * 5 / 4);
+        let wait = (self.latency_limit / 2).max(self.base_wait.unwrap_or_default() * 5 / 4);
         ((self.served_per_second * wait.as_secs_f64()) as u64).max(MIN_LIMIT)
-    }
-
-    /// That of gets, or of puts.
-    fn latency_limit(&self) -> Duration {
-        Duration::from_millis(match self.phase {
-            Phase::Read => 50,
-            Phase::Commit => 100,
-        })
     }
 
     /// How many were in each other's way. A read counts once it is served, as it may have no
@@ -133,21 +127,21 @@ impl OverloadDetector {
         }
         // It rises slowly, since the first answers after a stall also arrived from a short queue.
         if tick.mean_waiting().max(tick.left_waiting) <= MIN_LIMIT + 1 {
-            let known = self.base_wait.unwrap_or(self.latency_limit());
+            let known = self.base_wait.unwrap_or(self.latency_limit);
             let most = (known + known / 16 + TICK / 100).min(MAX_BASE_WAIT);
             self.base_wait = Some(tick.mean_wait().min(most));
         }
     }
 
     fn slow_wait(&self) -> Duration {
-        self.latency_limit().max(self.base_wait.unwrap_or_default()) * 2
+        self.latency_limit.max(self.base_wait.unwrap_or_default()) * 2
     }
 
     fn is_congested(&self, tick: &Tick) -> bool {
         let (waiting, wait, slow) = (self.waiting(tick), tick.mean_wait(), self.slow_wait());
         let is_queued = wait > self.base_wait.unwrap_or_default() * 2;
         (waiting > MIN_LIMIT && wait > slow)
-            || (waiting > LONG_QUEUE && wait > self.latency_limit() && is_queued)
+            || (waiting > LONG_QUEUE && wait > self.latency_limit && is_queued)
     }
 
     /// Says whether the queue has been congested for too long.

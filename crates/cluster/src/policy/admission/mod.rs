@@ -12,24 +12,66 @@ use std::time::Duration;
 
 use self::detector::Phase;
 use self::queue::RequestQueue;
-use super::Budget;
-use super::tuning::LONG_BODY_SHARE;
-use crate::{Config, Instant};
+use super::tuning::{
+    LONG_BODY_SHARE, LONG_STALL, MAX_REFUSAL_HOLD, MIN_REFUSAL_THREADS, REFUSALS_PER_THREAD,
+    SERVED_PER_REFUSAL, TICK,
+};
+use super::{Budget, RateLimiter};
+use crate::counters::{Counters, Event};
+use crate::{Config, Instant, Runtime};
 
 /// A node's two queues. Every request begins with a quorum read, and a write goes on to commit.
 pub(crate) struct AdmissionControl {
     pub reads: RequestQueue,
     pub commits: RequestQueue,
+    refusals: RateLimiter,
 }
 
 impl AdmissionControl {
-    pub fn new() -> Self {
-        Self { reads: RequestQueue::new(Phase::Read), commits: RequestQueue::new(Phase::Commit) }
+    pub fn new(config: &Config) -> Self {
+        Self {
+            reads: RequestQueue::new(Phase::Read, config.latency_limits.get),
+            commits: RequestQueue::new(Phase::Commit, config.latency_limits.put),
+            refusals: RateLimiter::with_max_debt(TICK + MAX_REFUSAL_HOLD),
+        }
     }
 
     /// Whether to begin a request. Trouble with writing alone never keeps reads out.
     pub fn admits(&self, writes: bool, now: impl Fn() -> Instant) -> bool {
         self.reads.has_room(&now) && (!writes || self.commits.has_room(&now))
+    }
+
+    /// Whether a request that was not admitted can be after all. It waits for the end of a stall,
+    /// in which its client would otherwise use up all its retries.
+    pub async fn admits_later(
+        &self,
+        writes: bool,
+        runtime: &dyn Runtime,
+        counters: &Counters,
+    ) -> bool {
+        let end = runtime.now() + LONG_STALL;
+        while self.has_stalled(runtime.now()) && runtime.now() < end {
+            runtime.sleep(TICK).await;
+            if self.admits(writes, || runtime.now()) {
+                return true;
+            }
+        }
+        let served = self.reads.served_per_second();
+        if let Some(hold) = self.hold(runtime.threads(), served, runtime.now()) {
+            counters.add(Event::HeldRefusal, 1);
+            runtime.sleep(hold).await;
+        }
+        false
+    }
+
+    /// How long the next refusal is held back, which slows clients that have few connections.
+    ///
+    /// A refusal costs a fifth as much as a small request, most of it in the kernel. So a node that
+    /// is short of processors and refused every request at once would serve half of what it could.
+    fn hold(&self, threads: usize, served_per_second: u64, now: Instant) -> Option<Duration> {
+        let by_threads = threads.max(MIN_REFUSAL_THREADS) as u64 * REFUSALS_PER_THREAD;
+        let per_second = by_threads.max(served_per_second / SERVED_PER_REFUSAL);
+        self.refusals.delay(Duration::from_secs_f64(1.0 / per_second as f64), TICK, now)
     }
 
     /// Whether to begin a body of several windows.
@@ -45,7 +87,7 @@ impl AdmissionControl {
     }
 
     /// Whether load is being shed and nothing is answered. When that ends, many may find room.
-    pub fn has_stalled(&self, now: Instant) -> bool {
+    fn has_stalled(&self, now: Instant) -> bool {
         self.reads.has_stalled(now) || self.commits.has_stalled(now)
     }
 

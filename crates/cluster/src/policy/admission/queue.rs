@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use super::detector::{OverloadDetector, Phase, Tick};
 use crate::Instant;
+use crate::policy::StallClock;
 use crate::policy::tuning::{BACKLOG_LENGTH, LONG_STALL, SHORT_STALL, TICK};
 
 /// The requests that are at one phase. The counts only steer, so races between them do no harm.
@@ -19,11 +20,12 @@ pub(crate) struct RequestQueue {
     /// Of the last tick in which it was backlogged.
     mean_wait_us: AtomicU64,
     served_per_second: AtomicU64,
-    /// These four are of the present tick.
+    /// These three are of the present tick.
     served: AtomicU64,
     refused: AtomicU64,
     waited_us: AtomicU64,
-    tick_began_us: AtomicU64,
+    /// Restarted with each tick, which ends only with an answer.
+    stall: StallClock,
     detector: Mutex<OverloadDetector>,
 }
 
@@ -34,8 +36,11 @@ pub(crate) struct Slot<'a> {
 }
 
 impl RequestQueue {
-    pub(super) fn new(phase: Phase) -> Self {
-        Self { detector: Mutex::new(OverloadDetector::new(phase)), ..Self::default() }
+    pub(super) fn new(phase: Phase, latency_limit: Duration) -> Self {
+        Self {
+            detector: Mutex::new(OverloadDetector::new(phase, latency_limit)),
+            ..Self::default()
+        }
     }
 
     /// Join for one attempt at a time: a request that pauses between two is in nobody's way.
@@ -54,10 +59,10 @@ impl RequestQueue {
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
-        self.is_shedding(now) && self.tick_age(now) > SHORT_STALL
+        self.is_shedding(now) && self.stall.elapsed(now) > SHORT_STALL
     }
 
-    pub fn served_per_second(&self) -> u64 {
+    pub(super) fn served_per_second(&self) -> u64 {
         self.served_per_second.load(Relaxed)
     }
 
@@ -80,19 +85,8 @@ impl RequestQueue {
         Duration::from_micros(mean_wait_us.unwrap_or_default())
     }
 
-    /// Give or take a tick, how long ago the last answer came.
-    fn tick_age(&self, now: Instant) -> Duration {
-        now - Instant(Duration::from_micros(self.tick_began_us.load(Relaxed)))
-    }
-
     fn end_tick_if_due(&self, now: Instant) {
-        let began_us = self.tick_began_us.load(Relaxed);
-        let length = now - Instant(Duration::from_micros(began_us));
-        if length < TICK
-            || self.tick_began_us.compare_exchange(began_us, micros(now), Relaxed, Relaxed).is_err()
-        {
-            return;
-        }
+        let Some(length) = self.stall.progressed(now, TICK) else { return };
         let tick = Tick {
             ended: now,
             length,
@@ -125,7 +119,7 @@ impl Slot<'_> {
     /// A commit has failed. If nobody else's has succeeded in a long time either, then its wait is
     /// all that there is to go by.
     pub fn failed(self, now: Instant) {
-        if self.queue.tick_age(now).min(now - self.joined) > LONG_STALL {
+        if self.queue.stall.elapsed(now).min(now - self.joined) > LONG_STALL {
             self.served(now);
         }
     }

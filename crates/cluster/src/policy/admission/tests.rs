@@ -1,7 +1,13 @@
 use std::collections::VecDeque;
 
+use cairn_store::LatencyLimits;
+
 use super::queue::Slot;
 use super::*;
+
+fn admission() -> AdmissionControl {
+    AdmissionControl::new(&Config::default())
+}
 
 /// A server that takes its queue in order, a millisecond at a time.
 struct Server<'a> {
@@ -39,7 +45,7 @@ impl<'a> Server<'a> {
 
 /// How many are refused in some periods, each of so many ms, offered per ms and capacity per ms.
 fn refused_in(periods: &[(u32, usize, usize)]) -> u32 {
-    let queue = RequestQueue::new(Phase::Read);
+    let queue = admission().reads;
     let mut server = Server::new(&queue);
     periods.iter().map(|&(ms, offered, capacity)| server.run(ms, offered, capacity).1).sum()
 }
@@ -47,7 +53,7 @@ fn refused_in(periods: &[(u32, usize, usize)]) -> u32 {
 #[test]
 fn three_times_capacity_is_served_in_full_with_a_short_queue_and_refusals_end_with_it() {
     for capacity in [2, 20, 200] {
-        let queue = RequestQueue::new(Phase::Read);
+        let queue = admission().reads;
         let mut server = Server::new(&queue);
         server.run(5000, capacity / 2, capacity);
         assert!(server.run(800, 3 * capacity, capacity).1 > 0);
@@ -84,7 +90,7 @@ fn a_burst_that_is_then_worked_off_refuses_nobody() {
 
 #[test]
 fn a_rebuild_that_takes_the_processors_is_told_to_yield_and_nobody_is_refused() {
-    let queue = RequestQueue::new(Phase::Read);
+    let queue = admission().reads;
     let mut server = Server::new(&queue);
     for _ in 0..100 {
         let capacity = if queue.is_backlogged(server.now) { 16 } else { 4 };
@@ -100,7 +106,7 @@ fn a_queue_that_stands_within_the_promised_time_refuses_nobody() {
 
 #[test]
 fn an_overload_that_is_over_is_not_held_against_the_next_burst() {
-    let queue = RequestQueue::new(Phase::Read);
+    let queue = admission().reads;
     let mut server = Server::new(&queue);
     server.run(5000, 60, 20);
     server.run(1000, 0, 20);
@@ -114,7 +120,7 @@ fn few_clients_are_never_refused_however_slow_the_answers() {
 
 #[test]
 fn requests_that_wait_for_a_lost_quorum_keep_nobody_out_however_slow_the_rest() {
-    let queue = RequestQueue::new(Phase::Read);
+    let queue = admission().reads;
     let _stuck: Vec<_> = (0..10_000).map(|_| queue.join(Instant::default())).collect();
     let mut server = Server::new(&queue);
     assert_eq!(server.run(150, 1, 0).1 + server.run(5000, 1, 1).1, 0);
@@ -122,7 +128,7 @@ fn requests_that_wait_for_a_lost_quorum_keep_nobody_out_however_slow_the_rest() 
 
 #[test]
 fn load_is_shed_from_disks_that_answer_seldom_and_many_at_a_time() {
-    let queue = RequestQueue::new(Phase::Commit);
+    let queue = admission().commits;
     let mut server = Server::new(&queue);
     let mut batch = || {
         let returning = 600 - server.waiting.len();
@@ -136,7 +142,7 @@ fn load_is_shed_from_disks_that_answer_seldom_and_many_at_a_time() {
 
 #[test]
 fn load_that_grows_slowly_is_shed_from_slow_disks() {
-    let queue = RequestQueue::new(Phase::Commit);
+    let queue = admission().commits;
     let mut server = Server { distance: Duration::from_millis(500), ..Server::new(&queue) };
     // For three seconds the queue is short, and its waits are long all the same. Then 600 clients
     // keep it full for eight, of which 700 a second are served.
@@ -173,7 +179,7 @@ fn hiccups_with_quick_answers_between_them_refuse_nobody() {
 
 #[test]
 fn hiccups_do_not_keep_a_limit_in_force() {
-    let queue = RequestQueue::new(Phase::Read);
+    let queue = admission().reads;
     let mut server = Server::new(&queue);
     server.run(3000, 120, 40);
     let mut hiccup = || server.run(300, 20, 40).1 + server.run(60, 20, 0).1;
@@ -183,7 +189,7 @@ fn hiccups_do_not_keep_a_limit_in_force() {
 #[test]
 fn distant_peers_are_no_overload_and_are_kept_busy_through_one() {
     for distance_ms in [60, 150] {
-        let queue = RequestQueue::new(Phase::Read);
+        let queue = admission().reads;
         let distance = Duration::from_millis(distance_ms);
         let mut server = Server { distance, ..Server::new(&queue) };
         server.run(5000, 1, 20);
@@ -197,7 +203,7 @@ fn distant_peers_are_no_overload_and_are_kept_busy_through_one() {
 
 #[test]
 fn only_a_shedding_queue_that_gets_no_answers_has_stalled() {
-    let queue = RequestQueue::new(Phase::Read);
+    let queue = admission().reads;
     let mut server = Server::new(&queue);
     for (ms, capacity, has_stalled) in [(400, 0, false), (5000, 20, false), (400, 0, true)] {
         server.run(ms, 60, capacity);
@@ -208,7 +214,7 @@ fn only_a_shedding_queue_that_gets_no_answers_has_stalled() {
 /// How many of 600 writers are refused, if each of their commits fails after five seconds, and
 /// somebody else's succeeds at once every `healthy_every_ms`.
 fn refused_while_commits_time_out(healthy_every_ms: u64) -> usize {
-    let (queue, mut waiting, mut refused) = (RequestQueue::new(Phase::Commit), VecDeque::new(), 0);
+    let (queue, mut waiting, mut refused) = (admission().commits, VecDeque::new(), 0);
     for ms in 1..30_000 {
         let now = Instant(Duration::from_millis(ms));
         if ms % healthy_every_ms == 0 {
@@ -230,4 +236,28 @@ fn refused_while_commits_time_out(healthy_every_ms: u64) -> usize {
 fn writers_whose_commits_all_time_out_are_shed_unless_those_of_others_succeed() {
     assert!(refused_while_commits_time_out(u64::MAX) > 0);
     assert_eq!(refused_while_commits_time_out(1000), 0);
+}
+
+#[test]
+fn a_higher_latency_limit_bears_a_longer_queue() {
+    let refused_under = |get| {
+        let latency_limits = LatencyLimits { get, ..LatencyLimits::default() };
+        let queue = AdmissionControl::new(&Config { latency_limits, ..Config::default() }).reads;
+        let mut server = Server::new(&queue);
+        server.run(2000, 1, 20).1 + server.run(300, 20, 0).1 + server.run(10_000, 20, 20).1
+    };
+    assert!(refused_under(Duration::from_millis(50)) > 0);
+    assert_eq!(refused_under(Duration::from_millis(500)), 0);
+}
+
+#[test]
+fn refusals_are_held_only_when_they_would_take_much_of_the_processors_and_never_for_long() {
+    // Of a second's refusals by a node of four threads.
+    let longest_hold = |refused: u32, served| {
+        let (admission, gap) = (admission(), Duration::from_secs(1) / refused);
+        (0..refused).filter_map(|nth| admission.hold(4, served, Instant(gap * nth))).max()
+    };
+    assert_eq!(longest_hold(2500, 1250), None);
+    assert_eq!(longest_hold(8000, 50_000), None);
+    assert_eq!(longest_hold(40_000, 20_000), Some(MAX_REFUSAL_HOLD));
 }

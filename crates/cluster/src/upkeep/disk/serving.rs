@@ -11,8 +11,8 @@ use tokio::sync::{Notify, mpsc};
 
 use super::admit::Admitted;
 use super::stamp::Stamp;
-use crate::policy::Budget;
-use crate::upkeep::sync::{Digests, Lane, PageLimiter, Strays};
+use crate::policy::{Budget, RateLimiter};
+use crate::upkeep::sync::{Digests, Lane, Strays};
 use crate::upkeep::{DiskReport, Host};
 use crate::{Node, Replica};
 
@@ -21,7 +21,7 @@ pub(in crate::upkeep) struct ServingDisk {
     pub replica: Arc<Replica>,
     pub opened_at: Epoch,
     pub digests: Digests,
-    pub page_limiter: PageLimiter,
+    pub page_limiter: RateLimiter,
     pub strays: Strays,
     pub scrub_now: Notify,
     /// The highest flush count that has been sent to the registry.
@@ -92,7 +92,7 @@ impl Host {
             replica: self.node.attach(id, store.clone()),
             opened_at,
             digests: Digests::default(),
-            page_limiter: PageLimiter::default(),
+            page_limiter: RateLimiter::default(),
             strays: Strays::default(),
             scrub_now: Notify::new(),
             reported_flush_count: AtomicU64::new(0),

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_store::{Key, Page, Stat};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::digests::{Selection, Sieve, Table};
-use crate::Instant;
+use crate::counters::Event;
 use crate::message::Refusal;
+use crate::policy::tuning::INDEX_PAGE_COST;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -19,12 +19,6 @@ pub(in crate::upkeep) const PAGE_ENTRIES: usize = 512;
 /// A stretch is no more pages than this, nor more than about so many bytes of keys.
 const STRETCH_PAGES: usize = 1024;
 const STRETCH_KEY_BYTES: usize = 256 * 1024;
-
-/// A disk gives one page of its index in so long, to all who ask. That is twice what a page takes,
-/// or its clients would queue for the store however many processors were idle.
-const PAGE_EVERY: Duration = Duration::from_micros(300);
-/// A shorter rest is carried over to the next page, rather than cost a timer.
-const SHORTEST_REST: Duration = Duration::from_millis(4);
 
 /// What is left of a listing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -41,10 +35,6 @@ pub(crate) enum Listing {
 
 /// Some entries, and the rest of their listing.
 pub(crate) type Stretch = (Vec<(Key, Stat)>, Option<Listing>);
-
-/// Until when the time that a disk allows for pages is spent.
-#[derive(Default)]
-pub(in crate::upkeep) struct PageLimiter(Mutex<Instant>);
 
 impl Host {
     /// The next stretch of `listing`, which serves all the partitions in `slices` at once.
@@ -80,14 +70,11 @@ impl Host {
         from: Key,
         wanted: impl Fn(&[u8]) -> bool + Send + 'static,
     ) -> Result<Page, cairn_store::Error> {
-        let now = self.node.now();
-        let rest = {
-            let mut spent_until = disk.page_limiter.0.lock();
-            *spent_until = now.max(*spent_until) + PAGE_EVERY;
-            *spent_until - now
-        };
-        if rest >= SHORTEST_REST {
-            self.sleep(rest).await;
+        if let Some(delay) =
+            disk.page_limiter.delay(INDEX_PAGE_COST, Duration::ZERO, self.node.now())
+        {
+            self.node.counters.add(Event::ThrottledPage, 1);
+            self.sleep(delay).await;
         } else {
             yield_now().await;
         }

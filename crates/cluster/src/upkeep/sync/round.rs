@@ -221,7 +221,9 @@ impl Rounds<'_> {
                 Pull { host: self.host, job: self.job, disk: self.disk, map, table, crew, source };
             async move {
                 let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
-                let shortfalls = self.job.in_background(pull.run(&partitions)).await;
+                let (node, pull) = (&self.host.node, pull.run(&partitions));
+                let shortfalls =
+                    self.job.in_background(&node.cpu_throttle, &node.counters, pull).await;
                 (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
             }
         };
