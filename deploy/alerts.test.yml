@@ -13,3 +13,20 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: n1, disk: /dev/sdb }
             exp_annotations: { summary: "/dev/sdb on n1 does not serve. See 'A disk has failed'." }
+  - name: steady shedding pages, and requests for features that Cairn lacks do not
+    interval: 1m
+    input_series:
+      - series: cairn_s3_requests_total{job="cairn", instance="n1", status="2xx"}
+        values: 0+6000x30
+      - series: cairn_s3_requests_total{job="cairn", instance="n1", status="501"}
+        values: 0+6000x30
+      - series: cairn_s3_shed_requests_total{job="cairn", instance="n1"}
+        values: 0x10 0+600x20
+    alert_rule_test:
+      - { eval_time: 10m, alertname: CairnShedsLoad, exp_alerts: [] }
+      - { eval_time: 25m, alertname: CairnRequestsFail, exp_alerts: [] }
+      - eval_time: 25m
+        alertname: CairnShedsLoad
+        exp_alerts:
+          - exp_labels: { severity: page, instance: n1 }
+            exp_annotations: { summary: "n1 is overloaded, and tells clients to slow down. See 'A node sheds load'." }

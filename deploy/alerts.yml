@@ -31,6 +31,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "More than one request in a hundred fails."
+      - alert: CairnShedsLoad
+        expr: sum by (instance) (rate(cairn_s3_shed_requests_total[5m])) > 0.01 * sum by (instance) (rate(cairn_s3_requests_total[5m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded, and tells clients to slow down. See 'A node sheds load'."
       - alert: CairnNotWhole
         expr: max by (job) (cairn_troubles) > 0
         for: 6h

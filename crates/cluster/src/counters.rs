@@ -61,6 +61,10 @@ impl Counters {
         self.0[event as usize].fetch_add(count, Relaxed);
     }
 
+    pub fn get(&self, event: Event) -> u64 {
+        self.0[event as usize].load(Relaxed)
+    }
+
     pub fn read(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
         EVENTS.iter().zip(&self.0).map(|(&(name, help), count)| (name, help, count.load(Relaxed)))
     }

@@ -1,7 +1,10 @@
-//! Where a node consults its [policies](crate::policy), and what a refusal is called.
+//! Where a node consults its [policies](crate::policy), and shows what they are doing.
+
+use std::sync::Arc;
 
 use crate::counters::Event;
-use crate::policy::Share;
+use crate::policy::tuning::SHED_HOLD_TIME;
+use crate::policy::{Monitor, Share, Signal};
 use crate::{Error, Node};
 
 impl Node {
@@ -50,5 +53,59 @@ impl Node {
     /// Why no quorum answered in time, as far as this node can tell.
     pub(crate) fn timeout_error(&self) -> Error {
         if self.admission.is_shedding(self.now()) { Error::Overloaded } else { Error::Unavailable }
+    }
+
+    /// The name, meaning and value of each gauge of a control loop's state.
+    #[rustfmt::skip]
+    pub fn gauges(&self) -> Vec<(&'static str, &'static str, f64)> {
+        let (reads, commits, now) = (&self.admission.reads, &self.admission.commits, self.now());
+        let disk_queue_bytes = self.replicas().iter().map(|it| it.queue.waiting_bytes()).max();
+        vec![
+            ("read_queue_length", "Requests that wait for a quorum read", reads.length() as f64),
+            ("read_queue_limit", "The length at which that queue would shed", reads.limit() as f64),
+            ("read_queue_shedding", "Whether that limit is in force", reads.is_shedding(now).into()),
+            ("commit_queue_length", "Writes that wait for their commit", commits.length() as f64),
+            ("commit_queue_limit", "The length at which that queue would shed", commits.limit() as f64),
+            ("commit_queue_shedding", "Whether that limit is in force", commits.is_shedding(now).into()),
+            ("backlog_wait_seconds", "The mean wait of reads in a backlog, or 0", reads.backlog_wait(now).as_secs_f64()),
+            ("transfer_bytes", "Memory that bodies on their way hold", self.transfers.used() as f64),
+            ("longest_disk_queue_bytes", "Calls that wait for one disk", disk_queue_bytes.unwrap_or(0) as f64),
+            ("avoided_disks", "Disks whose circuit breaker has tripped", self.avoided_disks() as f64),
+            ("background_threads", "Threads' worth of time for background work", self.cpu_throttle.allowed_threads()),
+        ]
+    }
+
+    fn avoided_disks(&self) -> usize {
+        let map = self.map();
+        map.disks().filter(|it| !it.partitions.is_empty() && self.health.is_avoided(it.id)).count()
+    }
+
+    /// Logs when each control loop starts and stops acting. It never ends.
+    pub async fn log_control_loops(self: Arc<Self>) {
+        let (mut monitor, count) = (Monitor::default(), |it| Signal::Count(self.counters.get(it)));
+        loop {
+            // No period of shedding is short enough to be missed.
+            self.env.runtime.sleep(SHED_HOLD_TIME).await;
+            let (admission, now) = (&self.admission, self.now());
+            for (doing, signal) in [
+                (
+                    "shedding all requests over a limit",
+                    Signal::Level(admission.reads.is_shedding(now)),
+                ),
+                ("shedding writes over a limit", Signal::Level(admission.commits.is_shedding(now))),
+                ("holding refusals back", count(Event::HeldRefusal)),
+                ("refusing work for lack of memory or a full disk queue", count(Event::Overload)),
+                ("hedging reads", count(Event::Hedge)),
+                ("avoiding failed or slow disks", Signal::Level(self.avoided_disks() > 0)),
+                ("redirecting reads from busy disks", count(Event::Occupied)),
+                ("dropping stragglers from streamed puts", count(Event::Straggler)),
+                ("recording stragglers as behind", count(Event::Behind)),
+                ("throttling copies", count(Event::ThrottledCopy)),
+                ("throttling scans of an index", count(Event::ThrottledPage)),
+                ("pausing background work for clients", count(Event::BackgroundPause)),
+            ] {
+                monitor.observe(doing, signal, now);
+            }
+        }
     }
 }

@@ -10,7 +10,8 @@ use prometheus_client::registry::{Registry, Unit};
 
 use crate::guard::{OPERATIONS, Operation};
 
-const STATUS_CLASSES: [&str; 4] = ["2xx", "3xx", "4xx", "5xx"];
+/// A 501 refuses a feature that Cairn lacks. Any client can cause it, so it is kept apart from failures.
+const STATUS_CLASSES: [&str; 5] = ["2xx", "3xx", "4xx", "5xx", "501"];
 
 type Labels<const N: usize> = [(&'static str, &'static str); N];
 
@@ -57,7 +58,7 @@ impl Metrics {
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
         let help = "Requests with a wrong signature, and forms that broke their policy";
         registry.register("failed_authentications", help, metrics.failed_authentications.clone());
-        let help = "Requests answered SlowDown unread, which are not among the others";
+        let help = "Requests that admission control refused. They are not among the others";
         registry.register("shed_requests", help, metrics.shed_requests.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());
         registry.register_with_unit(
@@ -74,7 +75,28 @@ impl Metrics {
     pub fn answered(&self, operation: Option<&Operation>, status: StatusCode, took: Duration) {
         let index = operation.and_then(|operation| OPERATIONS.element_offset(operation));
         let series = &self.by_operation[index.unwrap_or(OPERATIONS.len())];
-        series.by_status[usize::from(status.as_u16() / 100).clamp(2, 5) - 2].inc();
+        let class = match status {
+            StatusCode::NOT_IMPLEMENTED => STATUS_CLASSES.len() - 1,
+            _ => usize::from(status.as_u16() / 100).clamp(2, 5) - 2,
+        };
+        series.by_status[class].inc();
         series.duration.observe(took.as_secs_f64());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feature_that_is_not_implemented_is_no_failure() {
+        let (mut registry, mut page) = (Registry::default(), String::new());
+        let metrics = Metrics::register(&mut registry);
+        for status in [501, 501, 503] {
+            metrics.answered(None, StatusCode::from_u16(status).unwrap(), Duration::ZERO);
+        }
+        prometheus_client::encoding::text::encode(&mut page, &registry).unwrap();
+        assert!(page.contains("{operation=\"Unknown\",status=\"5xx\"} 1\n"));
+        assert!(page.contains("{operation=\"Unknown\",status=\"501\"} 2\n"));
     }
 }

@@ -117,6 +117,9 @@ fn cluster(out: &mut DescriptorEncoder, host: &Host) -> fmt::Result {
         map.doubted().count() as u64,
     )?;
     gauge(out, "cached_bytes", "Object bytes in this node's cache", host.node().cached_bytes())?;
+    for (name, help, value) in host.node().gauges() {
+        out.encode_descriptor(name, help, None, Gauge)?.encode_gauge(&value)?;
+    }
     for (name, help, count) in host.node().counters() {
         out.encode_descriptor(name, help, None, Counter)?
             .encode_counter::<NoLabelSet, _, u64>(&count, None)?;

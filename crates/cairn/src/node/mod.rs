@@ -116,6 +116,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     let host = daemon.host.get_or_init(|| host);
 
     tokio::spawn(listen_to_peers(host.clone()));
+    tokio::spawn(host.node().clone().log_control_loops());
 
     let limits = daemon.limits();
     if limits.connections < config.s3.max_connections as usize {

@@ -90,6 +90,13 @@ impl DiskHealth {
         allows(Cost::Memory) && (cost == Cost::Memory || allows(cost))
     }
 
+    /// Whether any of the breakers of `disk` has tripped.
+    pub fn is_avoided(&self, disk: DiskId) -> bool {
+        [Cost::Memory, Cost::Disk, Cost::Stream]
+            .iter()
+            .any(|&it| self.breaker(disk, it).is_tripped())
+    }
+
     pub fn answered(&self, disk: DiskId, cost: Cost, latency: Duration) {
         let tracker = self.tracker(disk, cost);
         tracker.breaker.reset();

@@ -9,6 +9,8 @@ const fn ms(count: u64) -> Duration {
 
 /// A shorter delay is carried over to the next, rather than cost a timer.
 pub const MIN_SLEEP: Duration = ms(2);
+/// A control loop is logged as having stopped after so long. Less would fill the log when one flaps.
+pub const QUIET_TIME: Duration = ms(60_000);
 
 // Admission control.
 

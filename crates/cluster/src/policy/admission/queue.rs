@@ -50,8 +50,7 @@ impl RequestQueue {
     }
 
     pub(super) fn has_room(&self, now: impl FnOnce() -> Instant) -> bool {
-        let has_room =
-            self.length.load(Relaxed) < self.limit.load(Relaxed) || !self.is_shedding(now());
+        let has_room = self.length() < self.limit() || !self.is_shedding(now());
         if !has_room {
             self.refused.fetch_add(1, Relaxed);
         }
@@ -66,11 +65,20 @@ impl RequestQueue {
         self.served_per_second.load(Relaxed)
     }
 
-    pub(super) fn is_long(&self) -> bool {
-        self.length.load(Relaxed) > BACKLOG_LENGTH
+    pub fn length(&self) -> u64 {
+        self.length.load(Relaxed)
     }
 
-    pub(super) fn is_shedding(&self, now: Instant) -> bool {
+    /// The length at which it refuses requests while it sheds load.
+    pub fn limit(&self) -> u64 {
+        self.limit.load(Relaxed)
+    }
+
+    pub(super) fn is_long(&self) -> bool {
+        self.length() > BACKLOG_LENGTH
+    }
+
+    pub fn is_shedding(&self, now: Instant) -> bool {
         micros(now) < self.shedding_until_us.load(Relaxed)
     }
 
@@ -93,7 +101,7 @@ impl RequestQueue {
             served: self.served.swap(0, Relaxed),
             refused: self.refused.swap(0, Relaxed),
             waited: Duration::from_micros(self.waited_us.swap(0, Relaxed)),
-            left_waiting: self.length.load(Relaxed),
+            left_waiting: self.length(),
         };
         if tick.mean_waiting() > BACKLOG_LENGTH {
             self.mean_wait_us.store(tick.mean_wait().as_micros() as u64, Relaxed);
