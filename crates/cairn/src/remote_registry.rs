@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::registry::{Answer, Call, Error, Reply, Service, WATCH_PATIENCE};
+use cairn_map::registry::{Answer, Call, Error, Reply, Service, WATCH_TIMEOUT};
 use cairn_net::{Client, Credentials, Lane, Message, Peer, Server, Timing};
 
 /// Long enough for a flush on a busy disk. A dead or paused server is noticed sooner.
@@ -43,7 +43,7 @@ impl RemoteRegistry {
 impl Service for RemoteRegistry {
     fn call(&self, call: Call) -> Reply<'_, Answer> {
         let waits = matches!(call, Call::Watch { .. });
-        let limit = if waits { WATCH_PATIENCE + TIMEOUT } else { TIMEOUT };
+        let limit = if waits { WATCH_TIMEOUT + TIMEOUT } else { TIMEOUT };
         Box::pin(async move {
             let reply = tokio::time::timeout(limit, self.server.call(Lane::Small, encode(&call)))
                 .await

@@ -19,7 +19,7 @@ const DEFAULT_LOG_FILTER: &str = "info,s3s=off";
 const BACKLOG: u32 = 4096;
 const EXPECTED_FILES: u64 = 16 * 1024;
 /// A process that was killed lets go of its files and ports a moment after the signal.
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
 /// The machine's memory, or what this process's control groups allow it if that is less.
@@ -63,7 +63,7 @@ pub fn abort_on_panic() {
 /// The usual soft limit of 1,024 is too low for a server, and for the load that measures one.
 ///
 /// Room for them is made now too. Each time that the kernel doubles a table which threads share, it
-/// holds up whoever opens a socket for a grace period, just when a hiccup has clients opening many.
+/// holds up whoever opens a socket for a grace period, just when a short stall has clients opening many.
 pub fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
@@ -116,13 +116,13 @@ impl Port {
 }
 
 /// Repeats `bind` for a few seconds while its address is in use.
-pub async fn patiently<T>(bind: impl AsyncFn() -> std::io::Result<T>) -> std::io::Result<T> {
+pub async fn retry_bind<T>(bind: impl AsyncFn() -> std::io::Result<T>) -> std::io::Result<T> {
     let started = Instant::now();
     loop {
         match bind().await {
             Err(error)
                 if error.kind() == ErrorKind::AddrInUse
-                    && started.elapsed() < PREDECESSOR_PATIENCE =>
+                    && started.elapsed() < PREDECESSOR_TIMEOUT =>
             {
                 tokio::time::sleep(RETRY_AFTER).await;
             }
@@ -159,7 +159,7 @@ impl FolderLock {
             if let TryLockError::Error(error) = refusal {
                 return Err(error).with_context(|| format!("cannot lock {}", path.display()));
             }
-            if started.elapsed() > PREDECESSOR_PATIENCE {
+            if started.elapsed() > PREDECESSOR_TIMEOUT {
                 let holder = fs::read_to_string(&path).unwrap_or_default();
                 bail!(
                     "{} is in use by process {}; stop that first",

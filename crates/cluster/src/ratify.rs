@@ -21,24 +21,24 @@ impl Node {
         Ok(map)
     }
 
-    /// Ratifies the present map, if most nodes answer within `patience`. Any node may.
-    pub(crate) async fn ratify(self: &Arc<Self>, patience: Duration) -> bool {
+    /// Ratifies the present map, if most nodes answer within `timeout`. Any node may.
+    pub(crate) async fn ratify(self: &Arc<Self>, timeout: Duration) -> bool {
         let map = self.map();
         if !map.awaits_ratification() {
             return true;
         }
-        let carried = self.canvass(&map, patience).await;
+        let carried = self.canvass(&map, timeout).await;
         let ratify = Change::Ratify { through: map.shape().epoch };
         carried && self.follower.propose_each(vec![ratify]).await.is_ok()
     }
 
-    async fn canvass(self: &Arc<Self>, map: &Map, patience: Duration) -> bool {
+    async fn canvass(self: &Arc<Self>, map: &Map, timeout: Duration) -> bool {
         let landmark = map.shape();
         let mut nodes: Vec<_> = map.node_ids().collect();
         nodes.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
         let ask = |id| {
             let answer = self.call(id, Request::Vow(landmark));
-            async move { self.env.runtime.within(patience, answer).await?.ok().map(|_| id) }
+            async move { self.env.runtime.within(timeout, answer).await?.ok().map(|_| id) }
         };
         let mut answers = futures::stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
         let mut vowed = BTreeSet::new();

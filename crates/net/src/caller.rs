@@ -98,7 +98,7 @@ impl Caller {
         matches!(*self.state.lock(), State::Down { .. })
     }
 
-    pub(crate) fn is_crowded(&self) -> bool {
+    pub(crate) fn is_saturated(&self) -> bool {
         WINDOW_BYTES - self.window.available_permits() > Message::default().window_bytes()
     }
 

@@ -79,8 +79,8 @@ impl Peer {
     }
 
     /// Whether a bulk call would wait behind more than one short request.
-    pub fn is_crowded(&self) -> bool {
-        self.0.bulk.is_crowded()
+    pub fn is_saturated(&self) -> bool {
+        self.0.bulk.is_saturated()
     }
 
     /// Whether the peer refused the last dial or fell silent, so that calls fail at once.

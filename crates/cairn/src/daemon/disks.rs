@@ -18,8 +18,8 @@ use super::Daemon;
 use crate::config::Config;
 
 /// A drive that hangs when it is opened must not keep the others from serving.
-const OPEN_PATIENCE: Duration = Duration::from_secs(20);
-const ADMISSION_PATIENCE: Duration = Duration::from_secs(30);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Each configured path, and its device or why that did not open. The host owns the devices, so
 /// one that it gives up is closed, and may be pulled.
@@ -70,7 +70,7 @@ impl Daemon {
             }
             cairn_disk::open(&owned, &options).map_err(|error| error.to_string())
         });
-        let opened = match timeout(OPEN_PATIENCE, opening).await {
+        let opened = match timeout(OPEN_TIMEOUT, opening).await {
             Ok(Ok(opened)) => opened,
             _ => Err(format!("opening the disk {} hangs; check its drive", path.display())),
         };
@@ -122,11 +122,11 @@ impl Daemon {
     async fn add_disk(&self, host: &Arc<Host>, path: &Path, asked: Format) -> Result<()> {
         let name = path.to_string_lossy();
         let busy = || format!("{name} is still busy; `cairn admin status` says with what");
-        if !timeout(ADMISSION_PATIENCE, host.release_disk(&name)).await.with_context(busy)? {
+        if !timeout(ADMISSION_TIMEOUT, host.release_disk(&name)).await.with_context(busy)? {
             return Ok(());
         }
         let spec = self.open(path, asked).await.map_err(anyhow::Error::msg)?;
-        match timeout(ADMISSION_PATIENCE, host.admit_disk(spec, asked)).await.with_context(busy)? {
+        match timeout(ADMISSION_TIMEOUT, host.admit_disk(spec, asked)).await.with_context(busy)? {
             DiskState::Serving(_) => Ok(()),
             state => bail!("{name}: {state}"),
         }

@@ -44,7 +44,7 @@ impl Errand {
         serde_json::from_slice(json).ok()
     }
 
-    fn patience(&self) -> Duration {
+    fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::Look | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
@@ -62,7 +62,7 @@ impl Daemon {
         let peer =
             self.network.peer(node.id).with_context(|| format!("{} has no address", node.name))?;
         let call =
-            tokio::time::timeout(errand.patience(), peer.call(Lane::Small, to_message(&errand)));
+            tokio::time::timeout(errand.timeout(), peer.call(Lane::Small, to_message(&errand)));
         let silent = || format!("{} does not answer", node.name);
         let reply = call.await.with_context(silent)?.with_context(silent)?;
         let outcome: Result<T, String> =

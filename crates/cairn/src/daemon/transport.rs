@@ -36,7 +36,7 @@ impl Network {
         let address = self.address(id)?;
         let mut peers = [&self.client].into_iter().chain(&self.spares).map(|it| it.peer(address));
         let any = rand::random_range(0..=self.spares.len());
-        peers.clone().find(|peer| !peer.is_crowded()).or_else(|| peers.nth(any))
+        peers.clone().find(|peer| !peer.is_saturated()).or_else(|| peers.nth(any))
     }
 
     fn address(&self, id: NodeId) -> Option<SocketAddr> {

@@ -85,7 +85,7 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
                 Embedded::open(&path)
                     .map_err(|error| std::io::Error::other(format!("{}: {error}", path.display())))
             };
-            let served = system::patiently(async || {
+            let served = system::retry_bind(async || {
                 RemoteRegistry::serve(open()?, address, credentials.clone()).await
             });
             Some(served.await.with_context(|| {

@@ -25,7 +25,7 @@ use crate::system::FolderLock;
 const POLL_EVERY: Duration = Duration::from_millis(25);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// Longer than a node takes to give up on its requests and its disks.
-const STOP_PATIENCE: Duration = Duration::from_secs(45);
+const STOP_TIMEOUT: Duration = Duration::from_secs(45);
 
 pub struct Nodes<'a> {
     nodes: Vec<DevNode<'a>>,
@@ -67,7 +67,7 @@ impl<'a> Nodes<'a> {
         self.signal(Signal::CONT);
         let started = Instant::now();
         while let Some(node) = self.nodes.iter().find(|node| node.pid().is_some()) {
-            if started.elapsed() > STOP_PATIENCE {
+            if started.elapsed() > STOP_TIMEOUT {
                 self.signal(Signal::KILL);
                 bail!(
                     "{} did not stop, and was killed; see {}",

@@ -21,10 +21,10 @@ use self::runtime::TokioRuntime;
 use crate::admin;
 use crate::config::Config;
 use crate::daemon::{Daemon, Metrics};
-use crate::system::{self, FolderLock, Port, patiently};
+use crate::system::{self, FolderLock, Port, retry_bind};
 
 /// A hung disk must not keep the process from ending. Giving up is as safe as a crash.
-const STOP_PATIENCE: Duration = Duration::from_secs(30);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -69,11 +69,11 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     let listen = &config.listen;
     let refused = |name, address| move || format!("`listen.{name}`: cannot listen on {address}");
     let s3_port =
-        patiently(async || Port::bind(listen.s3)).await.with_context(refused("s3", listen.s3))?;
-    let admin_port = patiently(async || Port::bind(listen.admin)?.listen())
+        retry_bind(async || Port::bind(listen.s3)).await.with_context(refused("s3", listen.s3))?;
+    let admin_port = retry_bind(async || Port::bind(listen.admin)?.listen())
         .await
         .with_context(refused("admin", listen.admin))?;
-    let node_port = patiently(async || {
+    let node_port = retry_bind(async || {
         let daemon = daemon.clone();
         let handler =
             move |request| OptionFuture::from(daemon.answer(request)).map(Option::flatten);
@@ -137,7 +137,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         () = s3.serve(Listener { socket, tls }, stop) => {}
         estranged = host.estrangement() => return Err(estranged.into()),
     }
-    tokio::time::timeout(STOP_PATIENCE, host.stop())
+    tokio::time::timeout(STOP_TIMEOUT, host.stop())
         .await
         .context("not every disk closed; they will be synced with their peers at the next start")?;
     tracing::info!("stopped");

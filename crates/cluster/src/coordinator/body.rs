@@ -30,7 +30,7 @@ const FURTHER_AHEAD: usize = 6;
 /// A shorter body is not worth a change of source, which wastes what was read ahead.
 const LONG_WINDOWS: u64 = READ_AHEAD as u64 + 1;
 /// How often in a call's time limit a late source has to show that it is merely busy.
-const PATIENCE_STEPS: u32 = 20;
+const CHECKS_PER_TIMEOUT: u32 = 20;
 /// How long a source is waited for when no other will do. On an overloaded hard disk later windows
 /// wait for seconds, and a stream that is cut has to be asked for again from its start.
 const LAST_RESORT_TIMEOUTS: u32 = 4;
@@ -189,7 +189,7 @@ impl Body {
         let mut answer = self.await_source(self.node.config.min_hedge).await;
         if answer.is_none() {
             self.hold_elsewhere();
-            answer = self.bear_with_source(timeout).await;
+            answer = self.await_late_source(timeout).await;
         }
         if !matches!(answer, Some(Ok(Reply::Window(_)))) {
             answer = self.try_standbys(timeout / 5).await.or(answer);
@@ -225,19 +225,19 @@ impl Body {
 
     /// Waits for a source that is late, for as long as asking another would only double the work.
     /// A copy waits behind clients wherever it asks, and on hard disks so does a later window.
-    async fn bear_with_source(&mut self, timeout: Duration) -> Option<Response> {
+    async fn await_late_source(&mut self, timeout: Duration) -> Option<Response> {
         if self.priority == Priority::Background {
             return self.await_source(timeout / 4).await;
         }
-        for _ in 0..PATIENCE_STEPS {
-            let answer = self.await_source(timeout / PATIENCE_STEPS).await;
+        for _ in 0..CHECKS_PER_TIMEOUT {
+            let answer = self.await_source(timeout / CHECKS_PER_TIMEOUT).await;
             if answer.is_some() {
                 return answer;
             }
             let Source { node, route, seat, .. } = self.source.as_deref()?;
             let asked = node.ask(route, *seat, Op::Queue);
-            match node.env.runtime.within(timeout / PATIENCE_STEPS / 4, asked).await {
-                Some(Ok(Reply::Queue(Some(wait)))) if wait < timeout / PATIENCE_STEPS => {}
+            match node.env.runtime.within(timeout / CHECKS_PER_TIMEOUT / 4, asked).await {
+                Some(Ok(Reply::Queue(Some(wait)))) if wait < timeout / CHECKS_PER_TIMEOUT => {}
                 _ => break,
             }
         }
@@ -319,7 +319,7 @@ impl Body {
         source.flights.clear();
         source.further.clear();
         source.unasked = self.unread.clone();
-        self.node.env.runtime.sleep(self.node.config.quorum_timeout / PATIENCE_STEPS).await;
+        self.node.env.runtime.sleep(self.node.config.quorum_timeout / CHECKS_PER_TIMEOUT).await;
         self.await_source(end - self.node.now()).await
     }
 

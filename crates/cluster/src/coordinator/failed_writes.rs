@@ -44,13 +44,13 @@ impl Node {
     pub(super) async fn surface(self: &Arc<Self>, key: &Key, sought: Sought) -> Result<(), Error> {
         let (began, config) = (self.now(), &self.config);
         let mut attempts = Attempts::new(self, config.quorum_timeout);
-        let mut patience = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
+        let mut backoff = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
         let first = [None; MAX_SEATS];
         let mut search =
             Search { node: self, key, sought, began_in: None, first, needs_fence: false };
         loop {
             let route = attempts.route(key, Access::Write).await?;
-            let alarm = attempts.deadline.min(self.now() + patience.next_delay());
+            let alarm = attempts.deadline.min(self.now() + backoff.next_delay());
             let Err(refusal) = search.run(&route, alarm).await else { return Ok(()) };
             // A write that is merely in progress ends sooner than this.
             if std::mem::take(&mut search.needs_fence) && self.now() - began > config.behind_after {

@@ -30,8 +30,8 @@ impl Node {
                 Lock { node: self.clone(), route: route.clone(), seat, key: key.clone(), lease };
             loop {
                 let answer = self.ask(&route, seat, Op::Lock { key: key.clone(), lease });
-                let patience = self.config.lock_poll() + self.config.behind_after;
-                match self.env.runtime.within(patience, answer).await {
+                let timeout = self.config.lock_poll() + self.config.behind_after;
+                match self.env.runtime.within(timeout, answer).await {
                     Some(Ok(Reply::Done)) => return Ok(Some(lock)),
                     Some(Ok(_)) if self.now() < attempts.deadline => {}
                     Some(Ok(_) | Err(Refusal::Busy)) => return Err(Error::Conflict),

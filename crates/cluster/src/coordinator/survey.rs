@@ -166,12 +166,14 @@ impl Pass {
             let call = node.call(disk.node, request);
             calls.push(async move { (id, well, call.await) });
         }
-        let (mut verdict, patience) = (Verdict::default(), node.now() + node.config.behind_after);
+        let (mut verdict, stragglers_until) =
+            (Verdict::default(), node.now() + node.config.behind_after);
         let mut unproven = &disks[..];
         // With every page in hand, no key needs a second look merely because one replica lags.
-        while (awaited > 0 && node.now() < patience) || !self.is_quorate(&mut unproven) {
+        while (awaited > 0 && node.now() < stragglers_until) || !self.is_quorate(&mut unproven) {
             let now = node.now();
-            let until = if awaited > 0 && now < patience { patience } else { deadline };
+            let until =
+                if awaited > 0 && now < stragglers_until { stragglers_until } else { deadline };
             match node.env.runtime.within(until - now, calls.next()).await {
                 Some(Some((disk, well, response))) => {
                     awaited = awaited.saturating_sub(usize::from(well));

@@ -153,10 +153,10 @@ impl Follower {
                     losses += 1;
                     self.note_losses(losses);
                     // The controller speaks for many, and yields to none.
-                    let patience =
+                    let longest_delay =
                         if self.is_controller() { FIRST_RETRY / 8 } else { backoff.next_delay() };
                     let share = (self.env.runtime.random() % 1024) as u32;
-                    self.env.runtime.sleep(patience * share / 1024).await;
+                    self.env.runtime.sleep(longest_delay * share / 1024).await;
                     self.refresh().await?;
                 }
                 Err(error) => return Err(error),

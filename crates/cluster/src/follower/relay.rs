@@ -2,7 +2,7 @@
 //!
 //! Each swap of the registry's head has one winner, and costs every node a message. So a thousand
 //! nodes that each append for themselves take minutes over what fits in a few deltas. A node that
-//! sees a crowd sends its changes to the controller, which proposes them with everybody
+//! sees contention sends its changes to the controller, which proposes them with everybody
 //! else's. Nothing rests on that: any node would do, and without one each appends for itself.
 
 use std::time::Duration;
@@ -16,19 +16,19 @@ use super::{Follower, LONGEST_RETRY};
 use crate::Instant;
 use crate::message::{Call, Reply, Request, Response, Wire};
 
-/// A single lost race is chance; so many in a row are a crowd.
-const CROWDED_AFTER_LOSSES: u32 = 2;
-/// The crowd is taken to be there for so long after the last sign of it.
-const CROWD_LASTS: Duration = Duration::from_secs(3);
+/// A single lost race is chance; so many in a row are contention.
+const CONTENDED_AFTER_LOSSES: u32 = 2;
+/// Contention is taken to last for so long after the last sign of it.
+const CONTENTION_LASTS: Duration = Duration::from_secs(3);
 /// Relayed changes are gathered for this long for each node, which holds the registry to 10,000
 /// messages a second in telling the nodes of them.
 const GATHER_PER_NODE: Duration = Duration::from_micros(100);
-/// The log is busy for so many such periods after each delta, which is a sign of a crowd too.
+/// The log is busy for so many such periods after each delta, which is a sign of contention too.
 const BUSY_PERIODS: u32 = 3;
 /// A controller is waited for as long as it has already been failing, within these bounds. All of a
 /// node's changes queue behind the call, so one that is dead must not be waited for long.
-const PATIENCE_PERIODS: [u32; 2] = [20, 100];
-const LEAST_PATIENCE: Duration = Duration::from_millis(50);
+const TIMEOUT_PERIODS: [u32; 2] = [20, 100];
+const MIN_TIMEOUT: Duration = Duration::from_millis(50);
 /// While the log is busy, a controller that fails to relay is given so many periods. It is most likely just
 /// slow, and would lose every race itself if a thousand nodes went back to appending.
 const FORBEARANCE_PERIODS: u32 = 1000;
@@ -39,7 +39,7 @@ pub(super) struct Relay {
     /// This node and the controller, if that is another.
     ends: Option<(NodeId, NodeId)>,
     is_controller: bool,
-    crowded_until: Instant,
+    contended_until: Instant,
     busy_until: Instant,
     /// Since when the controller has relayed nothing that it was asked to.
     failing_since: Option<Instant>,
@@ -63,8 +63,8 @@ impl Follower {
 
     /// Says that the last `losses` swaps have all been lost.
     pub(super) fn note_losses(&self, losses: u32) {
-        if losses >= CROWDED_AFTER_LOSSES {
-            self.relay.lock().crowded_until = self.env.runtime.now() + CROWD_LASTS;
+        if losses >= CONTENDED_AFTER_LOSSES {
+            self.relay.lock().contended_until = self.env.runtime.now() + CONTENTION_LASTS;
         }
     }
 
@@ -91,8 +91,8 @@ impl Follower {
             let is_awaited = changes.clone().any(|it| matches!(it, Change::MarkBehind { .. }));
             let forbearance = self.period() * if is_awaited { 0 } else { FORBEARANCE_PERIODS };
             let is_trusted = relay.failing_since.is_none_or(|since| now < since + forbearance);
-            let crowded = now < relay.crowded_until || (now < relay.busy_until && is_trusted);
-            (relay.ends.filter(|_| crowded)?, now - relay.failing_since.unwrap_or(now))
+            let contended = now < relay.contended_until || (now < relay.busy_until && is_trusted);
+            (relay.ends.filter(|_| contended)?, now - relay.failing_since.unwrap_or(now))
         };
         // Puts wait for a behind record, and must not wait on the very node that is missing.
         let is_its_own = |disk| map.disk(disk).is_some_and(|disk| disk.node == controller);
@@ -107,21 +107,21 @@ impl Follower {
         tracing::debug!(path = "proposal-relayed");
         let request = Request::Propose(head, changes.cloned().collect());
         let (lane, frame) = (request.lane(), Call { from, request }.encode());
-        let [least, most] = PATIENCE_PERIODS.map(|periods| self.period() * periods);
-        let patience = failing_for.clamp(least, most).max(LEAST_PATIENCE);
-        let answer = runtime.within(patience, self.env.transport.call(controller, lane, frame));
+        let [least, most] = TIMEOUT_PERIODS.map(|periods| self.period() * periods);
+        let timeout = failing_for.clamp(least, most).max(MIN_TIMEOUT);
+        let answer = runtime.within(timeout, self.env.transport.call(controller, lane, frame));
         let answer = answer.await.and_then(Result::ok).and_then(Response::decode);
         let Some(Ok(Reply::Verdicts(judged_by, verdicts))) = answer else {
             let mut relay = self.relay.lock();
-            relay.crowded_until = Instant::default();
+            relay.contended_until = Instant::default();
             relay.failing_since.get_or_insert(runtime.now());
             return None;
         };
         {
             let mut relay = self.relay.lock();
             relay.failing_since = None;
-            if runtime.now() < relay.crowded_until {
-                relay.crowded_until = runtime.now() + CROWD_LASTS;
+            if runtime.now() < relay.contended_until {
+                relay.contended_until = runtime.now() + CONTENTION_LASTS;
             }
         }
         Some(self.reach(judged_by).await.map(|()| verdicts))

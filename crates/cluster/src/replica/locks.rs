@@ -80,8 +80,8 @@ impl Visit<'_> {
         let now = node.now();
         locks.keep(&key, |writer| now - writer.heard < node.config.lock_term());
         if let Some(called) = locks.join(&key, lease, now)? {
-            let patience = node.config.lock_poll();
-            if node.env.runtime.within(patience, called.notified()).await.is_none() {
+            let timeout = node.config.lock_poll();
+            if node.env.runtime.within(timeout, called.notified()).await.is_none() {
                 return Ok(Reply::Queued);
             }
         }

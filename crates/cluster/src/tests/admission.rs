@@ -1,4 +1,4 @@
-//! Whom a node turns away.
+//! Which requests a node sheds.
 
 use std::cell::Cell;
 use std::time::Duration;

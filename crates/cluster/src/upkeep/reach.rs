@@ -69,9 +69,9 @@ impl Host {
     }
 
     pub(super) fn severed(&self) -> Vec<NodeId> {
-        let patience = self.upkeep.silent_after * SEVERED_AFTER_SILENCES;
+        let timeout = self.upkeep.silent_after * SEVERED_AFTER_SILENCES;
         let (now, unanswered) = (self.node.now(), self.reach.unanswered.lock());
-        unanswered.iter().filter(|(_, since)| now - **since >= patience).map(|it| *it.0).collect()
+        unanswered.iter().filter(|(_, since)| now - **since >= timeout).map(|it| *it.0).collect()
     }
 
     /// Notices when a peer answers again, even if no round has any more use for it.

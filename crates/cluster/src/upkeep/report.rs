@@ -260,8 +260,8 @@ impl Host {
                 self.bays.until(|bays| !had_started && bays.values().all(|bay| bay.is_decided()));
             let due = self.report_due.notified();
             let (started, due) = (pin!(started), pin!(due));
-            let patience = self.upkeep.report_every * 5 / 4;
-            self.node.env.runtime.within(patience, select(started, due)).await;
+            let timeout = self.upkeep.report_every * 5 / 4;
+            self.node.env.runtime.within(timeout, select(started, due)).await;
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::Landmark;
 use crate::{Epoch, NodeId};
 
 /// How long [`Registry::watch`] waits before it answers that nothing happened.
-pub const WATCH_PATIENCE: Duration = Duration::from_secs(10);
+pub const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A place in one history of the map.
 ///
@@ -129,7 +129,7 @@ pub trait Registry: Send + Sync + 'static {
     /// A position from before the oldest delta that is kept can be checked only for its lineage.
     fn read(&self, after: Option<Position>) -> Reply<'_, Tail>;
 
-    /// Like [`read`](Self::read), but waits up to [`WATCH_PATIENCE`] for there to be something,
+    /// Like [`read`](Self::read), but waits up to [`WATCH_TIMEOUT`] for there to be something,
     /// and need not reach the head. Call it in a loop: the position is all that resuming takes.
     fn watch(&self, after: Position) -> Reply<'_, Tail>;
 

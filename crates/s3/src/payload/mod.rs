@@ -39,7 +39,7 @@ const HELD_BYTES: u64 = 2 << 20;
 /// it has filled, and batches still end where the coordinator's blocks do.
 const FIRST_BATCH_BYTES: usize = cairn_store::BLOCK_BYTES;
 
-/// A body is charged for so many times what has come, up to the most that it will hold. A crowd for
+/// A body is charged for so many times what has come, up to the most that it will hold. A burst for
 /// which there is no room is then refused early, before each has grown and thrown away its buffers.
 const CHARGED_PER_BYTE: u64 = 4;
 

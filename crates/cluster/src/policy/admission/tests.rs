@@ -173,17 +173,17 @@ fn clients_that_pause_and_then_make_up_for_it_are_no_surge() {
 }
 
 #[test]
-fn hiccups_with_quick_answers_between_them_refuse_nobody() {
+fn short_stalls_with_quick_answers_between_them_refuse_nobody() {
     assert_eq!(refused_in(&[(750, 20, 40), (250, 20, 0)].repeat(30)), 0);
 }
 
 #[test]
-fn hiccups_do_not_keep_a_limit_in_force() {
+fn short_stalls_do_not_keep_a_limit_in_force() {
     let queue = admission().reads;
     let mut server = Server::new(&queue);
     server.run(3000, 120, 40);
-    let mut hiccup = || server.run(300, 20, 40).1 + server.run(60, 20, 0).1;
-    assert_eq!((0..20).map(|_| hiccup()).skip(3).sum::<u32>(), 0);
+    let mut short_stall = || server.run(300, 20, 40).1 + server.run(60, 20, 0).1;
+    assert_eq!((0..20).map(|_| short_stall()).skip(3).sum::<u32>(), 0);
 }
 
 #[test]

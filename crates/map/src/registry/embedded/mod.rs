@@ -10,7 +10,7 @@ use std::time::Instant;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::file::StateFile;
-use super::{Answer, Call, Error, Position, Reply, Service, State, Tail, WATCH_PATIENCE};
+use super::{Answer, Call, Error, Position, Reply, Service, State, Tail, WATCH_TIMEOUT};
 
 /// How many calls may wait, and so how many one flush serves at most.
 const QUEUE_LENGTH: usize = 1024;
@@ -56,7 +56,7 @@ impl Service for Embedded {
             if let Call::Watch { after } = call {
                 let mut head = self.head.clone();
                 let moved = head.wait_for(|head| *head != Some(after));
-                if tokio::time::timeout(WATCH_PATIENCE, moved).await.is_err() {
+                if tokio::time::timeout(WATCH_TIMEOUT, moved).await.is_err() {
                     return Ok(Answer::Tail(Tail::default()));
                 }
             }

@@ -8,7 +8,7 @@ use tonic::Streaming;
 
 use super::Etcd;
 use super::messages::{CreateWatch, Watch, WatchReply};
-use crate::registry::{Entry, Error, Position, Tail, WATCH_PATIENCE};
+use crate::registry::{Entry, Error, Position, Tail, WATCH_TIMEOUT};
 
 pub(super) struct Subscription {
     /// Everything after this is still to come.
@@ -38,7 +38,7 @@ impl Etcd {
             }
         };
         let next = self.next_entries(&mut subscription, after);
-        match tokio::time::timeout(WATCH_PATIENCE, next).await {
+        match tokio::time::timeout(WATCH_TIMEOUT, next).await {
             Ok(Some(entries)) => {
                 *self.subscription.lock() = Some(subscription);
                 Ok(Tail { snapshot: None, entries })

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cairn_cluster::{FlushCounts, NodeReport, Step};
 use cairn_map::registry::{
-    Answer, Call, Entry, Error, Registry, Reply, Service, State, WATCH_PATIENCE,
+    Answer, Call, Entry, Error, Registry, Reply, Service, State, WATCH_TIMEOUT,
 };
 use cairn_map::{Change, Map, NodeId};
 use parking_lot::Mutex;
@@ -247,7 +247,7 @@ impl SimRegistry {
         if let Call::Watch { after } = call
             && self.0.contents.lock().state.head() == Some(after)
         {
-            executor::timeout(WATCH_PATIENCE, self.next_change()).await;
+            executor::timeout(WATCH_TIMEOUT, self.next_change()).await;
         }
         let answer = self.execute(call);
         let arrived = network.carry(REGISTRY, from).await;
@@ -300,7 +300,7 @@ impl Service for Client {
     fn call(&self, call: Call) -> Reply<'_, Answer> {
         Box::pin(async move {
             let waits = matches!(call, Call::Watch { .. });
-            let limit = CALL_TIMEOUT + if waits { WATCH_PATIENCE } else { Duration::ZERO };
+            let limit = CALL_TIMEOUT + if waits { WATCH_TIMEOUT } else { Duration::ZERO };
             // It goes on when its caller has given up, and may take effect long after.
             let exchange = self.registry.clone().exchange(self.from, call);
             match executor::timeout(limit, Process::SIMULATOR.perform(exchange)).await.flatten() {
