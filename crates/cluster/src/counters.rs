@@ -44,6 +44,10 @@ events! {
     Scrub "scrubs" "Scrubs that have read a whole disk",
     Void "voided_strays" "Failed puts whose only copy rotted, replaced by the value before",
     Overload "overloads" "Requests refused for lack of memory or a full disk queue",
+    HeldRefusal "held_refusals" "Requests that were shed only after a delay, to save processor time",
+    ThrottledCopy "throttled_copies" "Background copies that waited because clients were queueing",
+    ThrottledPage "throttled_index_pages" "Pages of an index that background work had to wait for",
+    BackgroundPause "background_pauses" "Times that background work left the processors to clients",
     CopiedByte "copied_bytes" "Bytes of objects that rounds have brought to this node's disks",
     HandOver "handed_over" "Writes that a former member gave to a member which lacked them",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
@@ -55,6 +59,10 @@ pub(crate) struct Counters([AtomicU64; EVENTS.len()]);
 impl Counters {
     pub fn add(&self, event: Event, count: u64) {
         self.0[event as usize].fetch_add(count, Relaxed);
+    }
+
+    pub fn get(&self, event: Event) -> u64 {
+        self.0[event as usize].load(Relaxed)
     }
 
     pub fn read(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {

@@ -18,8 +18,9 @@ use crate::follower::{Follower, ProposeError};
 use crate::jobs::{Job, JobStatus, Jobs};
 use crate::memory::Memory;
 use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
-use crate::policy::{AdmissionControl, Budget, DiskHealth};
+use crate::policy::{AdmissionControl, Budget, CpuThrottle, DiskHealth};
 use crate::route::Route;
+use crate::upkeep::Question;
 use crate::{Config, Env, Frame, Host, Instant, Replica};
 
 /// One node: a replica for each of its disks, and a coordinator for any key.
@@ -40,6 +41,7 @@ pub struct Node {
     /// For the windows by which puts are ahead of their replicas.
     pub(crate) lead: Budget,
     pub(crate) admission: CachePadded<AdmissionControl>,
+    pub(crate) cpu_throttle: CpuThrottle,
     pub(crate) absentees: Absentees,
     pub(crate) committed: Committed,
     pub(crate) follower: Arc<Follower>,
@@ -68,7 +70,8 @@ impl Node {
             transfers: Budget::new(config.transfer_bytes),
             first_windows: Budget::new(config.transfer_bytes / 4),
             lead: Budget::new(config.lead_bytes),
-            admission: AdmissionControl::new().into(),
+            admission: AdmissionControl::new(&config).into(),
+            cpu_throttle: CpuThrottle::new(env.runtime.threads()),
             absentees: Absentees::default(),
             committed: Committed::new(config.cache_bytes),
             follower,
@@ -231,6 +234,12 @@ impl Node {
                 Box::pin(async move { node.endorse(landmark).await.map(|()| Reply::Done) })
             }
             Request::Clock => Box::pin(async move { Ok(Reply::Clock(node.env.runtime.wall_ms())) }),
+            // A node without upkeep makes no reports, and so has none to have forgotten.
+            Request::Upkeep(question)
+                if matches!(*question, Question::Confirm) && self.host.get().is_none() =>
+            {
+                Box::pin(async { Ok(Reply::Done) })
+            }
             Request::Upkeep(question) => Box::pin(async move {
                 let host = node.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
                 host.answer(*question).await.map(|answer| Reply::Upkeep(answer.into()))
