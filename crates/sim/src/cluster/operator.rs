@@ -82,7 +82,9 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
 async fn add_machines_while_crowded(world: Rc<World>) {
     let is_crowded = || {
         let map = world.map();
-        !map.awaits_ratification() && map.partitions().any(|(id, _)| map.losses(id) > 1)
+        let lacks_disks =
+            map.partition_count() == 0 || map.partitions().any(|(id, _)| map.losses(id) > 1);
+        !map.awaits_ratification() && lacks_disks
     };
     loop {
         let was_crowded = is_crowded();
