@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A rule that a simulation can switch off, with [`Map::omitting`](crate::Map::omitting).
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Rule {
     /// A get whose replicas disagree writes the newer version to a quorum before it answers.
     WriteBack,

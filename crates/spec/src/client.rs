@@ -8,6 +8,7 @@ use std::sync::Arc;
 use cairn_map::Rule;
 
 use crate::disk::{Holding, Record, Straggler};
+use crate::register::Operation;
 use crate::view::View;
 use crate::{Action, Allow, Disk, Disks, Value, World};
 
@@ -23,6 +24,10 @@ pub enum Request {
 }
 
 impl Request {
+    pub(crate) fn operation(self, client: usize) -> Operation {
+        Operation { writes: self.writes(client), expects: None }
+    }
+
     pub(crate) fn writes(self, client: usize) -> Option<Value> {
         match self {
             Self::Get => None,
@@ -124,7 +129,7 @@ impl World {
 
     pub(crate) fn begin(&mut self, client: usize, view: Arc<View>) -> Option<()> {
         let Client::Waiting(request) = self.clients[client] else { return None };
-        Arc::make_mut(&mut self.register).begin(client, request);
+        Arc::make_mut(&mut self.register).begin(client, request.operation(client));
         self.advance(client, Attempt::new(request, view, Phase::Asking, None))
     }
 

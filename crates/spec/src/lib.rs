@@ -10,10 +10,12 @@
 //! | What can happen | `client.rs`, `repair.rs`, `fault.rs` |
 //! | What must hold, and where the promises end | `checks.rs` |
 //! | Which states count as one | `fingerprint.rs` |
+//! | How conditional writes are checked | `conditional/` |
 
 mod action;
 mod checks;
 mod client;
+pub mod conditional;
 mod disk;
 mod fault;
 mod fingerprint;

@@ -4,8 +4,6 @@
 //! holds only what the history leaves possible: each way in which a single register could have
 //! produced it. It knows nothing of versions.
 
-use crate::Request;
-
 pub(crate) const MAX_CLIENTS: usize = 4;
 
 /// One bit for each client.
@@ -20,6 +18,14 @@ pub enum Value {
     Initial,
     /// What this client put.
     Of(u8),
+}
+
+/// What a request does to the register.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Operation {
+    pub writes: Option<Value>,
+    /// It takes effect only while the register has this.
+    pub expects: Option<Value>,
 }
 
 /// One way in which things may stand.
@@ -40,7 +46,7 @@ impl Possibility {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Register {
-    open: [Option<Request>; MAX_CLIENTS],
+    open: [Option<Operation>; MAX_CLIENTS],
     /// For each write that has failed, the writes that began afterwards.
     failed: [Option<Clients>; MAX_CLIENTS],
     /// Sorted, and closed under further open requests taking effect.
@@ -48,24 +54,26 @@ pub(crate) struct Register {
 }
 
 impl Register {
-    pub fn new() -> Self {
-        let start =
-            Possibility { value: Value::Initial, effects: [None; MAX_CLIENTS], overwritten: 0 };
+    pub fn new(value: Value) -> Self {
+        let start = Possibility { value, effects: [None; MAX_CLIENTS], overwritten: 0 };
         Self { open: [None; MAX_CLIENTS], failed: [None; MAX_CLIENTS], possibilities: vec![start] }
     }
 
-    pub fn begin(&mut self, client: usize, request: Request) {
-        self.open[client] = Some(request);
-        if request != Request::Get {
+    pub fn begin(&mut self, client: usize, operation: Operation) {
+        self.open[client] = Some(operation);
+        if operation.writes.is_some() {
             self.failed.iter_mut().flatten().for_each(|later| *later |= 1 << client);
         }
         let mut explored = 0;
         while let Some(&before) = self.possibilities.get(explored) {
             explored += 1;
-            for (client, request) in self.open.iter().enumerate() {
-                let (Some(request), None) = (request, before.effects[client]) else { continue };
+            for (client, operation) in self.open.iter().enumerate() {
+                let (Some(operation), None) = (operation, before.effects[client]) else { continue };
+                if operation.expects.is_some_and(|expected| expected != before.value) {
+                    continue;
+                }
                 let mut after = before;
-                after.value = request.writes(client).unwrap_or(before.value);
+                after.value = operation.writes.unwrap_or(before.value);
                 after.effects[client] = Some(after.value);
                 after.overwritten |= self.failed[client].unwrap_or(0) & before.in_effect();
                 if !self.possibilities.contains(&after) {
@@ -80,6 +88,13 @@ impl Register {
     /// begins later and is acknowledged.
     pub fn fail(&mut self, client: usize) {
         self.failed[client] = Some(0);
+    }
+
+    /// Ends a conditional write that did nothing, because it has just found `value`.
+    pub fn refuse(&mut self, client: usize, value: Value) {
+        self.possibilities.retain(|possibility| possibility.effects[client].is_none());
+        self.begin(client, Operation { writes: None, expects: None });
+        self.end(client, Some(value));
     }
 
     /// Ends a request that wrote or read `value`, or with `None` one that is known to have had no
@@ -115,6 +130,7 @@ mod tests {
     use stateright::semantics::{ConsistencyTester, LinearizabilityTester};
 
     use super::*;
+    use crate::Request;
 
     type Tester = LinearizabilityTester<usize, register::Register<Value>>;
 
@@ -127,7 +143,7 @@ mod tests {
         let mut rejected = 0;
         if let Some(&request) = requests.get(begun) {
             let (mut ours, mut theirs) = (ours.clone(), theirs.clone());
-            ours.begin(begun, request);
+            ours.begin(begun, request.operation(begun));
             let op = request.writes(begun).map_or(RegisterOp::Read, RegisterOp::Write);
             theirs.on_invoke(begun, op).unwrap();
             rejected += compare(requests, begun + 1, &ours, &theirs);
@@ -151,7 +167,7 @@ mod tests {
         use Request::{Delete, Get, Put};
         for requests in [[Put, Put, Get, Get], [Get, Put, Delete, Get], [Put, Get, Get, Delete]] {
             let theirs = Tester::new(register::Register(Value::Initial));
-            assert!(compare(requests, 0, &Register::new(), &theirs) > 0);
+            assert!(compare(requests, 0, &Register::new(Value::Initial), &theirs) > 0);
         }
     }
 }

@@ -83,7 +83,7 @@ impl World {
             clients: std::array::from_fn(|at| {
                 requests.get(at).map_or(Client::Done, |&r| Client::Waiting(r))
             }),
-            register: Arc::new(Register::new()),
+            register: Arc::new(Register::new(Value::Initial)),
             past: Past { acknowledged: Some(initial), initial: Some(initial), ..Past::default() },
             allowed,
         }

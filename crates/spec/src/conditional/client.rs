@@ -1,0 +1,265 @@
+//! Plain and conditional requests, as their coordinators carry them out.
+
+use cairn_map::Rule;
+
+use super::world::{ALL, Ballot, Claim, Members, Record, World, value_of};
+use crate::Value;
+use crate::register::Operation;
+
+/// How many ballots a client takes before it dies. Two can outbid each other for ever.
+const MAX_BALLOTS: u8 = 2;
+
+/// What a client asks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Request {
+    /// Reads the key.
+    Get,
+    /// Writes a value that nobody else does.
+    Put,
+    /// Writes a tombstone.
+    Delete,
+    /// A put, if the key is absent.
+    Create,
+    /// A put, if the key has its first value.
+    Replace,
+    /// A delete, if the key has its first value.
+    Remove,
+    /// Finishes and frees whatever claim there is.
+    Sweep,
+}
+
+impl Request {
+    fn operation(self, client: usize) -> Operation {
+        let (own, absent) = (Some(Value::Of(client as u8)), Some(Value::Absent));
+        let (writes, expects) = match self {
+            Self::Get | Self::Sweep => (None, None),
+            Self::Put => (own, None),
+            Self::Delete => (absent, None),
+            Self::Create => (own, absent),
+            Self::Replace => (own, Some(Value::Initial)),
+            Self::Remove => (absent, Some(Value::Initial)),
+        };
+        Operation { writes, expects }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Client {
+    request: Request,
+    phase: Phase,
+    ballot: Ballot,
+    ballots_taken: u8,
+    /// It has written a claim of its own.
+    proposed: bool,
+    failed: bool,
+}
+
+impl Client {
+    pub fn new(request: Request) -> Self {
+        let (phase, ballot) = (Phase::Waiting, Ballot::default());
+        Self { request, phase, ballot, ballots_taken: 0, proposed: false, failed: false }
+    }
+}
+
+/// What a client does next.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Phase {
+    Waiting,
+    /// A plain write, the epoch in which it is sent, and who has flushed it.
+    Write(Record, u8, Members),
+    /// Looks for failed puts, having begun in this epoch.
+    Surface(u8),
+    TakeBallot,
+    ReadClaim,
+    /// Reads the key to see what has become of a claim, and whether all members were asked first.
+    Judge(Claim, bool),
+    AskAll(Claim),
+    ReadKey,
+    Accept(Claim),
+    Confirm(Claim),
+    Commit(Claim, Members),
+    Free,
+    Done,
+}
+
+impl World {
+    /// `None` if the client's next step is not one with so many `members`.
+    pub(super) fn step(&mut self, at: usize, members: Members) -> Option<()> {
+        let client = self.clients[at];
+        let operation = client.request.operation(at);
+        let next = match (client.phase, members.count_ones()) {
+            (Phase::Waiting, 0) if client.request == Request::Sweep => Phase::TakeBallot,
+            (Phase::Waiting, 2) if client.request == Request::Get => {
+                self.register.begin(at, operation);
+                let found = value_of(self.read(members));
+                self.end(at, found)
+            }
+            (Phase::Waiting, 0) => {
+                let value = operation.writes?;
+                self.register.begin(at, operation);
+                if operation.expects.is_none() {
+                    self.reserved += 1;
+                    let (order, born) = ((self.epoch, self.reserved), self.epoch);
+                    self.reserve(Record { order, step: 0, born, value })
+                } else if self.obeys(Rule::FailedPutsFirst) {
+                    Phase::Surface(self.epoch)
+                } else {
+                    Phase::TakeBallot
+                }
+            }
+            (Phase::Write(record, sent_in, flushed), 1) if sent_in == self.epoch => {
+                (record.born >= self.seal).then(|| self.store(members, record))?;
+                match flushed | members {
+                    flushed if client.failed || flushed.count_ones() < 2 => {
+                        Phase::Write(record, sent_in, flushed)
+                    }
+                    _ => self.end(at, record.value),
+                }
+            }
+            (Phase::Write(record, sent_in, _), 0) if sent_in < self.epoch && !client.failed => {
+                match self.obeys(Rule::RenewedReservations) {
+                    true => self.reserve(record),
+                    false => Phase::Write(record, self.epoch, 0),
+                }
+            }
+            (Phase::Surface(began_in), _) => self.surface(began_in, members)?,
+            _ => self.propose(at, members)?,
+        };
+        self.clients[at].phase = next;
+        Some(())
+    }
+
+    fn reserve(&mut self, record: Record) -> Phase {
+        let highest = self.unfinished.map_or(record, |(other, _)| other.max(record));
+        self.unfinished = Some((highest, self.epoch));
+        Phase::Write(record, self.epoch, 0)
+    }
+
+    /// With no members, it ends the epoch.
+    fn surface(&mut self, began_in: u8, members: Members) -> Option<Phase> {
+        let unseen = self.unfinished.filter(|&(record, _)| Some(record) > self.newest(members));
+        let in_flight =
+            unseen.is_some_and(|(_, epoch)| epoch == self.epoch) && began_in == self.epoch;
+        match members.count_ones() {
+            0 if in_flight => self.epoch += 1,
+            2 if self.compared && unseen.is_none() => _ = self.read(members),
+            3 if !in_flight => _ = self.read(members),
+            _ => return None,
+        }
+        Some(if members == 0 { Phase::Surface(began_in) } else { Phase::TakeBallot })
+    }
+
+    /// The steps of a conditional write from its ballot on.
+    fn propose(&mut self, at: usize, members: Members) -> Option<Phase> {
+        let Client { request, phase, ballot, ballots_taken, proposed, failed } = self.clients[at];
+        let is_fresh = ballot.0 == self.epoch || !self.obeys(Rule::FreshBallots);
+        Some(match (phase, members.count_ones()) {
+            (Phase::TakeBallot, 0) if ballots_taken < MAX_BALLOTS => {
+                self.promised += 1;
+                self.clients[at].ballot = (self.epoch, self.promised);
+                self.clients[at].ballots_taken += 1;
+                Phase::ReadClaim
+            }
+            (Phase::ReadClaim, 0) => match self.claim.2 {
+                Some(claim) if !proposed || claim.proposer == at => Phase::Judge(claim, false),
+                _ if proposed => self.give_up(at),
+                _ => Phase::ReadKey,
+            },
+            (Phase::Judge(claim, asked_all), 2) => self.judge(at, claim, asked_all, members),
+            (Phase::AskAll(claim), 3) => {
+                self.read(ALL);
+                Phase::Judge(claim, true)
+            }
+            (Phase::ReadKey, 0) if request == Request::Sweep => Phase::Free,
+            (Phase::ReadKey, 2) if request != Request::Sweep => {
+                self.check(at, request.operation(at), members)?
+            }
+            (Phase::Accept(claim), 0) if ballot.0 >= self.seal => {
+                if (ballot, false) > (self.claim.0, self.claim.1) {
+                    self.claim = (ballot, false, Some(claim));
+                }
+                if failed { Phase::Done } else { Phase::Confirm(claim) }
+            }
+            (Phase::Confirm(claim), 0) if !failed => {
+                let is_outbid = self.promised > ballot.1 && self.obeys(Rule::ConfirmedClaims);
+                if is_fresh && !is_outbid { Phase::Commit(claim, 0) } else { Phase::TakeBallot }
+            }
+            (Phase::Commit(..), 0) if !is_fresh && !failed => Phase::TakeBallot,
+            (Phase::Commit(claim, flushed), 1) if is_fresh => {
+                let born =
+                    if self.obeys(Rule::BornEpochs) { ballot.0 } else { claim.write.order.0 };
+                self.stuck |= born < self.seal && ballot.0 == self.epoch;
+                (born >= self.seal || self.stuck).then_some(())?;
+                self.store(members, Record { born, ..claim.write });
+                match flushed | members {
+                    flushed if failed || flushed.count_ones() < 2 => Phase::Commit(claim, flushed),
+                    _ if claim.proposer == at => self.succeed(at, claim),
+                    _ => Phase::TakeBallot,
+                }
+            }
+            (Phase::Free, 0) if ballot.0 >= self.seal && ballot >= self.claim.0 => {
+                self.claim = (ballot, true, None);
+                Phase::Done
+            }
+            _ => return None,
+        })
+    }
+
+    fn judge(&mut self, at: usize, claim: Claim, asked_all: bool, members: Members) -> Phase {
+        let (found, Record { order, step, .. }) = (self.read(members), claim.write);
+        let is_done = found.is_some_and(|found| (found.order, found.step) >= (order, step));
+        let is_expired = !is_done
+            && value_of(found) == Value::Absent
+            && order.0 < self.floor
+            && self.obeys(Rule::ClaimsExpire);
+        let may_be_read =
+            claim.write.value != Value::Absent && self.obeys(Rule::ExpiredClaimsSought);
+        match claim.proposer == at {
+            _ if is_expired && may_be_read && !asked_all => Phase::AskAll(claim),
+            true if is_expired => self.give_up(at),
+            false if is_done || is_expired => Phase::ReadKey,
+            _ => Phase::Accept(claim),
+        }
+    }
+
+    fn check(&mut self, at: usize, operation: Operation, members: Members) -> Option<Phase> {
+        let found = self.read(members);
+        if Some(value_of(found)) != operation.expects {
+            self.register.refuse(at, value_of(found));
+            return Some(Phase::Done);
+        }
+        let mut base = found.map_or(((0, 0), 0), |found| (found.order, found.step));
+        if value_of(found) == Value::Absent && self.obeys(Rule::StepFromFloor) {
+            base = base.max(((self.floor, 0), 0));
+        }
+        let write = Record { order: base.0, step: base.1 + 1, born: 0, value: operation.writes? };
+        let claim = Claim { proposer: at, write };
+        self.clients[at].proposed = true;
+        Some(if self.obeys(Rule::Claims) { Phase::Accept(claim) } else { Phase::Commit(claim, 0) })
+    }
+
+    fn succeed(&mut self, at: usize, claim: Claim) -> Phase {
+        self.end(at, claim.write.value);
+        Phase::Free
+    }
+
+    fn end(&mut self, at: usize, value: Value) -> Phase {
+        self.register.end(at, Some(value));
+        Phase::Done
+    }
+
+    fn give_up(&mut self, at: usize) -> Phase {
+        self.register.fail(at);
+        Phase::Done
+    }
+
+    pub(super) fn fail(&mut self, at: usize) -> Option<()> {
+        let client = &mut self.clients[at];
+        let is_writing =
+            matches!(client.phase, Phase::Write(..) | Phase::Accept(_) | Phase::Commit(..));
+        (is_writing && !client.failed && client.request != Request::Sweep)
+            .then(|| client.failed = true)?;
+        self.register.fail(at);
+        Some(())
+    }
+}

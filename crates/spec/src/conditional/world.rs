@@ -1,0 +1,190 @@
+//! Three members of one partition, and what happens to them apart from requests.
+
+use cairn_map::Rule;
+
+use super::Bounds;
+use super::client::Client;
+use crate::Value;
+use crate::register::Register;
+
+const MEMBERS: usize = 3;
+
+/// One bit for each member.
+pub(super) type Members = u8;
+pub(super) const ALL: Members = 0b111;
+const PAIRS: [Members; 3] = [0b011, 0b101, 0b110];
+
+/// An epoch and a counter.
+pub(super) type Ballot = (u8, u8);
+
+/// A value or a tombstone. The fields are in the order in which versions compare.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Record {
+    /// Reservations are single steps here, so no two writers get the same counter.
+    pub order: Ballot,
+    pub step: u8,
+    pub born: u8,
+    pub value: Value,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Claim {
+    pub proposer: usize,
+    pub write: Record,
+}
+
+/// A failure, or a change that nothing forces.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Fault {
+    /// A write is answered with an error. What it has sent may still arrive.
+    Fail,
+    /// The members restart, and forget all reservations.
+    Restart,
+    /// Every epoch so far is sealed.
+    Seal,
+}
+
+/// One atomic step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    /// A client takes its next step, with these members if it needs any.
+    Step(usize, Members),
+    /// A client's write fails.
+    Fail(usize),
+    /// See [`Fault::Restart`].
+    Restart,
+    /// See [`Fault::Seal`].
+    Seal,
+    /// These members give each other what they have.
+    Copy(Members),
+    /// The floor rises to the seal.
+    RaiseFloor,
+    /// A member drops a tombstone that is below the floor.
+    Forget(usize),
+}
+
+/// One state of the model.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct World {
+    pub(super) epoch: u8,
+    pub(super) seal: u8,
+    pub(super) floor: u8,
+    /// All members have compared what they have since the seal.
+    settled: bool,
+    held: [Option<Record>; MEMBERS],
+    /// The highest counters that are reserved, of the key and of its claim.
+    pub(super) reserved: u8,
+    pub(super) promised: u8,
+    /// The highest plain write that voters know of, and the epoch in which they last heard of one.
+    pub(super) unfinished: Option<(Record, u8)>,
+    /// They have compared since they restarted, and so have any write that they do not know of.
+    pub(super) compared: bool,
+    /// The claim's version, whether it has been freed, and what it was.
+    pub(super) claim: (Ballot, bool, Option<Claim>),
+    pub(super) clients: Vec<Client>,
+    pub(super) register: Register,
+    /// A chosen claim could not be committed.
+    pub(super) stuck: bool,
+    faults: Vec<Fault>,
+    omitted: Option<Rule>,
+}
+
+impl World {
+    pub(super) fn new(bounds: &Bounds) -> Self {
+        let first = Record { order: (1, 1), step: 0, born: 1, value: Value::Initial };
+        let held = bounds.starts_present.then_some(first);
+        Self {
+            epoch: 1,
+            seal: 0,
+            floor: 0,
+            settled: false,
+            held: [held; MEMBERS],
+            reserved: 1,
+            promised: 0,
+            unfinished: None,
+            compared: true,
+            claim: Default::default(),
+            clients: bounds.requests.iter().copied().map(Client::new).collect(),
+            register: Register::new(value_of(held)),
+            stuck: false,
+            faults: bounds.faults.clone(),
+            omitted: bounds.omitted,
+        }
+    }
+
+    /// The requests so far are strictly linearizable, and any get that ran now would keep them so.
+    pub(super) fn keeps_promises(&self) -> bool {
+        !self.stuck && PAIRS.iter().all(|&pair| self.register.allows(value_of(self.newest(pair))))
+    }
+
+    pub(super) fn obeys(&self, rule: Rule) -> bool {
+        self.omitted != Some(rule)
+    }
+
+    pub(super) fn actions(&self, actions: &mut Vec<Action>) {
+        for client in 0..self.clients.len() {
+            actions.extend((0..=ALL).map(|members| Action::Step(client, members)));
+            actions.push(Action::Fail(client));
+        }
+        actions.extend(PAIRS.into_iter().chain([ALL]).map(Action::Copy));
+        actions.extend((0..MEMBERS).map(Action::Forget));
+        actions.extend([Action::Restart, Action::Seal, Action::RaiseFloor]);
+    }
+
+    pub(super) fn after(&self, action: Action) -> Option<Self> {
+        let mut next = self.clone();
+        match action {
+            Action::Step(client, members) => next.step(client, members)?,
+            Action::Fail(client) => next.spend(Fault::Fail).and_then(|()| next.fail(client))?,
+            Action::Restart => {
+                next.spend(Fault::Restart)?;
+                (next.reserved, next.promised, next.unfinished) = (0, 0, None);
+                (next.epoch, next.compared) = (self.epoch + 1, false);
+            }
+            Action::Seal => {
+                next.spend(Fault::Seal).filter(|()| self.floor == self.seal)?;
+                (next.epoch, next.seal) = (self.epoch + 1, self.epoch + 1);
+            }
+            Action::Copy(members) => {
+                next.read(members);
+                if members == ALL {
+                    (next.settled, next.compared) = (self.floor < self.seal, true);
+                    next.unfinished.take_if(|(_, epoch)| *epoch < self.epoch);
+                }
+            }
+            Action::RaiseFloor => {
+                self.settled.then_some(())?;
+                (next.epoch, next.floor, next.settled) = (self.epoch + 1, self.seal, false);
+            }
+            Action::Forget(member) => next.held[member] = self.newest(1 << member),
+        }
+        Some(next)
+    }
+
+    fn spend(&mut self, fault: Fault) -> Option<()> {
+        self.faults.iter().position(|&it| it == fault).map(|at| _ = self.faults.remove(at))
+    }
+
+    /// The highest that any of `members` reports.
+    pub(super) fn newest(&self, members: Members) -> Option<Record> {
+        let counts = |record: &Record| record.value != Value::Absent || record.born >= self.floor;
+        each(members).filter_map(|member| self.held[member]).filter(counts).max()
+    }
+
+    /// The same, written back to all of them.
+    pub(super) fn read(&mut self, members: Members) -> Option<Record> {
+        self.newest(members).inspect(|&newest| self.store(members, newest))
+    }
+
+    pub(super) fn store(&mut self, members: Members, record: Record) {
+        each(members).for_each(|member| self.held[member] = self.held[member].max(Some(record)));
+    }
+}
+
+fn each(members: Members) -> impl Iterator<Item = usize> {
+    (0..MEMBERS).filter(move |member| members & 1 << member != 0)
+}
+
+pub(super) fn value_of(holding: Option<Record>) -> Value {
+    holding.map_or(Value::Absent, |record| record.value)
+}

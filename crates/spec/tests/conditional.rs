@@ -1,0 +1,61 @@
+//! Exhaustive searches of the model of conditional writes.
+
+use cairn_map::Rule;
+use cairn_spec::conditional::Bounds;
+use cairn_spec::conditional::Fault::*;
+use cairn_spec::conditional::Request::*;
+
+fn expect_no_fault(bounds: &Bounds) {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let (states, run) = bounds.search(threads);
+    println!("{bounds:?}: {states} states");
+    assert_eq!(run, None, "{bounds:?}");
+}
+
+#[test]
+fn the_promises_hold_in_every_state() {
+    for bounds in [
+        Bounds::new(&[Replace, Remove, Get], &[Fail]),
+        Bounds::new(&[Put, Replace, Get], &[Fail, Restart]),
+        Bounds::new(&[Remove, Create], &[Fail, Seal]),
+        Bounds::new(&[Replace, Replace, Sweep], &[]),
+    ] {
+        expect_no_fault(&bounds);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_promises_hold_with_more_requests_and_faults() {
+    for bounds in [
+        Bounds::new(&[Replace, Replace, Remove], &[Fail]),
+        Bounds::new(&[Remove, Create, Create], &[Seal]),
+        Bounds::new(&[Put, Replace, Remove], &[Fail, Restart]),
+        Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
+        Bounds::new(&[Delete, Create], &[Fail, Seal, Restart]),
+        Bounds::new(&[Replace, Delete, Create], &[Seal]),
+        Bounds::absent(&[Create, Delete, Create], &[Seal]),
+    ] {
+        expect_no_fault(&bounds);
+    }
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for (rule, bounds) in [
+        (Rule::Claims, Bounds::new(&[Replace, Replace], &[])),
+        (Rule::ConfirmedClaims, Bounds::new(&[Replace, Replace], &[])),
+        (Rule::FreshBallots, Bounds::new(&[Replace, Replace], &[Restart])),
+        (Rule::BornEpochs, Bounds::new(&[Remove], &[Seal])),
+        (Rule::StepFromFloor, Bounds::new(&[Delete, Create], &[Seal])),
+        (Rule::ClaimsExpire, Bounds::new(&[Replace, Delete, Sweep], &[Seal])),
+        (Rule::ExpiredClaimsSought, Bounds::absent(&[Create, Create, Get], &[Seal])),
+        (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
+        (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
+    ] {
+        expect_no_fault(&bounds);
+        let (states, run) = Bounds { omitted: Some(rule), ..bounds }.search(1);
+        let Some(run) = run else { panic!("{rule:?} is not missed") };
+        println!("without {rule:?}, after {states} states: {run:?}");
+    }
+}
