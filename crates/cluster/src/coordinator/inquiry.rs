@@ -235,6 +235,8 @@ impl<'a> Inquiry<'a> {
         let reports = self.tally.reports().chain(opened.map(Some));
         reports
             .filter(|report| version(report) >= version(least) && complete(report))
+            // It may be a failed put that has rotted, which could not be written back.
+            .filter(|it| version(it) == version(least) || !it.is_some_and(|it| it.is_damaged()))
             .min_by_key(version)
     }
 

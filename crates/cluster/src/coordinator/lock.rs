@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cairn_store::Key;
+use tokio::sync::oneshot;
 
 use super::attempts::{Access, Attempts};
 use crate::message::{LeaseId, Op, Refusal, Reply};
@@ -12,11 +13,7 @@ use crate::{Error, Node};
 
 /// A place in one member's queue, which is given up when this is dropped.
 pub(super) struct Lock {
-    node: Arc<Node>,
-    route: Route,
-    seat: Seat,
-    key: Key,
-    lease: LeaseId,
+    _held: oneshot::Sender<()>,
 }
 
 impl Node {
@@ -26,13 +23,13 @@ impl Node {
         let route = attempts.route(key, Access::Write).await?;
         let lease = LeaseId(self.env.runtime.random());
         for seat in self.by_health(&route, home_seat(key) as u64, Cost::Memory) {
-            let lock =
-                Lock { node: self.clone(), route: route.clone(), seat, key: key.clone(), lease };
+            let (_held, dropped) = oneshot::channel();
+            self.spawn(self.clone().keep_place(route.clone(), seat, key.clone(), lease, dropped));
             loop {
                 let answer = self.ask(&route, seat, Op::Lock { key: key.clone(), lease });
                 let patience = self.config.lock_poll() + self.config.behind_after;
                 match self.env.runtime.within(patience, answer).await {
-                    Some(Ok(Reply::Done)) => return Ok(Some(lock)),
+                    Some(Ok(Reply::Done)) => return Ok(Some(Lock { _held })),
                     Some(Ok(_)) if self.now() < attempts.deadline => {}
                     Some(Ok(_) | Err(Refusal::Busy)) => return Err(Error::Conflict),
                     Some(Err(_)) | None => break,
@@ -42,12 +39,19 @@ impl Node {
         }
         Ok(None)
     }
-}
 
-impl Drop for Lock {
-    fn drop(&mut self) {
-        let (node, route, seat) = (self.node.clone(), self.route.clone(), self.seat);
-        let unlock = Op::Unlock { key: self.key.clone(), lease: self.lease };
-        self.node.spawn(async move { drop(node.ask_once(&route, seat, unlock).await) });
+    /// Renews the place for as long as its write takes, and then leaves the queue.
+    async fn keep_place(
+        self: Arc<Self>,
+        route: Route,
+        seat: Seat,
+        key: Key,
+        lease: LeaseId,
+        mut dropped: oneshot::Receiver<()>,
+    ) {
+        while self.env.runtime.within(self.config.lock_term() / 2, &mut dropped).await.is_none() {
+            self.ask_once(&route, seat, Op::Lock { key: key.clone(), lease }).await.ok();
+        }
+        self.ask_once(&route, seat, Op::Unlock { key, lease }).await.ok();
     }
 }

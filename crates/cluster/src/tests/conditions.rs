@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use super::stage::{Stage, WINDOW, body};
+use super::world::{Fate, HOP};
 use crate::{Condition, Error, ObjectInfo};
 
 const ABSENT: &Condition<'_> = &|found| found.is_none();
@@ -111,4 +112,17 @@ async fn a_full_disk_takes_a_conditional_delete_and_an_abort() {
     stage.client.abort_upload(&stage.bucket, "k", upload).await.unwrap();
     stage.client.delete_if(&stage.bucket, "k", PRESENT).await.unwrap();
     assert_eq!(stage.get("k").await, Err(Error::NoSuchKey));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_writer_keeps_its_turn() {
+    let (stage, value) = (Stage::new().await, body(1, 10));
+    let slow = Fate::Delayed(stage.client.config.lock_term() * 3 / 2);
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", slow)));
+    let (first, second) = futures::join!(stage.put_if(4, &value, ABSENT), async {
+        tokio::time::sleep(HOP * 100).await;
+        stage.put_if(3, &value, ABSENT).await
+    });
+    assert_eq!((first.err(), second.err()), (None, Some(Error::ConditionFailed { exists: true })));
+    assert_eq!(stage.count("adopted_claims"), 0);
 }

@@ -1,6 +1,7 @@
 //! A client's requests. Each is entered in the history, and each byte that comes back is checked.
 
 mod buckets;
+mod conditional;
 mod tags;
 
 use std::cell::OnceCell;
@@ -310,8 +311,11 @@ impl Ending {
 
 /// Whether `error` says that a write had no effect.
 fn is_refusal(error: Error) -> bool {
-    use Error::{InvalidPart, NoSuchUpload, TooLarge, WrongLength};
-    matches!(error, InvalidPart(_) | NoSuchUpload | TooLarge | WrongLength)
+    use Error::{ConditionFailed, Conflict, InvalidPart, NoSuchUpload, TooLarge, WrongLength};
+    matches!(
+        error,
+        ConditionFailed { .. } | Conflict | InvalidPart(_) | NoSuchUpload | TooLarge | WrongLength
+    )
 }
 
 async fn send_body(mut put: Put, mut body: Bytes) -> Result<Put, Error> {

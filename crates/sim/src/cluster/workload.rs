@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use cairn_bench::history::Condition;
 use cairn_cluster::{ByteRange, Error, ListQuery};
 
 use super::layout::{WINDOW_BYTES, ms};
@@ -17,6 +18,7 @@ enum Request {
     Put,
     Multipart,
     Delete,
+    Conditional,
     Get,
     RangedGet,
     List,
@@ -49,6 +51,7 @@ impl Workload {
             (Request::Put, dice::one_of([1, 3, 6])),
             (Request::Multipart, dice::one_of([0, 0, 1])),
             (Request::Delete, dice::one_of([0, 1, 3])),
+            (Request::Conditional, dice::one_of([0, 0, 2, 10])),
             (Request::Get, dice::one_of([2, 6, 12])),
             (Request::RangedGet, dice::one_of([0, 2])),
             (Request::List, dice::one_of([0, 0, 1])),
@@ -102,6 +105,7 @@ impl Workload {
             Request::Put => client.put(&name, size_up_to(self.longest_windows)).await.map(drop),
             Request::Multipart => upload_in_parts(world, client, &name).await,
             Request::Delete => client.delete(&name).await,
+            Request::Conditional => write_on_a_condition(client, &name).await,
             Request::Get => client.get(&name).await.map(drop),
             Request::RangedGet => client.get_range(&name, any_range()).await.map(drop),
             Request::List => client.list(self.any_query()).await.map(drop),
@@ -121,6 +125,17 @@ impl Workload {
             possibly_stale: false,
             limit: dice::one_of([1, 2, 100]),
         }
+    }
+}
+
+async fn write_on_a_condition(client: &Client, name: &str) -> Result<(), Error> {
+    let condition = match dice::chance(0.7) {
+        true => client.get(name).await?.map_or(Condition::Absent, |value| Condition::Is(value.id)),
+        false => dice::one_of([Condition::Absent, Condition::Present]),
+    };
+    match dice::chance(0.7) {
+        true => client.put_if(name, any_size(), condition).await.map(drop),
+        false => client.delete_if(name, condition).await,
     }
 }
 

@@ -6,6 +6,7 @@ mod bucket_removal;
 mod catching_up;
 mod clocks;
 mod commands;
+mod conditions;
 mod counterexamples;
 mod excuses;
 mod failed_puts;

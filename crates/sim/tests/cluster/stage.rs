@@ -86,7 +86,7 @@ pub fn breaks_a_promise(violation: &Violation) -> bool {
     .any(|it| violation.0.contains(it))
 }
 
-fn play(
+pub fn play(
     adjust: impl Fn(&mut Layout) + Copy + Sync + 'static,
     scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static,
 ) -> Summary {

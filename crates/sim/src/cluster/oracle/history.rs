@@ -128,6 +128,11 @@ impl History {
         trace::count("reads checked");
     }
 
+    /// Enters a conditional write that has just been told that its condition does not hold.
+    pub fn unmet(&self, node: NodeId, key: &Key, start: u64, condition: history::Condition) {
+        self.enter(node, key, start, Action::Unmet(condition), None);
+    }
+
     fn enter(
         &self,
         node: NodeId,

@@ -1,0 +1,73 @@
+//! Writes on a condition.
+
+use cairn_bench::history::{Action, Condition, Outcome};
+use cairn_cluster::{Error, ObjectInfo};
+use cairn_store::Version;
+
+use super::{Client, send_body};
+use crate::cluster::Value;
+use crate::cluster::machinery::trace;
+
+impl Client {
+    /// Puts a new value of `size_bytes`, if `condition` holds.
+    pub fn put_if(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        condition: Condition,
+    ) -> impl Future<Output = Result<Value, Error>> + use<> {
+        let name = name.to_owned();
+        self.ask(async move |client, node| {
+            let value = client.world.history.new_value(size_bytes);
+            let put = node.put(&client.bucket, &name, size_bytes);
+            let put = send_body(put, value.bytes(0..size_bytes)).await?;
+            let write = async {
+                Ok(put.commit_if(value.etag(), value.metadata(), &test(condition)).await?.version)
+            };
+            let action = Action::PutIf(condition, value.id, Outcome::Unknown);
+            client.record_conditional(&name, action, write).await.map(|()| value)
+        })
+    }
+
+    /// Deletes an object, if `condition` holds.
+    pub fn delete_if(
+        &self,
+        name: &str,
+        condition: Condition,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let name = name.to_owned();
+        self.ask(async move |client, node| {
+            let write = async { node.delete_if(&client.bucket, &name, &test(condition)).await };
+            let action = Action::DeleteIf(condition, Outcome::Unknown);
+            client.record_conditional(&name, action, write).await
+        })
+    }
+
+    /// One whose condition fails is entered as a read too.
+    async fn record_conditional(
+        &self,
+        name: &str,
+        action: Action,
+        write: impl Future<Output = Result<Version, Error>>,
+    ) -> Result<(), Error> {
+        let history = &self.world.history;
+        let (start, written) = (history.tick(), self.record(name, action, write).await);
+        match (written, action.condition()) {
+            (Ok(()), _) => trace::count("acknowledged conditional writes"),
+            (Err(Error::ConditionFailed { .. }), Some(condition)) => {
+                history.unmet(self.node, &self.key(name), start, condition);
+                trace::count("unmet conditions");
+            }
+            _ => {}
+        }
+        written
+    }
+}
+
+fn test(condition: Condition) -> impl Fn(Option<&ObjectInfo>) -> bool {
+    move |found| match condition {
+        Condition::Absent => found.is_none(),
+        Condition::Present => found.is_some(),
+        Condition::Is(id) => found.is_some_and(|found| Value::of(found).id == id),
+    }
+}

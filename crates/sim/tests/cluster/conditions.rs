@@ -1,0 +1,299 @@
+//! Conditional writes, and the completion of uploads, when their steps are held back or cut short.
+
+use cairn_bench::history::Condition::{self, Absent, Is};
+use cairn_cluster::{Error, Operation};
+use cairn_map::{Change, NodeId, Rule};
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Hold, Message, trace};
+use cairn_sim::cluster::{Crash, Upload, ms, until};
+
+use crate::answered_writes::{expect_for_good, fail_a_put};
+use crate::regressions::rot_at_a;
+use crate::stage::*;
+
+impl Stage {
+    async fn unchanged(&self) -> Condition {
+        let found = self.client(READER).get(KEY).await.expect("all are well");
+        found.map_or(Absent, |value| Is(value.id))
+    }
+
+    /// Holds back the writer's commits to `to` of the object itself, or of its claim.
+    fn hold_commits<const N: usize>(&self, to: [NodeId; N], of_claim: bool) -> Hold {
+        let object = format!("Commit {{ key: {:?}", self.store_key(KEY));
+        self.network.hold(move |message: &Message| {
+            let is_wanted = |text: String| match of_claim {
+                true => text.starts_with("Commit") && !text.starts_with(&object),
+                false => text.starts_with(&object),
+            };
+            message.from == WRITER && to.contains(&message.to) && is_wanted((message.text)())
+        })
+    }
+
+    /// Seals every epoch so far, and gives that epoch.
+    async fn seal(&self) -> cairn_map::Epoch {
+        let (partition, epoch) = (PARTITION, self.map().epoch());
+        let reader = self.machine(READER);
+        let seal = reader.perform(async move |host| {
+            host.node().propose(Change::Fence { partition, epoch }).await.ok();
+            let seal = host.node().map().epoch();
+            host.node().propose(Change::Seal { partition, seal }).await.ok();
+            seal
+        });
+        seal.await.expect("the reader runs")
+    }
+
+    async fn raise_floor(&self) -> Played {
+        let seal = self.seal().await;
+        until("the floor rises", || {
+            self.map().partition(PARTITION).is_some_and(|it| it.floor >= seal)
+        })
+        .await
+    }
+
+    async fn upload(&self) -> Upload {
+        let client = self.client(READER);
+        let mut upload = client.create_upload(KEY, 500).await.expect("all are well");
+        client.put_part(&mut upload, 500).await.expect("all are well");
+        upload
+    }
+
+    /// The writer dies once `hold` has caught so many of its calls, which are lost.
+    async fn kill_writer_at(&self, hold: Hold, count: usize) -> Played {
+        self.until_caught(&hold, count).await?;
+        sleep(ms(50)).await;
+        self.machine(WRITER).crash(Crash::Power);
+        Ok(())
+    }
+}
+
+#[test]
+fn of_two_writes_on_one_value_the_one_that_was_chosen_first_wins_though_its_commit_is_late() {
+    holds_thanks_to(Rule::Claims, async |stage| {
+        let (condition, late) = (stage.unchanged().await, stage.hold_commits([A, B, C], false));
+        let first = stage.client(WRITER).put_if(KEY, 200, condition);
+        stage.until_caught(&late, 3).await?;
+        let _renewals = stage.hold(WRITER, [A, B, C], "Lock");
+        stage.client(READER).put_if(KEY, 300, condition).await.ok();
+        late.release();
+        first.await.ok();
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_claim_that_arrives_after_a_later_one_was_carried_out_is_not_taken_for_chosen() {
+    holds_thanks_to(Rule::ConfirmedClaims, async |stage| {
+        let (condition, late) = (stage.unchanged().await, stage.hold_commits([A, B, C], true));
+        let first = stage.client(WRITER).delete_if(KEY, condition);
+        stage.until_caught(&late, 3).await?;
+        let _renewals = stage.hold(WRITER, [A, B, C], "Lock");
+        stage.client(READER).put_if(KEY, 300, condition).await.expect("the other has not written");
+        late.release();
+        first.await.ok();
+        Ok(())
+    });
+}
+
+#[test]
+fn an_object_from_below_the_floor_can_be_replaced_deleted_and_created_again() {
+    holds(async |stage| {
+        for size_bytes in [Some(200), None, Some(300), None] {
+            stage.raise_floor().await?;
+            let (condition, client) = (stage.unchanged().await, stage.client(WRITER));
+            let written = match size_bytes {
+                Some(size_bytes) => client.put_if(KEY, size_bytes, condition).await.map(Some),
+                None => client.delete_if(KEY, condition).await.map(|()| None),
+            };
+            assert_eq!(stage.client(READER).get(KEY).await, Ok(written.expect("all are well")));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_claim_that_outlives_the_tombstone_of_its_object_does_not_bring_that_back() {
+    holds_thanks_to(Rule::ClaimsExpire, async |stage| {
+        let (condition, commits) = (stage.unchanged().await, stage.hold_commits([A, B, C], false));
+        let put = stage.client(WRITER).put_if(KEY, 200, condition);
+        stage.until_caught(&commits, 3).await?;
+        // The claim is never freed, and nobody can take a ballot to sweep it.
+        let _freeing = stage.hold_commits([A, B, C], true);
+        let sweeps = [A, B, C].map(|node| stage.hold(node, [A, B, C], "Reserve"));
+        commits.release();
+        put.await.expect("all are well");
+        stage.client(READER).delete(KEY).await.expect("all are well");
+        stage.raise_floor().await?;
+        stage.client(READER).put_if(KEY, 300, Absent).await.ok();
+        drop(sweeps);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_failed_put_on_one_disk_does_not_undo_a_later_conditional_write() {
+    holds_thanks_to(Rule::FailedPutsFirst, async |stage| {
+        let condition = stage.unchanged().await;
+        let _lost = fail_a_put(&stage, [B, C]).await;
+        let unread = [stage.hold(READER, [A], "Stat"), stage.hold(READER, [A], "Open")];
+        stage.client(READER).delete_if(KEY, condition).await.ok();
+        drop(unread);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_failed_put_that_is_still_on_its_way_is_fenced_off() {
+    let counters = holds(async |stage| {
+        let late = fail_a_put(&stage, [A, B, C]).await;
+        let later = stage.client(READER).put_if(KEY, 300, stage.unchanged().await).await;
+        late.release();
+        expect_for_good(&stage, Some(later.expect("all are well"))).await
+    });
+    assert!(counters.get("fenced_writes") > 0);
+}
+
+#[test]
+fn with_a_member_away_a_conditional_write_is_refused_only_where_a_put_has_failed() {
+    for voters_restart in [false, true] {
+        holds(async move |stage| {
+            for node in [B, C].into_iter().filter(|_| voters_restart) {
+                stage.restart(node);
+                stage.until_whole().await?;
+                sleep(ms(1000)).await;
+            }
+            let (condition, client) = (stage.unchanged().await, stage.client(READER));
+            let _lost = fail_a_put(&stage, [B, C]).await;
+            let _away = stage.cut(READER, [A]);
+            assert_eq!(client.put_if(KEY, 300, condition).await, Err(Error::Unavailable));
+            client.put_if("other", 300, Absent).await.expect("two voters know of no failed put");
+            let plain = client.put(KEY, 300).await.expect("two members are there");
+            client.put_if(KEY, 400, Is(plain.id)).await.expect("the failed put is outdone");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn voters_that_have_restarted_do_not_deny_a_failed_put_that_they_have_forgotten() {
+    holds(async |stage| {
+        let condition = stage.unchanged().await;
+        let _lost = fail_a_put(&stage, [B, C]).await;
+        let away = stage.isolate(A);
+        for node in [B, C] {
+            stage.machine(node).stop().await;
+            stage.machine(node).start();
+        }
+        stage.client(READER).put_if(KEY, 300, condition).await.ok();
+        drop(away);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_failed_put_on_a_disk_that_has_left_does_not_undo_a_later_conditional_write() {
+    for is_overlapping in [false, true] {
+        holds(async move |stage| {
+            stage.add_newcomer().await?;
+            let (condition, leaver) = (stage.unchanged().await, stage.disk(A).id);
+            let _lost = fail_a_put(&stage, [B, C]).await;
+            let away = stage.isolate(A);
+            stage.give_up(A).await?;
+            until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+            let body = stage.hold(A, [B, C, D], if is_overlapping { "Append" } else { "LookUp" });
+            drop(away);
+            stage.until_caught(&body, 1).await?;
+            stage.client(READER).put_if(KEY, 300, condition).await.ok();
+            body.release();
+            stage.probe().await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn making_a_rotten_failed_put_void_does_not_undo_a_conditional_write() {
+    let scene = async |stage: Stage| {
+        let (condition, commits) = (stage.unchanged().await, stage.hold_commits([A, B, C], false));
+        // It is chosen before the put begins, and its coordinator then stalls.
+        let write = stage.client(WRITER).put_if(KEY, 300, condition);
+        stage.until_caught(&commits, 3).await?;
+        let _renewals = stage.hold(WRITER, [A, B, C], "Lock");
+        let _lost = stage.hold(READER, [B, C], "Commit");
+        stage.client(READER).hanging_up_after(ms(100)).put(KEY, 200).await.ok();
+        stage.machine(READER).crash(Crash::Power);
+        let spreading = stage.hold(A, [B, C], "Pull { key: b\"\\0\\0\\0\\0\\0\\0\\0\\x01\\0\\0key");
+        rot_at_a(&stage).await;
+        stage.machine(READER).start();
+        stage.order(Operation::Scrub).await?;
+        stage.until_caught(&spreading, 1).await?;
+        commits.release();
+        write.await.ok();
+        spreading.release();
+        until("the put is void", || trace::counted("voided_strays") > 0).await?;
+        stage.probe().await;
+        Ok(())
+    };
+    holds_with(|layout| layout.config.cache_bytes = 0, scene);
+    let omitting = |layout: &mut cairn_sim::cluster::Layout| {
+        (layout.config.cache_bytes, layout.omit) = (0, Some(Rule::ClaimedVoids));
+    };
+    expect_broken_promise(Rule::ClaimedVoids, &play(omitting, scene));
+}
+
+#[test]
+fn a_completion_whose_coordinator_dies_is_finished_by_the_abort_that_follows() {
+    holds(async |stage| {
+        let (upload, commits) = (stage.upload().await, stage.hold_commits([B, C], false));
+        let writer = stage.client(WRITER);
+        futures::join!(writer.complete(upload.clone()), stage.kill_writer_at(commits, 2)).1?;
+        assert_eq!(stage.client(READER).abort(&upload).await, Err(Error::NoSuchUpload));
+        let found = stage.client(READER).get(KEY).await;
+        assert_eq!(found.map(|it| it.map(|it| it.size_bytes)), Ok(Some(500)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_completion_that_is_repeated_does_not_undo_a_later_delete() {
+    for floor_rises in [false, true] {
+        holds(async move |stage| {
+            let (upload, commits) = (stage.upload().await, stage.hold_commits([A, B, C], false));
+            let interrupt = async {
+                stage.until_caught(&commits, 3).await?;
+                // The object is written, but the upload stays open.
+                let ending = stage.hold(WRITER, [A, B, C], "Reserve");
+                commits.release();
+                stage.kill_writer_at(ending, 1).await
+            };
+            let writer = stage.client(WRITER);
+            futures::join!(writer.complete(upload.clone()), interrupt).1?;
+            stage.client(READER).get(KEY).await.expect("all are well");
+            stage.client(READER).delete(KEY).await.expect("all are well");
+            if floor_rises {
+                stage.raise_floor().await?;
+            }
+            assert_eq!(stage.client(READER).complete(upload).await, Err(Error::NoSuchUpload));
+            expect_for_good(&stage, None).await
+        });
+    }
+}
+
+#[test]
+fn the_sweep_finishes_a_completion_that_nobody_comes_back_for() {
+    let counters = holds(async |stage| {
+        let (upload, commits) = (stage.upload().await, stage.hold_commits([A, B, C], false));
+        let writer = stage.client(WRITER);
+        futures::join!(writer.complete(upload), stage.kill_writer_at(commits, 3)).1?;
+        sleep(stage.layout.config.sweep_every * 2 + ms(6000)).await;
+        match stage.client(READER).get(KEY).await {
+            Ok(Some(value)) if value.size_bytes == 500 => Ok(()),
+            other => Err(Violation(format!("the completion was left unfinished: {other:?}"))),
+        }
+    });
+    assert!(counters.get("adopted_claims") > 0);
+}
