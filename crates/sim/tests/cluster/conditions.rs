@@ -1,6 +1,6 @@
 //! Conditional writes, and the completion of uploads, when their steps are held back or cut short.
 
-use cairn_bench::history::Condition::{self, Absent, Is};
+use cairn_bench::history::Condition;
 use cairn_cluster::{Error, Operation};
 use cairn_map::{Change, NodeId, Rule};
 use cairn_sim::Violation;
@@ -15,7 +15,7 @@ use crate::stage::*;
 impl Stage {
     async fn unchanged(&self) -> Condition {
         let found = self.client(READER).get(KEY).await.expect("all are well");
-        found.map_or(Absent, |value| Is(value.id))
+        found.map_or(Condition::Absent, |value| Condition::Is(value.id))
     }
 
     /// Holds back the writer's commits to `to` of the object itself, or of its claim.
@@ -125,7 +125,7 @@ fn a_claim_that_outlives_the_tombstone_of_its_object_does_not_bring_that_back() 
         put.await.expect("all are well");
         stage.client(READER).delete(KEY).await.expect("all are well");
         stage.raise_floor().await?;
-        stage.client(READER).put_if(KEY, 300, Absent).await.ok();
+        stage.client(READER).put_if(KEY, 300, Condition::Absent).await.ok();
         drop(sweeps);
         stage.probe().await;
         Ok(())
@@ -169,9 +169,15 @@ fn with_a_member_away_a_conditional_write_is_refused_only_where_a_put_has_failed
             let _lost = fail_a_put(&stage, [B, C]).await;
             let _away = stage.cut(READER, [A]);
             assert_eq!(client.put_if(KEY, 300, condition).await, Err(Error::Unavailable));
-            client.put_if("other", 300, Absent).await.expect("two voters know of no failed put");
+            client
+                .put_if("other", 300, Condition::Absent)
+                .await
+                .expect("two voters know of no failed put");
             let plain = client.put(KEY, 300).await.expect("two members are there");
-            client.put_if(KEY, 400, Is(plain.id)).await.expect("the failed put is outdone");
+            client
+                .put_if(KEY, 400, Condition::Is(plain.id))
+                .await
+                .expect("the failed put is outdone");
             Ok(())
         });
     }
