@@ -14,7 +14,7 @@ use super::claim::{Claim, Proposer, Write};
 use super::failed_writes::Sought;
 use super::inquiry::Finding;
 use super::tally::version;
-use crate::message::Source;
+use crate::message::{Content, Source};
 use crate::{Condition, Error, Node, ObjectInfo, key};
 
 impl Node {
@@ -71,6 +71,28 @@ impl Node {
             base = base.max(Version { epoch: route.floor.0, ..Version::default() });
         }
         Ok(next_step(base))
+    }
+
+    /// Writes `content` under the `version` that it already has, if that `is_wanted` in place of
+    /// what `key` holds.
+    pub(crate) async fn write_as_claim(
+        self: &Arc<Self>,
+        key: &Key,
+        version: Version,
+        content: Content,
+        size_bytes: u64,
+        is_wanted: impl Fn(Option<Stat>) -> bool,
+    ) -> Result<(), Error> {
+        let proposer = Proposer::prepare(self, key).await?;
+        if !is_wanted(proposer.read_key().await?.holding) {
+            return Ok(());
+        }
+        let (object, body) = match content {
+            Content::Tombstone => (None, Source::Nothing),
+            Content::Object { attributes, metadata, body } => (Some((attributes, metadata)), body),
+        };
+        let write = Some(Write { version, object });
+        proposer.propose(Claim { write, ends: None, body, size_bytes }).await.map(drop)
     }
 
     /// Writes what `key` holds again, one step above `stray`. It must hold `least` or more.

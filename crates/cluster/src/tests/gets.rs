@@ -366,3 +366,18 @@ async fn gets_that_have_begun_are_not_cut_short_when_every_disk_is_too_busy() {
     }
     assert!(stage.count("overloads") > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_put_that_has_rotted_does_not_hide_the_metadata_of_the_value_before() {
+    let (stage, failed) = (Stage::new().await, body(2, 3000));
+    let before = stage.put("k", &body(1, 10)).await.unwrap();
+    let home = stage.reader_of("k").await;
+    let others = (1..=3).filter(|&node| node != home).map(|node| (node, "Commit", Fate::Refused));
+    stage.obstruct(&others.collect::<Vec<_>>());
+    stage.put("k", &failed).await.unwrap_err();
+    stage.obstruct(&[]);
+    stage.rot(home, &failed[..100]);
+    stage.store(home).scrub(u64::MAX).await.unwrap();
+    let head = stage.client.get(&stage.bucket, "k", ByteRange::Nothing.into()).await;
+    assert_eq!(head.map(|object| object.info.attributes), Ok(before.attributes));
+}

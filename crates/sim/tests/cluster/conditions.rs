@@ -278,6 +278,7 @@ fn a_completion_that_is_repeated_does_not_undo_a_later_delete() {
             };
             let writer = stage.client(WRITER);
             futures::join!(writer.complete(upload.clone()), interrupt).1?;
+            stage.machine(WRITER).start();
             stage.client(READER).get(KEY).await.expect("all are well");
             stage.client(READER).delete(KEY).await.expect("all are well");
             if floor_rises {

@@ -161,7 +161,12 @@ impl<'a> HandOver<'a> {
 
         let heirs = heirs(&map, id);
         let needed = heirs.len().clamp(1, QUORUM);
-        self.give_to(needed, &route, &seats(heirs), key, *stat).await.map(|()| true)
+        let seats = seats(heirs);
+        if key::is_object(key) && route.doubt.is_none() && route.can_vouch(|it| seats.contains(&it))
+        {
+            self.give_by_claim(&route, &seats, key, *stat).await?;
+        }
+        self.give_to(needed, &route, &seats, key, *stat).await.map(|()| true)
     }
 
     /// Done when `needed` of `seats` have `ours` or better, or there is nothing to give.
@@ -206,6 +211,37 @@ impl<'a> HandOver<'a> {
         }
     }
 
+    /// If the members lack it, this may be a put that failed. Copied while a conditional write is in
+    /// progress it would undo that, so it takes its turn among them.
+    async fn give_by_claim(
+        &self,
+        route: &Route,
+        seats: &[Seat],
+        key: &Key,
+        ours: Stat,
+    ) -> Result<(), Refusal> {
+        let (node, version) = (&self.host.node, ours.version);
+        let is_wanted = |theirs: Option<Stat>| {
+            theirs
+                .is_none_or(|it| it.version < version && !is_later_conditional(it.version, version))
+        };
+        let theirs = join_all(seats.iter().map(|&seat| self.stat(route, seat, key))).await;
+        if !theirs.into_iter().flatten().all(is_wanted) {
+            return Ok(());
+        }
+        let mut content = Ok(Content::Tombstone);
+        if ours.object.is_some() {
+            let lease = LeaseId(node.env.runtime.random());
+            let streams = seats.iter().map(|&seat| self.stream(route, seat, key, version, lease));
+            content = join_all(streams).await.into_iter().reduce(Result::or).unwrap_or(content);
+        }
+        // What cannot be read or stored is left to the plain way, which knows what to do about it.
+        let Ok(content) = content else { return Ok(()) };
+        let written =
+            node.write_as_claim(key, version, content, ours.size_bytes(), is_wanted).await;
+        written.or(Err(Refusal::Unreachable))
+    }
+
     async fn give(
         &self,
         route: &Route,
@@ -225,7 +261,9 @@ impl<'a> HandOver<'a> {
             _ => key.clone(),
         };
         let content = match ours.object {
-            Some(_) => self.stream(route, seat, key, version).await?,
+            Some(_) => {
+                self.stream(route, seat, key, version, LeaseId(node.env.runtime.random())).await?
+            }
             None => Content::Tombstone,
         };
         node.ask_once(route, seat, Op::HandOver { key: target, version, content }).await?;
@@ -239,12 +277,13 @@ impl<'a> HandOver<'a> {
         seat: Seat,
         key: &Key,
         version: Version,
+        lease: LeaseId,
     ) -> Result<Content, Refusal> {
         let node = &self.host.node;
         let reader = self.store.open(key.clone()).await?;
         let reader = reader.filter(|it| it.stat().version == version).ok_or(Refusal::Missing)?;
         let object = reader.stat().object.ok_or(Refusal::Missing)?;
-        let (lease, size_bytes) = (LeaseId(node.env.runtime.random()), object.size_bytes);
+        let size_bytes = object.size_bytes;
         let read =
             |range, metadata| reader.read(Span { range, metadata, priority: Priority::Bulk });
         let metadata = read(0..0, true).await?.metadata.unwrap_or_default();
