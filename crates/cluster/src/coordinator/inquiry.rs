@@ -235,8 +235,6 @@ impl<'a> Inquiry<'a> {
         let reports = self.tally.reports().chain(opened.map(Some));
         reports
             .filter(|report| version(report) >= version(least) && complete(report))
-            // It may be a failed put that has rotted, which could not be written back.
-            .filter(|it| version(it) == version(least) || !it.is_some_and(|it| it.is_damaged()))
             .min_by_key(version)
     }
 
@@ -396,12 +394,24 @@ impl<'a> Inquiry<'a> {
                 self.verdict.note(Refusal::Busy);
                 self.vote(seat);
             }
+            // What could not be written back may be a failed put that has rotted.
+            Err(Refusal::Damaged) if self.would_settle_for_less() => {
+                self.verdict.note(Refusal::Damaged);
+                let opened = self.opened.take();
+                self.discard(opened);
+            }
             other => {
                 let refusal = other.err().unwrap_or(Refusal::Unreachable);
                 self.asked[seat].refusal = Some(refusal);
                 self.verdict.note(refusal);
             }
         }
+    }
+
+    /// Whether a quorum allows an older version than the one that has been opened.
+    fn would_settle_for_less(&self) -> bool {
+        let (least, opened) = (self.tally.least(&self.calls.route), self.opened.as_ref());
+        least.zip(opened).is_some_and(|(least, (stat, ..))| version(&least) < Some(stat.version))
     }
 
     fn keep_newer(&mut self, opened: (Stat, Seat, Contents)) {

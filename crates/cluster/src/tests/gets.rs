@@ -377,7 +377,6 @@ async fn a_failed_put_that_has_rotted_does_not_hide_the_metadata_of_the_value_be
     stage.put("k", &failed).await.unwrap_err();
     stage.obstruct(&[]);
     stage.rot(home, &failed[..100]);
-    stage.store(home).scrub(u64::MAX).await.unwrap();
     let head = stage.client.get(&stage.bucket, "k", ByteRange::Nothing.into()).await;
     assert_eq!(head.map(|object| object.info.attributes), Ok(before.attributes));
 }
