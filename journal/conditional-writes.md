@@ -1,0 +1,53 @@
+# Conditional writes
+
+## The problem
+
+Three requests read a key and then wrote it, with nothing to keep another write out. A copy of an object onto itself undid acknowledged deletes. Completing and
+aborting one upload both succeeded. A repeated completion could write over a later delete. The simulator had missed them: it made no copies, never repeated a
+completion, and did not ask whether an abort and a completion had both been acknowledged. [How it works now](../docs/conditional-writes.md).
+
+## Where the agreement lives
+
+| | |
+|---|---|
+| Paxos on the object itself | A get would see, and write back, a proposal that had not been chosen. Every get would have to become a proposer. In the model, leaving out the separate claim fails within 94 states. |
+| Acceptors with state of their own at each replica | The first plan. Moves, rounds, damage and acknowledgement would each have needed a second form. |
+| **An ordinary key, and a confirmation after writing it** | Chosen. A replica needs nothing but the reservation that plain writes already make. It costs three more round trips, and no more flushes. |
+
+The first two were not built. The plan had two rules for forgotten tombstones: a replica retires an outdone claim before it forgets the tombstone, and a claim on an absent key
+outlives a rise of the floor. The first ties together two keys in the code that forgets. Here the proposer judges instead: a claim below the floor on an absent key has expired, and all
+members are asked for it before it is replaced. The model misses either half.
+
+The plan also had doubt go by the epoch in which a version was born. That would be wrong for a claim which is finished after the doubt began, on a value from before. Doubt
+goes by the version's own epoch, and a condition on a doubted value is refused.
+
+## What the plan had missed
+
+A conditional write sorts next to the value that it read, and so *below* a put that failed earlier. That put could then undo it. The plan's own model had let failed writes land at any time,
+and so passed. Ours finds it in 1,155 states.
+
+| | |
+|---|---|
+| Give the conditional write a fresh version | The failed put can be read between the check and the commit, and then the condition was false. |
+| Have members refuse the failed put | Gets and rounds would have to know about claims. |
+| Always hear from all three members | No conditional write while any node is down. |
+| **Hear from all three only if the voters know of an unfinished put** | Chosen. |
+
+With the third member away and such a put on record, nobody can tell whether that member has it, and the write is refused. We took that over a wrong answer.
+
+The same danger had two more doors, each now with a scene that fails without the cure. Making a rotten failed put void rewrote the old value above it, and so above a conditional write in between. A disk that
+had left the partition handed over its failed put while a conditional write was under way. Both now go by way of a claim.
+
+## Wrong guesses
+
+- Voters at first compared with their peers after founding, and whenever their table had a put from an earlier epoch. That spread failed puts within seconds, which is harmless, but broke the premise of eight scenes. They now
+  compare only when they have something to learn.
+- Writers did not renew their turn in the queue, so a slow one would have been outbid by the next and told 503. With the queue, 30 writers raising one counter are never outbid, and of 50 who create one key, 49 are told that the condition failed.
+- Voiding read the old value's metadata with an ordinary get, and never finished on some seeds. That showed an older fault: a get that had opened a rotten failed put tried to write it back, and answered with an error although
+  two members agreed on the value before.
+
+## What was checked
+
+| | |
+|---|---|
+| The model | No violation in searches of up to 40 million states. Each of nine rules is missed. |
