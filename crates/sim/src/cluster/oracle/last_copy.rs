@@ -161,12 +161,15 @@ impl Destruction<'_> {
         is_hidden.then(|| trace::count("hand-overs that rot kept from being checked")).is_some()
     }
 
-    /// Whether it was a write that failed on its way to a second drive, long enough ago to be below
-    /// the floor. Nobody has seen it, and if it came back now it could undo a conditional write.
+    /// Whether it was a write that failed on its way to a second drive, and that the floor or a later
+    /// conditional write has passed. Nobody has seen it, and if it came back now it could undo a conditional write.
     fn failed_for_good(&self, map: &Map) -> bool {
         let partition = key::partition(map, self.key).and_then(|id| map.partition(id));
-        partition.is_some_and(|it| self.entry.version.born < it.floor.0)
-            && Copies::of(self.world, self.key).highest_on_two(self.at) < Some(self.entry.version)
+        let own = self.entry.version;
+        let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
+        highest < Some(own)
+            && (partition.is_some_and(|it| own.born < it.floor.0)
+                || highest.is_some_and(|it| it.step > 0 && it.born > own.born))
     }
 
     /// Whether a later tombstone had replaced it on two drives. They may have dropped that since.
