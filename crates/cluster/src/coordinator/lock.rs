@@ -27,8 +27,8 @@ impl Node {
             self.spawn(self.clone().keep_place(route.clone(), seat, key.clone(), lease, dropped));
             loop {
                 let answer = self.ask(&route, seat, Op::Lock { key: key.clone(), lease });
-                let patience = self.config.lock_poll() + self.config.behind_after;
-                match self.env.runtime.within(patience, answer).await {
+                let timeout = self.config.lock_poll() + self.config.behind_after;
+                match self.env.runtime.within(timeout, answer).await {
                     Some(Ok(Reply::Done)) => return Ok(Some(Lock { _held })),
                     Some(Ok(_)) if self.now() < attempts.deadline => {}
                     Some(Ok(_) | Err(Refusal::Busy)) => return Err(Error::Conflict),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_store::{Handle, Key, ReadWait, Reader, Sight, Span, Version};
+use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
@@ -120,11 +120,10 @@ impl Visit<'_> {
         max_wait: Option<Duration>,
     ) -> Option<Duration> {
         let max_wait = max_wait.filter(|_| !range.is_empty())?;
-        let ReadWait { queued, penalty } = self.replica.store.read_wait(range.end - range.start)?;
-        let wait = queued + penalty;
+        let wait = self.replica.store.read_wait(range.end - range.start)?;
         let first = self.node.config.first_window(range);
         let keeps = || opened.home && self.node.cache.would_keep(&opened.key, &first);
-        if wait <= max_wait || (selection::is_worth_caching(queued, max_wait) && keeps()) {
+        if wait <= max_wait || (selection::is_worth_caching(wait, max_wait) && keeps()) {
             return None;
         }
         if opened.home {
@@ -183,20 +182,10 @@ impl Visit<'_> {
         range: Range<u64>,
         with_metadata: bool,
     ) -> Result<Contents, Refusal> {
-        let (throttle, read) =
-            (&self.replica.copy_throttle, opened.read_disk(&range, with_metadata));
-        let (metadata, window) = match opened.priority {
-            Priority::Foreground if with_metadata => {
-                throttle.time(self.node, Direction::Out, read).await?
-            }
-            Priority::Foreground | Priority::Bulk => read.await?,
-            Priority::Background => {
-                self.replica
-                    .throttle_copy(self.node, Direction::Out, range.end - range.start)
-                    .await;
-                read.await?
-            }
-        };
+        if opened.priority == Priority::Background {
+            self.replica.throttle_copy(self.node, Direction::Out, range.end - range.start).await;
+        }
+        let (metadata, window) = opened.read_disk(&range, with_metadata).await?;
         if opened.home {
             let stat = *opened.reader.stat();
             self.node.cache.insert(&opened.key, &range, stat, metadata.as_ref(), &window);

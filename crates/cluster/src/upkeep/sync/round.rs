@@ -182,6 +182,7 @@ impl Rounds<'_> {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
         }
         self.confirm_sole_sources(map, &mut errands).await;
+        self.await_the_lost(map, &mut errands).await;
         let proved = |Errand { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
@@ -220,7 +221,9 @@ impl Rounds<'_> {
                 Pull { host: self.host, job: self.job, disk: self.disk, map, table, crew, source };
             async move {
                 let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
-                let shortfalls = self.job.in_background(pull.run(&partitions)).await;
+                let (node, pull) = (&self.host.node, pull.run(&partitions));
+                let shortfalls =
+                    self.job.in_background(&node.cpu_throttle, &node.counters, pull).await;
                 (source, shortfalls.unwrap_or_else(|| unreachable().collect()))
             }
         };
@@ -281,6 +284,17 @@ impl Rounds<'_> {
             .map(|node| async move { self.host.ask(node, Question::Confirm).await.map(|_| node) });
         let confirmed: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
         errands.retain(|errand| sole_node(errand).is_none_or(|node| confirmed.contains(&node)));
+    }
+
+    /// Passes over the partitions of which a lost disk within reach has yet to hand over what it has,
+    /// where that may be a write that a member lost in its crash.
+    async fn await_the_lost(&self, map: &Map, errands: &mut Vec<Errand>) {
+        let waits = |it: &Errand| map.may_need_the_lost(it.partition, self.disk.id(), &it.sources);
+        let partitions: Vec<_> =
+            errands.iter().filter(|it| waits(it)).map(|it| it.partition).collect();
+        if !partitions.is_empty() && self.host.any_handing_over(&partitions).await.is_some() {
+            errands.retain(|errand| !partitions.contains(&errand.partition));
+        }
     }
 
     /// Which of the peers that could help are there.

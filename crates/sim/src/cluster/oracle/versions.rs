@@ -5,12 +5,11 @@
 //! partition, and what comes after must still be newer.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use cairn_cluster::key;
-use cairn_map::{Disk, DiskId, Epoch, Map};
+use cairn_cluster::{Replica, key};
+use cairn_map::{Disk, DiskId, Map};
 use cairn_store::{Key, Version};
-use futures::FutureExt;
 
 use crate::cluster::World;
 use crate::cluster::machinery::executor;
@@ -25,7 +24,8 @@ pub(super) struct Versions {
 
 #[derive(Default)]
 struct Marks {
-    opened_at: Epoch,
+    /// The opening that they were last seen in.
+    replica: Weak<Replica>,
     highest: BTreeMap<Key, Version>,
 }
 
@@ -48,7 +48,7 @@ impl Versions {
             self.review(&revision.map);
             self.reviewed += 1;
         }
-        let (map, histories) = (world.map(), world.registry.histories());
+        let map = world.map();
         for key in world.history.keys() {
             if key::Parsed::of(&key).is_none_or(|it| map.bucket(it.bucket).is_none()) {
                 continue;
@@ -57,26 +57,26 @@ impl Versions {
             else {
                 continue;
             };
-            let floors = histories.iter().filter_map(|it| it.partition(key::partition(it, &key)?));
-            let floor = floors.map(|it| it.floor).max().unwrap_or_default();
             // In another history a disk may have left the partition.
             let in_history =
                 |disk: &&Disk| Arc::ptr_eq(&world.map_for(world.machine_of(disk).id), &map);
             for disk in partition.disks().map(|disk| map.seated(disk)).filter(in_history) {
                 let Some(replica) = world.replica(disk) else { continue };
                 let marks = self.disks.entry(disk.id).or_default();
+                let opening = Arc::downgrade(&replica);
                 let reopened =
-                    std::mem::replace(&mut marks.opened_at, disk.opened_at) != disk.opened_at;
+                    !std::mem::replace(&mut marks.replica, opening.clone()).ptr_eq(&opening);
                 if reopened && world.drive(disk).is_harmed() {
                     marks.highest.clear();
                 }
-                let Some(Ok(stat)) = replica.store.stat(key.clone()).now_or_never() else {
+                let Some(stat) = replica.store.peek(&key) else {
                     continue;
                 };
                 let (now, before) =
                     (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
-                let dropped = now.is_none() && before.is_some_and(|it| it.born < floor.0);
-                if now < before && !dropped && !disk.is_lost() {
+                let dropped =
+                    || now.is_none() && before.is_some_and(|it| world.was_below_floor(&key, it));
+                if now < before && !dropped() && !disk.is_lost() {
                     executor::fail(format!(
                         "{key:?} went back on {}, from {before:?} to {now:?}",
                         disk.id
