@@ -51,3 +51,8 @@ had left the partition handed over its failed put while a conditional write was 
 | | |
 |---|---|
 | The model | No violation in searches of up to 40 million states. Each of nine rules is missed. |
+| Scenes | Thirteen, on 24 seeds each. Five also show a broken promise when their rule is left out. |
+| Random runs | 4,969 runs with 24,112 crashes and 19,232 acknowledged conditional writes had no violation. In them 6,244 claims were finished by another coordinator, and 479 expired. |
+
+Earlier runs stuck twice on a hard disk that answered nothing in the background. In the one that was traced, the oracle's own looks at the index were reading the disk 320 times a second.
+The cost of a conditional write has not been timed.
