@@ -43,3 +43,6 @@ Members are asked for room only once one has said that it is nearly full, so bel
 
 **What is left.** A disk that is far fuller than its peers still runs into debt. If a peer is then away, gets of what it missed work until its last 1% is used. If it crashes, it has no vote in those partitions until
 objects are deleted or moved, so they depend on both other members.
+
+**A regression, and its cure.** The outside audit then could not run its power cuts on disks that are 85% full: its 256 MiB disks now refused puts at 83%, and after that
+21,721 overwrites in a row. An overwrite of up to one window that is no longer than the value it replaces now needs no headroom. Longer ones still do.

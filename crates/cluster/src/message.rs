@@ -106,8 +106,8 @@ pub(crate) enum Op {
     Read { lease: LeaseId, range: Range<u64> },
     /// How long the first window of a get would wait. Gives [`Reply::Queue`].
     Queue,
-    /// Whether a put of this size would fit. Gives [`Reply::Room`].
-    Room { size_bytes: u64 },
+    /// Whether a put of this size would fit, in place of what it `replaces`. Gives [`Reply::Room`].
+    Room { size_bytes: u64, replaces: Option<Key> },
     /// The next bytes of a streamed put, the first of which begin it. Gives [`Reply::Done`].
     Append {
         lease: LeaseId,

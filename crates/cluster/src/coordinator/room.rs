@@ -34,7 +34,10 @@ impl Node {
         if !members().any(|seat| self.health.is_nearly_full(route.disks[seat].disk)) {
             return Ok(());
         }
-        let answers = join_all(members().map(|seat| self.ask_for_room(&route, seat, size_bytes)));
+        // A streamed body is taken in before its key is known.
+        let replaces = (size_bytes <= self.config.window_bytes).then(|| key.clone());
+        let ask = Op::Room { size_bytes, replaces };
+        let answers = join_all(members().map(|seat| self.ask_for_room(&route, seat, ask.clone())));
         let answers = answers.await;
         let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
         if answers.iter().all(Result::is_ok) || ample > REPLICAS / 2 {
@@ -50,12 +53,12 @@ impl Node {
         self: &Arc<Self>,
         route: &Route,
         seat: Seat,
-        size_bytes: u64,
+        ask: Op,
     ) -> Result<Room, Refusal> {
         let (disk, presence) = (route.disks[seat].disk, route.disks[seat].presence);
         let mut answer = None;
         if presence == Presence::Up && !self.health.breaker(disk, Cost::Memory).is_tripped() {
-            let asked = self.ask(route, seat, Op::Room { size_bytes });
+            let asked = self.ask(route, seat, ask);
             answer = self.env.runtime.within(self.config.behind_after, asked).await;
         }
         match answer {

@@ -153,7 +153,9 @@ impl Visit<'_> {
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => Box::pin(self.read(lease, range)).await?,
             Op::Queue => Reply::Queue(replica.store.read_wait(0)),
-            Op::Room { size_bytes } => self.room_for(size_bytes)?,
+            Op::Room { size_bytes, replaces } => {
+                Box::pin(self.room_for(size_bytes, replaces)).await?
+            }
             Op::Append { lease, size_bytes, offset, home, blocks } => {
                 Box::pin(self.append(lease, size_bytes, offset, home, blocks)).await?
             }

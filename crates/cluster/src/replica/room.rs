@@ -4,6 +4,7 @@
 //! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
 //! leave *headroom*. Rounds may use half of that, and write-backs and small records all of it.
 
+use cairn_store::Key;
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, Visit};
@@ -42,8 +43,24 @@ impl Visit<'_> {
         (store.free_bytes() >= size_bytes + headroom_bytes).then_some(()).ok_or(Refusal::Full)
     }
 
-    pub(super) fn room_for(&self, size_bytes: u64) -> Response {
-        self.require_room(size_bytes).map(|()| Reply::Room(self.room()))
+    /// The same, but an overwrite that is no longer than the value before takes no room for good.
+    /// Nor, therefore, does a commit that is sent again.
+    pub(super) async fn require_room_to_replace(
+        &self,
+        key: &Key,
+        size_bytes: u64,
+    ) -> Result<(), Refusal> {
+        let Err(refusal) = self.require_room(size_bytes) else { return Ok(()) };
+        let before = self.replica.store.stat(key.clone()).await?;
+        before.is_some_and(|stat| stat.size_bytes() >= size_bytes).then_some(()).ok_or(refusal)
+    }
+
+    pub(super) async fn room_for(&self, size_bytes: u64, replaces: Option<Key>) -> Response {
+        match replaces {
+            Some(key) => self.require_room_to_replace(&key, size_bytes).await?,
+            None => self.require_room(size_bytes)?,
+        }
+        Ok(Reply::Room(self.room()))
     }
 
     /// Adds to the answer to a commit that this disk is nearly full, if it is.

@@ -124,12 +124,8 @@ impl Visit<'_> {
                 {
                     return Err(Refusal::Busy);
                 }
-                // A commit that is sent again needs no more room.
-                if !blocks.is_empty()
-                    && let Err(refusal) = self.require_room(length(&blocks))
-                    && !self.replica.store.has_accepted(&key, version)
-                {
-                    return Err(refusal);
+                if !blocks.is_empty() {
+                    self.require_room_to_replace(&key, length(&blocks)).await?;
                 }
                 return self.write(&key, version, |store| Some(store.put(header, blocks))).await;
             }
