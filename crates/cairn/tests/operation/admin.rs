@@ -12,7 +12,12 @@ fn only_health_and_metrics_are_open_to_all() {
     }
     cluster.s3(1, "photos").create_bucket().unwrap();
     let metrics = cluster.admin_text(1, "/metrics").unwrap();
-    for wanted in ["cairn_ready 1", "cairn_disk_flushes_total{disk=", "cairn_s3_requests_total{"] {
+    for wanted in [
+        "cairn_ready 1",
+        "cairn_disk_flushes_total{disk=",
+        "control=\"gc\"} 0",
+        "cairn_s3_requests_total{",
+    ] {
         assert!(metrics.contains(wanted), "{wanted} is not in {metrics}");
     }
 
