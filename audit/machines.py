@@ -112,8 +112,10 @@ def revert_a_running_machine(rig, client, before_the_snapshot, after_it):
         after_it()
         later_writes(rig, B)
         time.sleep(10)
-        rig.isolate(B)
-        guest.revert()
+    # No request is open at this moment: one on a connection that the guest forgets would never get an answer.
+    rig.isolate(B)
+    guest.revert()
+    with load.running(rig, (load.once,)):
         probe(rig, client, WITNESSES, [A, C], 2 * rig.rebuild_after_s + 20)
     rig.heal()
     conclude(rig, client)

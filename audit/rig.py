@@ -29,8 +29,10 @@ class GaveUp(Exception):
 
 
 def thread_states(pid):
-    states = set()
-    for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
+    states, stats = set(), []
+    with contextlib.suppress(OSError):  # The process, or any of its threads, may be reaped at any moment.
+        stats = [task / "stat" for task in Path(f"/proc/{pid}/task").iterdir()]
+    for stat in stats:
         with contextlib.suppress(OSError):
             states.add(stat.read_text().rsplit(")", 1)[1].split()[0])
     return states - {"Z", "X"}

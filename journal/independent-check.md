@@ -338,3 +338,71 @@ P1 to P6, L and S each had checks. What the fourth and fifth checks left uncheck
 |---|---|
 | The run beyond limit 2 keeps all news from the registry (9e2d5bb) | As strict. It only adds faults, also to the twin that must hold, and no verdict changed. |
 | A member's lack of a write counts only if it was a witness before it was asked (8a80383) | No hole found: a mark cannot be set and cleared again without a new epoch, which the census notices. It starts again only if the map has changed, and marks change only a few times in an epoch, so it cannot loop by itself. One simulator seed guards it; no scenario of the audit aims at it. |
+
+## A seventh time
+
+The six checks above found no wrong answer in 8f6f3dc, which erased last copies and brought back deletes. A seventh checker, who wrote none of Cairn,
+started from the promises as they were asked for, and not from the limits that the documents had given themselves. [audit.md](../docs/audit.md) describes
+the audit as it now is. The load on the machine was 35 to 200 on 32 cores.
+
+### Why the audit had missed so much
+
+| It | So it could not see |
+|---|---|
+| took its limits from the documents, and even *demanded* a wrong answer beyond one of them | that a timer let an old disk answer |
+| let a failed write land at any later time, and let a value that was read vanish after two losses | deletes that revert; reads that are taken back |
+| ran only `cairn dev`, which formats whatever it finds, and after a loss asked only for what the survivor had | old, joining and lost disks that were erased with the last copy |
+| did not record what an abort answered, and never copied an object onto itself | that both an abort and a completion succeeded, 320 times in 900 races |
+
+### What is promised, and what was seen
+
+There are 42 new or changed scenarios. "Before" is 8f6f3dc. "After" is the whole audit on 8443e02, unless another commit is named.
+
+| Promise | Before | After |
+|---|---|---|
+| Old disks are not erased, and what they hold survives an operator's acceptance | 8 to 69 keys gone, in three scenarios | held |
+| Everything in a backup of all disks comes back: also with the nodes' folders, from before a drain, or of different ages | every key gone, in all four | held |
+| A joining disk's last copies are kept | 400 of 400 gone | held |
+| Disks that were declared lost and return are heard | 30 and 65 of 600 gone; a third scenario, with `replace`, held | held |
+| Random disasters during moves lose nothing that any disk has | 81 of 2,331 gone | held, with five seeds |
+| After a power cut that destroys two disks, the survivor serves | errors for good | held |
+| Doubt stays in its partition, which can be accepted alone | errors in the others too | held |
+| One flipped bit in a last commit costs nothing | the disk was thrown out | held |
+| Full hosts and failing disks heal | never healed; occasional errors did | held |
+| No timer lets an old disk answer | 72 of 72 keys wrong, in two scenarios | held |
+| What a get, head or listing has shown is not taken back | 31 keys | held on f3cc063 |
+| A machine that is reverted to before its last report gives no old value | over 120 keys, in both scenarios | **broken**: finding 10 |
+| A failed write never undoes a later one | 26 of 64 keys; 10 on full disks, with no fault | held; for tags, finding 9 |
+| A copy onto itself undoes nothing; an upload ends once | 15 of 120 copies; 3 of 300 repeated completions | held |
+| Conditional writes are linearizable; sixteen clients lose no increment | not built | held |
+| A wrong clock expires no upload; a clone harms nobody; `/health/ready` is honest | 22 of 60 uploads; disks thrown out; three lies | held |
+| Overwrites go on at 85% full | held | **broken**: finding 11 |
+
+That run had seed 22 and 200 s of random faults: 88 clusters, 1,177,524 requests, 287 kills, 258 partitions and 74 roll-backs, in 23 minutes. 82 scenarios
+held, the run beyond the first limit was caught, and **five failed**: three through findings 10 and 11, and two through my errors below. The short form was
+run four times, on four commits up to a065bf4, and passed each time: in about three minutes on 32 busy cores, and in 6 min 42 s on two.
+
+### Findings
+
+9. **Tags could be undone**, by an earlier put that had failed and by a copy of the object onto itself (54 of 120 races). Both were mended
+   (9a33c8f, ea7371e), and the scenarios then held unchanged.
+10. **Open: a reverted machine answers before it finds out.** A QEMU guest was put back by 11 s or more, with the third disk behind and the second cut off. It
+    noticed when it next reached the registry, 2 to 3 s later, and until then served old values for 12 to 41 keys. That is outside the three limits. After e35a928
+    it was 2 and 3 keys. The two that I traced were asked of the reverted node itself, at once, and answered after 3 s.
+11. **Open: disks of 256 MiB no longer fill to 85%.** Puts are refused at 83%, and from then on so is every overwrite. No answer is wrong. The scenario held on
+    bcd9af1; I suspect 8f7d3fa, and did not bisect. It has not been changed.
+
+Not a broken promise: a bit flipped in both a record and its echo makes a whole disk unreadable, and with two such disks of three the cluster does not heal.
+
+### What did not work
+
+- Cutting a node off at a random moment, under 96 writers, broke nothing even on the old code: few writes are between choosing a version and committing.
+  Pausing the coordinator and its peers in turn walks all writes in step, and stops them after any number of round trips. That broke the old code at once, and found the tags.
+- Flipping a bit two seconds after the last put did not harm the old code, since an idle disk echoes its last commit. The kill has to follow the put at once.
+- CRIU did not run on this kernel, and a guest under nested KVM did not boot. QEMU's emulation boots a node in five seconds.
+- Ending a failed write when the next acknowledged write ends would have fitted the old search, but lets it land *within* that write and after it, which is the
+  very bug. So the search keeps, for each state, which writes can no longer take effect.
+
+Five failures were the audit's own. It flipped two bits where one is promised. It drew an episode that deletes a disk in a cluster that formats nothing. It assumed that
+two nodes cut off from the registry can record nothing, but the controller passed their record on. It took a connection that a reverted guest had forgotten for a read that
+hangs. And it once crashed on a process that ended while it was being looked at.
