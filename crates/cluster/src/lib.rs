@@ -3,41 +3,56 @@
 //! A put goes `coordinator/put` → `coordinator/commit` → `replica/write`, and a get
 //! `coordinator/get` → `coordinator/inquiry` → `replica/read`. `docs/replication.md` says why each
 //! step is there.
+//!
+//! Each layer uses only those below it:
+//!
+//! ```text
+//! upkeep                     disks' lives, anti-entropy, the controller
+//! server, maintenance        who gets which call; repair and sweeping
+//! coordinator | replica      the two sides of the protocol, which know nothing of each other
+//! restore, body, retry       what both use
+//! node                       the map, the way to peers, shared memory
+//! follower, message, policy, jobs, env, ...
+//! ```
 
 mod api;
+mod body;
 mod cache;
-mod clock;
 mod config;
 mod coordinator;
 mod counters;
+mod entry;
 mod env;
 mod follower;
 mod jobs;
 pub mod key;
-mod load;
-mod memory;
+mod maintenance;
 mod message;
 mod node;
 mod policy;
-mod ratify;
 mod replica;
+mod restore;
+mod retry;
 mod route;
+mod server;
 #[cfg(test)]
 mod tests;
 mod turns;
 mod upkeep;
+mod upkeep_settings;
 
 pub use api::*;
-pub use clock::ClusterTime;
+pub use body::Body;
 pub use config::Config;
-pub use coordinator::{Body, Object, Put};
+pub use coordinator::{Coordinator, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
 pub use follower::{Estranged, ProposeError};
 pub use jobs::{JobState, JobStatus};
-pub use message::{Call, Step};
-pub use node::Node;
+pub use message::{Call, DiskReport, NodeReport, OperationError, Step};
+pub use node::{ClusterTime, Node};
 pub use replica::Replica;
+pub use restore::{Archive, FlushCounts, RestoreGuard, found};
 pub use upkeep::{
-    Archive, DiskReport, DiskSpec, DiskState, FlushCounts, Format, Host, NodeReport, Operation,
-    OperationError, Readiness, Setup, StartError, Unready, Upkeep, found, read_label,
+    DiskSpec, DiskState, Format, Host, Operation, Readiness, Setup, StartError, Unready, read_label,
 };
+pub use upkeep_settings::Upkeep;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
-use cairn_cluster::Node;
+use cairn_cluster::Coordinator;
 use crossbeam_utils::CachePadded;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{
@@ -28,7 +28,7 @@ const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
 /// Takes requests through the guard to their operation, and names and counts them.
 pub struct Frontend {
-    node: Arc<Node>,
+    coordinator: Arc<Coordinator>,
     guard: Guard,
     operations: Operations,
     service: S3Service,
@@ -47,7 +47,7 @@ impl Handler for Frontend {
     ) -> HttpResponse {
         let began = Instant::now();
         let id = text::request_id(self.next_request_id.fetch_add(1, Ordering::Relaxed));
-        if !self.node.admit(!request.method().is_safe()).await {
+        if !self.coordinator.node().admit(!request.method().is_safe()).await {
             self.metrics.shed_requests.inc();
             connection.admit();
             let mut response = shedding::shed(request, &id).await;
@@ -65,7 +65,7 @@ impl Handler for Frontend {
 
         let (mut response, read_all) = match head {
             Ok(head) if head.parts.method == Method::OPTIONS => {
-                let rules = Rules::of(&self.node, head.bucket());
+                let rules = Rules::of(self.coordinator.node(), head.bucket());
                 (rules.preflight(&head.parts.headers).unwrap_or_else(refusal), false)
             }
             Ok(head) => self.pass(head, body, connection, &id).await,
@@ -108,14 +108,17 @@ impl Handler for Frontend {
 
 impl Frontend {
     /// A frontend to `node`.
-    pub fn new(node: Arc<Node>, config: &Config, metrics: Arc<Metrics>) -> Self {
+    pub fn new(coordinator: Arc<Coordinator>, config: &Config, metrics: Arc<Metrics>) -> Self {
         let guard =
-            Guard::new(node.clone(), config.clone(), metrics.failed_authentications.clone());
-        let operations =
-            Operations { node: node.clone(), config: config.clone(), metrics: metrics.clone() };
+            Guard::new(coordinator.clone(), config.clone(), metrics.failed_authentications.clone());
+        let operations = Operations {
+            coordinator: coordinator.clone(),
+            config: config.clone(),
+            metrics: metrics.clone(),
+        };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
-            node,
+            coordinator,
             guard,
             operations,
             service,
@@ -126,7 +129,9 @@ impl Frontend {
 
     fn headers_for_browser(&self, head: &Head) -> Option<Box<HeaderMap>> {
         let Parts { method, headers, .. } = &head.parts;
-        let rules = headers.contains_key(ORIGIN).then(|| Rules::of(&self.node, head.bucket()))?;
+        let rules = headers
+            .contains_key(ORIGIN)
+            .then(|| Rules::of(self.coordinator.node(), head.bucket()))?;
         rules.headers_for(method, headers).map(Box::new)
     }
 

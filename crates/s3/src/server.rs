@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_cluster::Node;
+use cairn_cluster::Coordinator;
 use prometheus_client::registry::Registry;
 
 use crate::frontend::Frontend;
@@ -17,10 +17,15 @@ pub struct Server {
 
 impl Server {
     /// Prepares to serve through `node`, and adds its metrics to `registry`.
-    pub fn new(node: Arc<Node>, config: &Config, limits: Limits, registry: &mut Registry) -> Self {
+    pub fn new(
+        coordinator: Arc<Coordinator>,
+        config: &Config,
+        limits: Limits,
+        registry: &mut Registry,
+    ) -> Self {
         let metrics = Arc::new(Metrics::register(registry));
         Self {
-            frontend: Arc::new(Frontend::new(node, config, metrics)),
+            frontend: Arc::new(Frontend::new(coordinator, config, metrics)),
             clients: Clients::new("s3", limits, registry),
         }
     }

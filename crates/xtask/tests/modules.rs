@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The crates that do not comply yet. One that does must be taken off the list.
-const NOT_YET: &[&str] = &["cluster", "spec"];
+const NOT_YET: &[&str] = &["spec"];
 
 #[test]
 fn no_two_top_level_modules_import_each_other() {

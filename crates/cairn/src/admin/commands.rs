@@ -15,7 +15,8 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
     let _ = host.node().refresh().await;
     let map = host.node().map();
     let live = |target| disks(&map, target, |disk| !disk.is_lost());
-    let grant = |id: &str, grant| host.node().reshape(Change::Grant { id: id.into(), grant });
+    let grant =
+        |id: &str, grant| host.restore_guard().reshape(Change::Grant { id: id.into(), grant });
     let mut key = None;
     let message = match &command {
         Command::Add(target) => {
@@ -83,7 +84,7 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
         Command::CreateKey { name, create_buckets } => {
             let creates_buckets = *create_buckets;
             let new = key.insert(AccessKey { creates_buckets, ..secrets::new_access_key(name) });
-            host.node().reshape(Change::PutAccessKey(new.clone())).await?;
+            host.restore_guard().reshape(Change::PutAccessKey(new.clone())).await?;
             format!("Made a key for {name}. Its secret is not shown again.")
         }
         Command::Grant { id, right, bucket } => {
@@ -104,7 +105,7 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             format!("{id} may {} create buckets.", if *allowed { "now" } else { "no longer" })
         }
         Command::RevokeKey { id } => {
-            host.node().reshape(Change::RemoveAccessKey { id: id.clone() }).await?;
+            host.restore_guard().reshape(Change::RemoveAccessKey { id: id.clone() }).await?;
             format!("Revoked {id}.")
         }
     };

@@ -117,11 +117,11 @@ async fn list(
     Query(folder): Query<Folder>,
     tickets: &Tickets,
 ) -> Answer<Json<Contents>> {
-    let node = daemon.host().map_err(unavailable)?.node();
-    let bucket = node.bucket(&folder.bucket).await.map_err(refused)?;
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&folder.bucket).await.map_err(refused)?;
     let (prefix, after, delimiter) = (folder.prefix, folder.after, Some("/".into()));
     let query = ListQuery { prefix, after, delimiter, limit: PAGE_ENTRIES, possibly_stale: false };
-    let page = node.list(&bucket, &query).await.map_err(refused)?;
+    let page = coordinator.list(&bucket, &query).await.map_err(refused)?;
     let objects = page.entries.into_iter().map(|(key, info)| Listed {
         link: tickets.link(&bucket.name, &key),
         size_bytes: info.size_bytes,
@@ -137,13 +137,13 @@ async fn upload(
     headers: HeaderMap,
     body: Body,
 ) -> Answer<()> {
-    let node = daemon.host().map_err(unavailable)?.node();
-    let bucket = node.bucket(&name.bucket).await.map_err(refused)?;
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
     let size_bytes =
         headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     let size_bytes =
         size_bytes.ok_or((StatusCode::LENGTH_REQUIRED, "say how long it is\n".into()))?;
-    let (mut put, mut digest) = (node.put(&bucket, &name.key, size_bytes), Md5::new());
+    let (mut put, mut digest) = (coordinator.put(&bucket, &name.key, size_bytes), Md5::new());
     let mut pieces = body.into_data_stream();
     let stalled = |_| (StatusCode::REQUEST_TIMEOUT, "the upload stopped coming\n".into());
     let stall = daemon.limits().stall;
@@ -158,9 +158,10 @@ async fn upload(
 }
 
 async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
-    let node = daemon.host().map_err(unavailable)?.node();
-    let bucket = node.bucket(&ticket.bucket).await.map_err(refused)?;
-    let object = node.get(&bucket, &ticket.key, ByteRange::ALL.into()).await.map_err(refused)?;
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&ticket.bucket).await.map_err(refused)?;
+    let object =
+        coordinator.get(&bucket, &ticket.key, ByteRange::ALL.into()).await.map_err(refused)?;
     let file_name =
         utf8_percent_encode(ticket.key.rsplit('/').next().unwrap_or_default(), NON_ALPHANUMERIC);
     let headers = [

@@ -152,9 +152,9 @@ fn disk_status(disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
 
 /// Asks each member of an object's partition what it has. No quorum is needed, and nothing is mended.
 pub async fn locate(daemon: &Daemon, bucket: &str, name: &str) -> Result<Location> {
-    let node = daemon.host()?.node();
-    let key = key::object(&*node.bucket(bucket).await?, name)?;
-    let map = node.map();
+    let coordinator = daemon.host()?.coordinator();
+    let key = key::object(&*coordinator.bucket(bucket).await?, name)?;
+    let map = coordinator.node().map();
     let members = key::partition(&map, &key).and_then(|partition| map.members(partition));
     let members = members.context("no partitions are placed yet")?;
     let replicas = members.disks.iter().map(async |member| {

@@ -139,9 +139,7 @@ impl Daemon {
         let disks = devices.into_iter().map(|(path, device)| {
             let state = states.get(&*path.to_string_lossy()).unwrap_or(&DiskState::Opening);
             let stats = match state {
-                DiskState::Serving(id) => {
-                    host.node().replica(*id).map(|replica| replica.store.stats())
-                }
+                DiskState::Serving(id) => host.replica(*id).map(|replica| replica.store.stats()),
                 _ => None,
             };
             LocalDisk {

@@ -77,9 +77,7 @@ impl Daemon {
 
     async fn carry_out(&self, errand: Errand) -> Result<Value> {
         let store = |disk| {
-            anyhow::Ok(
-                self.host()?.node().replica(disk).context("it is not serving")?.store.clone(),
-            )
+            anyhow::Ok(self.host()?.replica(disk).context("it is not serving")?.store.clone())
         };
         match errand {
             Errand::Look => {}

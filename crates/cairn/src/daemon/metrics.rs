@@ -117,7 +117,7 @@ fn cluster(out: &mut DescriptorEncoder, host: &Host) -> fmt::Result {
         map.doubted().count() as u64,
     )?;
     gauge(out, "cached_bytes", "Object bytes in this node's cache", host.node().cached_bytes())?;
-    for (name, help, value) in host.node().gauges() {
+    for (name, help, value) in host.gauges() {
         out.encode_descriptor(name, help, None, Gauge)?.encode_gauge(&value)?;
     }
     for (name, help, count) in host.node().counters() {

@@ -123,8 +123,12 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         let connections = limits.connections;
         tracing::warn!(connections, "`ulimit -n` is too low for `s3.max_connections`; raise it");
     }
-    let s3 =
-        cairn_s3::Server::new(host.node().clone(), &config.s3, limits, &mut metrics.registry());
+    let s3 = cairn_s3::Server::new(
+        host.coordinator().clone(),
+        &config.s3,
+        limits,
+        &mut metrics.registry(),
+    );
     tracing::info!(name = config.name, s3 = %listen.s3, admin = %listen.admin, "started");
     let stop = stop.map(|()| {
         tracing::info!("stopping; requests under way may finish");

@@ -15,29 +15,34 @@ use crate::counters::Event;
 use crate::message::{Refusal, Response};
 use crate::policy::{Cost, StragglerDeadlines};
 use crate::route::{MAX_SEATS, Seat};
-use crate::{Instant, Node};
+use crate::{Coordinator, Instant};
 
 /// The records that are being written. When a node dies, thousands of writes want the same few at
 /// the same moment.
 #[derive(Default)]
-pub(crate) struct Absentees(Mutex<BTreeSet<(DiskId, PartitionId)>>);
+pub(super) struct Absentees(Mutex<BTreeSet<(DiskId, PartitionId)>>);
 
 /// The seats that a version has yet to reach, each with its refusal if it has given one.
 pub(super) type Lacking = SmallVec<[(Seat, Option<Refusal>); MAX_SEATS]>;
 
 /// The wait that begins when a quorum has a version, and some other seat does not.
-pub(super) struct StragglerWait {
+pub(super) struct StragglerWait<'a> {
+    coordinator: &'a Arc<Coordinator>,
     deadlines: StragglerDeadlines,
     is_recording: bool,
 }
 
-impl StragglerWait {
-    pub fn new(node: &Node, quorum_took: Duration, deadline: Instant) -> Self {
-        let now = node.now();
+impl<'a> StragglerWait<'a> {
+    pub fn new(
+        coordinator: &'a Arc<Coordinator>,
+        quorum_took: Duration,
+        deadline: Instant,
+    ) -> Self {
+        let (node, now) = (&coordinator.node, coordinator.node.now());
         let backlog_wait = node.admission.reads.backlog_wait(now);
         let deadlines =
             StragglerDeadlines::new(&node.config, quorum_took, backlog_wait, now, deadline);
-        Self { deadlines, is_recording: false }
+        Self { coordinator, deadlines, is_recording: false }
     }
 
     /// The next answer, or `None` if the caller should look again at who is `lacking`.
@@ -89,7 +94,7 @@ impl StragglerWait {
             if refusal.is_none() {
                 calls.breaker(seat, Cost::Stream).trip(node.now());
             }
-            node.record_behind(route.disks[seat].disk, route.partition);
+            self.coordinator.record_behind(route.disks[seat].disk, route.partition);
         }
     }
 }
@@ -106,18 +111,20 @@ fn answer(news: News) -> Option<(Seat, Response)> {
     }
 }
 
-impl Node {
+impl Coordinator {
     /// Starts recording that `disk` is behind. The caller watches the map for the outcome.
     fn record_behind(self: &Arc<Self>, disk: DiskId, partition: PartitionId) {
         if !self.absentees.0.lock().insert((disk, partition)) {
             return;
         }
-        let node = self.clone();
-        self.spawn(async move {
-            if let Err(error) = node.propose(Change::MarkBehind { disk, partition }).await {
+        let coordinator = self.clone();
+        self.node.spawn(async move {
+            if let Err(error) =
+                coordinator.node.propose(Change::MarkBehind { disk, partition }).await
+            {
                 tracing::debug!(%disk, %error, "not recorded as behind");
             }
-            node.absentees.0.lock().remove(&(disk, partition));
+            coordinator.absentees.0.lock().remove(&(disk, partition));
         });
     }
 }

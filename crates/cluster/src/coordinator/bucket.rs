@@ -10,16 +10,15 @@ use bytes::Bytes;
 use cairn_map::{Bucket, BucketAccess, BucketId, Change, Epoch, Map, Refusal};
 
 use super::attempts::Access;
-use crate::ProposeError;
-use crate::{Error, ListQuery, Node};
+use crate::{Coordinator, Error, ListQuery, ProposeError};
 
-impl Node {
+impl Coordinator {
     /// What `find` makes of this node's map or, if that is an error, of the registry's.
     pub async fn look_up<T, E>(
         self: &Arc<Self>,
         find: impl Fn(&Map) -> Result<T, E>,
     ) -> Result<Result<T, E>, Error> {
-        if let Ok(found) = find(&self.peek_map()) {
+        if let Ok(found) = find(&self.node.peek_map()) {
             return Ok(Ok(found));
         }
         Ok(find(&*Box::pin(self.latest_map()).await?))
@@ -33,7 +32,7 @@ impl Node {
     /// Every bucket, in order of name, as the registry has them. While it is down nothing changes,
     /// so this node's map serves instead.
     pub async fn buckets(self: &Arc<Self>) -> Vec<Arc<Bucket>> {
-        self.latest_map().await.unwrap_or_else(|_| self.map()).buckets().cloned().collect()
+        self.latest_map().await.unwrap_or_else(|_| self.node.map()).buckets().cloned().collect()
     }
 
     /// Creates a bucket. Keys that share `grouping_depth` path segments will share a partition.
@@ -43,7 +42,7 @@ impl Node {
         grouping_depth: u8,
         access: BucketAccess,
     ) -> Result<(), Error> {
-        let created_ms = self.env.runtime.wall_ms();
+        let created_ms = self.node.env.runtime.wall_ms();
         let create = Change::CreateBucket { name: name.into(), created_ms, grouping_depth, access };
         self.change(create).await.map(drop)
     }
@@ -102,8 +101,10 @@ impl Node {
         let (Some(closing), Access::Write) = (bucket.closing, access) else {
             return Ok(bucket.closing);
         };
-        let ended = self.map_where(|map| map.bucket(id).is_none_or(|b| b.closing != Some(closing)));
-        if self.env.runtime.within(self.config.quorum_timeout / 2, ended).await.is_none() {
+        let ended =
+            self.node.map_where(|map| map.bucket(id).is_none_or(|b| b.closing != Some(closing)));
+        if self.node.env.runtime.within(self.node.config.quorum_timeout / 2, ended).await.is_none()
+        {
             // Whoever closed it has probably died. If not, its removal is refused.
             self.reopen_bucket(id, closing).await?;
         }
@@ -116,20 +117,23 @@ impl Node {
         bucket: BucketId,
         closing: Epoch,
     ) -> Result<(), Error> {
-        match self.reshape(Change::ReopenBucket { bucket, closing }).await {
+        match self.guard.reshape(Change::ReopenBucket { bucket, closing }).await {
             Ok(_) | Err(ProposeError::Refused(_)) => Ok(()),
             Err(_) => Err(Error::Unavailable),
         }
     }
 
     async fn latest_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
-        self.refresh().await.map_err(|_| Error::Unavailable)?;
-        Ok(self.map())
+        self.node.refresh().await.map_err(|_| Error::Unavailable)?;
+        Ok(self.node.map())
     }
 
     async fn change(self: &Arc<Self>, change: Change) -> Result<Arc<Map>, Error> {
-        let made =
-            if change.reshapes() { self.reshape(change).await } else { self.propose(change).await };
+        let made = if change.reshapes() {
+            self.guard.reshape(change).await
+        } else {
+            self.node.propose(change).await
+        };
         made.map_err(|unmade| match unmade {
             ProposeError::Refused(Refusal::BucketExists) => Error::BucketExists,
             ProposeError::Refused(Refusal::NoSuchBucket) => Error::NoSuchBucket,

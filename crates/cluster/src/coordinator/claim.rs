@@ -26,7 +26,7 @@ use super::lock::Lock;
 use crate::counters::Event;
 use crate::key::{self, Kind};
 use crate::message::{Content, Refusal, Reservation, Source};
-use crate::{Error, Node, ObjectInfo, UploadId};
+use crate::{Coordinator, Error, ObjectInfo, UploadId};
 
 /// What is to happen, all or nothing.
 #[derive(Debug, Clone)]
@@ -68,7 +68,7 @@ enum Progress {
 
 /// Holds a ballot under which no earlier claim is unfinished.
 pub(super) struct Proposer<'a> {
-    node: &'a Arc<Node>,
+    coordinator: &'a Arc<Coordinator>,
     key: &'a Key,
     claim_key: Key,
     ballot: Version,
@@ -76,7 +76,7 @@ pub(super) struct Proposer<'a> {
     _lock: Option<Lock>,
 }
 
-impl Node {
+impl Coordinator {
     /// Finishes what a coordinator has left of a conditional write of `key`, and frees its claim.
     pub(crate) async fn settle_claim(self: &Arc<Self>, key: Key) -> Result<(), Error> {
         let Proposer { claim_key, ballot, .. } = Proposer::prepare(self, &key).await?;
@@ -86,11 +86,11 @@ impl Node {
 
 impl<'a> Proposer<'a> {
     /// What is read of `key` after this call stays as it is until the proposal, but for plain writes.
-    pub async fn prepare(node: &'a Arc<Node>, key: &'a Key) -> Result<Self, Error> {
-        let _lock = node.lock(key).await?;
-        let attempts = Attempts::new(node, node.config.quorum_timeout);
+    pub async fn prepare(coordinator: &'a Arc<Coordinator>, key: &'a Key) -> Result<Self, Error> {
+        let _lock = coordinator.lock(key).await?;
+        let attempts = Attempts::new(coordinator, coordinator.node.config.quorum_timeout);
         let (claim_key, ballot) = (key::as_kind(key, Kind::Claim), Version::default());
-        let mut proposer = Self { node, key, claim_key, ballot, attempts, _lock };
+        let mut proposer = Self { coordinator, key, claim_key, ballot, attempts, _lock };
         loop {
             proposer.take_ballot().await?;
             let Some(Stored { mut id, mut claim }) = proposer.read_claim().await? else {
@@ -100,38 +100,38 @@ impl<'a> Proposer<'a> {
             claim.write.take_if(|_| progress != Progress::Due);
             if progress == Progress::Expired {
                 // Its proposer must not take what is left of it for success.
-                id = node.env.runtime.random();
+                id = coordinator.node.env.runtime.random();
             }
             if let Some(upload) = claim.ends {
-                let record = node.stat(&key::upload_for(key, upload), true).await?;
+                let record = coordinator.stat(&key::upload_for(key, upload), true).await?;
                 claim.ends = record.map(|_| upload);
             }
             if claim.write.is_none() && claim.ends.is_none() {
                 return Ok(proposer);
             }
-            node.counters.note(Event::Adoption);
+            coordinator.node.counters.note(Event::Adoption);
             if proposer.carry_out(id, &claim).await? {
                 proposer.conclude(&claim).await?;
             } else {
-                proposer.attempts.recover(Refusal::Busy).await.or(Err(Error::Conflict))?;
+                proposer.attempts.retries.recover(Refusal::Busy).await.or(Err(Error::Conflict))?;
             }
         }
     }
 
     /// What the key holds, with no regard to doubt.
     pub async fn read_key(&self) -> Result<Finding, Error> {
-        self.node.inquire(self.key, Goal::Stat).await
+        self.coordinator.inquire(self.key, Goal::Stat).await
     }
 
     /// Has `claim` chosen and carried out, and gives the version that it wrote. After an error it
     /// may have happened, or may yet.
     pub async fn propose(mut self, claim: Claim) -> Result<Option<Version>, Error> {
-        let id = self.node.env.runtime.random();
+        let id = self.coordinator.node.env.runtime.random();
         // Whoever commits it may stamp it later than this, but not earlier.
         let version = claim.write.as_ref().map(|write| self.stamped(write.version));
         let mut claim = claim;
         while !self.carry_out(id, &claim).await? {
-            self.node.counters.note(Event::Outbid);
+            self.coordinator.node.counters.note(Event::Outbid);
             claim = self.recover_own(id).await.or(Err(Error::Unavailable))?;
         }
         let concluded = self.conclude(&claim).await;
@@ -144,7 +144,7 @@ impl<'a> Proposer<'a> {
 
     /// If another proposer has replaced the claim, nothing tells whether it was finished first.
     async fn recover_own(&mut self, id: u64) -> Result<Claim, Error> {
-        self.attempts.recover(Refusal::Busy).await?;
+        self.attempts.retries.recover(Refusal::Busy).await?;
         self.take_ballot().await?;
         let stored = self.read_claim().await?.filter(|stored| stored.id == id);
         let claim = stored.ok_or(Error::Unavailable)?.claim;
@@ -155,17 +155,17 @@ impl<'a> Proposer<'a> {
 
     /// Unlike a plain write's version, a ballot must be the highest at the moment it is reserved.
     async fn take_ballot(&mut self) -> Result<(), Error> {
-        let runtime = &self.node.env.runtime;
+        let runtime = &self.coordinator.node.env.runtime;
         let (guess, writer) = (runtime.wall_ms().max(self.ballot.counter + 1), runtime.random());
         let mut counter = guess;
         loop {
             let reservation = Reservation::Counter(counter);
-            let reserved = self.node.reserve_at_quorum(&self.claim_key, reservation).await?;
+            let reserved = self.coordinator.reserve_at_quorum(&self.claim_key, reservation).await?;
             if reserved.highest < counter {
                 self.ballot = reserved.version(counter, writer);
                 return Ok(());
             } else if counter != guess {
-                self.attempts.recover(Refusal::Busy).await.or(Err(Error::Conflict))?;
+                self.attempts.retries.recover(Refusal::Busy).await.or(Err(Error::Conflict))?;
             }
             counter = reserved.next()?;
         }
@@ -173,21 +173,21 @@ impl<'a> Proposer<'a> {
 
     /// A claim that was lost in a partition's doubt was on a value that is doubted too.
     async fn read_claim(&mut self) -> Result<Option<Stored>, Error> {
-        let (node, claim_key) = (self.node, &self.claim_key);
+        let (coordinator, claim_key) = (self.coordinator, &self.claim_key);
         let (info, metadata) = loop {
-            let Some(stat) = node.inquire(claim_key, Goal::Stat).await?.holding else {
+            let Some(stat) = coordinator.inquire(claim_key, Goal::Stat).await?.holding else {
                 return Ok(None);
             };
             let Some(info) = ObjectInfo::of(&stat) else { return Ok(None) };
-            match node.metadata_at(claim_key, stat).await {
+            match coordinator.metadata_at(claim_key, stat).await {
                 Ok(metadata) => break (info, Some(metadata)),
                 // Nobody can finish it, so it is enough to know whether it has been committed.
                 Err(Refusal::Damaged) => {
-                    node.fence(&node.route(claim_key)?).await?;
-                    node.surface(self.key, Sought::Claim).await?;
+                    coordinator.fence(&coordinator.node.route(claim_key)?).await?;
+                    coordinator.surface(self.key, Sought::Claim).await?;
                     break (info, None);
                 }
-                Err(refusal) => self.attempts.recover(refusal).await?,
+                Err(refusal) => self.attempts.retries.recover(refusal).await?,
             }
         };
         let decode = |bytes: Bytes| postcard::from_bytes(&bytes).or(Err(Error::Damaged));
@@ -200,7 +200,7 @@ impl<'a> Proposer<'a> {
 
     async fn progress(&self, claim: &Claim) -> Result<Progress, Error> {
         let Some(write) = &claim.write else { return Ok(Progress::Done) };
-        let obeys = |rule| self.node.peek_map().obeys(rule);
+        let obeys = |rule| self.coordinator.node.peek_map().obeys(rule);
         let judge = |Finding { route, holding, .. }| {
             let is_absent = holding.is_none_or(|stat| stat.object.is_none());
             if holding.is_some_and(|stat| stat.version >= Version { born: 0, ..write.version }) {
@@ -216,22 +216,22 @@ impl<'a> Proposer<'a> {
         if progress != Progress::Expired {
             return Ok(progress);
         }
-        self.node.counters.note(Event::ExpiredClaim);
+        self.coordinator.node.counters.note(Event::ExpiredClaim);
         if write.object.is_some() && obeys(Rule::ExpiredClaimsSought) {
-            self.node.surface(self.key, Sought::Claim).await?;
+            self.coordinator.surface(self.key, Sought::Claim).await?;
         }
         Ok(judge(self.read_key().await?))
     }
 
     /// Whether the claim was chosen and its write committed. If not, it needs a new ballot.
     async fn carry_out(&self, id: u64, claim: &Claim) -> Result<bool, Error> {
-        let obeys = |rule| self.node.peek_map().obeys(rule);
+        let obeys = |rule| self.coordinator.node.peek_map().obeys(rule);
         let (mut body, epoch) = (claim.body.clone(), Epoch(self.ballot.epoch));
         if obeys(Rule::Claims) {
             self.accept(id, claim).await?;
             body = Source::Shared((self.claim_key.clone(), self.ballot).into());
             let confirmation =
-                self.node.reserve_at_quorum(&self.claim_key, Reservation::Counter(0));
+                self.coordinator.reserve_at_quorum(&self.claim_key, Reservation::Counter(0));
             let reserved = confirmation.await.or(Err(Error::Unavailable))?;
             if (reserved.highest > self.ballot.counter && obeys(Rule::ConfirmedClaims))
                 || (reserved.epoch != epoch && obeys(Rule::FreshBallots))
@@ -247,8 +247,8 @@ impl<'a> Proposer<'a> {
         });
         let resend = if obeys(Rule::FreshBallots) { Resend::OnlyIn(epoch) } else { Resend::Freely };
         let version = self.stamped(version);
-        match self.node.commit(self.key, version, &content, claim.size_bytes, resend).await {
-            Err(_) if self.node.route(self.key)?.epoch != epoch => Ok(false),
+        match self.coordinator.commit(self.key, version, &content, claim.size_bytes, resend).await {
+            Err(_) if self.coordinator.node.route(self.key)?.epoch != epoch => Ok(false),
             committed => committed.map(|()| true),
         }
     }
@@ -265,7 +265,7 @@ impl<'a> Proposer<'a> {
         let has_body = claim.write.as_ref().is_some_and(|write| write.object.is_some());
         let body = if has_body { claim.body.clone() } else { Source::Nothing };
         let content = Content::Object { attributes, metadata, body };
-        self.node
+        self.coordinator
             .commit(&self.claim_key, self.ballot, &content, claim.size_bytes, Resend::Freely)
             .await
     }
@@ -273,19 +273,22 @@ impl<'a> Proposer<'a> {
     /// Ends the upload of a claim that has been carried out, and frees the claim.
     async fn conclude(&self, claim: &Claim) -> Result<(), Error> {
         if let Some(upload) = claim.ends {
-            self.node.remove_upload(key::upload_for(self.key, upload)).await?;
+            self.coordinator.remove_upload(key::upload_for(self.key, upload)).await?;
         }
         // One step above the ballot, it cannot replace the claim of a later proposer.
         let version = Version { step: 1, ..self.ballot };
-        let (node, claim_key) = (self.node.clone(), self.claim_key.clone());
-        self.node.spawn(async move {
-            node.commit(&claim_key, version, &Content::Tombstone, 0, Resend::Freely).await.ok();
+        let (coordinator, claim_key) = (self.coordinator.clone(), self.claim_key.clone());
+        self.coordinator.node.spawn(async move {
+            coordinator
+                .commit(&claim_key, version, &Content::Tombstone, 0, Resend::Freely)
+                .await
+                .ok();
         });
         Ok(())
     }
 
     fn stamped(&self, version: Version) -> Version {
-        let is_stamped = self.node.peek_map().obeys(Rule::BornEpochs);
+        let is_stamped = self.coordinator.node.peek_map().obeys(Rule::BornEpochs);
         Version { born: if is_stamped { self.ballot.epoch } else { version.epoch }, ..version }
     }
 }

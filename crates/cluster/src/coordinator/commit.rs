@@ -5,15 +5,16 @@ use std::sync::Arc;
 use cairn_map::{Epoch, Rule};
 use cairn_store::{Key, Version};
 
-use super::attempts::{Access, Attempts, Verdict};
+use super::attempts::{Access, Attempts};
 use super::behind::{Lacking, StragglerWait};
 use super::calls::{Calls, News, Purpose};
 use super::reserve::Author;
 use crate::counters::Event;
+use crate::entry::holds;
 use crate::message::{Content, Op, Refusal, Reply, Reservation, Response};
-use crate::replica::holds;
+use crate::retry::Verdict;
 use crate::route::{MAX_SEATS, Seat};
-use crate::{Error, Instant, Node, key};
+use crate::{Coordinator, Error, Instant, key};
 
 /// Whether a commit is sent again when its partition changes epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,7 +26,7 @@ pub(super) enum Resend {
     OnlyIn(Epoch),
 }
 
-impl Node {
+impl Coordinator {
     /// Writes `content` under a version higher than that of any write that has been answered.
     pub(super) async fn write(
         self: &Arc<Self>,
@@ -49,11 +50,12 @@ impl Node {
         size_bytes: u64,
         mut resend: Resend,
     ) -> Result<(), Error> {
-        if resend == Resend::OnceReserved && !self.peek_map().obeys(Rule::RenewedReservations) {
+        if resend == Resend::OnceReserved && !self.node.peek_map().obeys(Rule::RenewedReservations)
+        {
             resend = Resend::Freely;
         }
         let mut reserved_in = Epoch(version.born);
-        let timeout = self.admission.commit_timeout(&self.config, size_bytes);
+        let timeout = self.node.admission.commit_timeout(&self.node.config, size_bytes);
         let mut attempts = Attempts::new(self, timeout);
         loop {
             let route = attempts.route(key, Access::Write).await?;
@@ -66,25 +68,26 @@ impl Node {
                 Resend::OnlyIn(epoch) if route.epoch != epoch => return Err(Error::Unavailable),
                 _ => {}
             }
-            let calls = Calls::new(self, route);
-            let slot = self.admission.commits.join(self.now());
+            let calls = Calls::new(&self.node, route);
+            let slot = self.node.admission.commits.join(self.node.now());
             let mut commit = Commit {
+                coordinator: self,
                 key,
                 version,
                 calls,
-                deadline: attempts.deadline,
+                deadline: attempts.retries.deadline,
                 progress: [Progress::Sent; MAX_SEATS],
                 verdict: Verdict::default(),
             };
             match commit.run(content).await {
                 Ok(()) => {
-                    slot.served(self.now());
+                    slot.served(self.node.now());
                     return Ok(());
                 }
                 Err(refusal) => {
-                    slot.failed(self.now());
+                    slot.failed(self.node.now());
                     // The write may yet take effect, which clients do not expect of a `SlowDown`.
-                    attempts.recover(refusal).await.map_err(|error| match error {
+                    attempts.retries.recover(refusal).await.map_err(|error| match error {
                         Error::Overloaded => Error::Unavailable,
                         error => error,
                     })?;
@@ -104,6 +107,7 @@ enum Progress {
 
 /// One attempt, in one epoch. Acknowledgements from another may since have been forgotten.
 struct Commit<'a> {
+    coordinator: &'a Arc<Coordinator>,
     key: &'a Key,
     version: Version,
     calls: Calls,
@@ -125,7 +129,7 @@ impl Commit<'_> {
         let sent = self.calls.node.now();
         self.await_quorum().await?;
         self.await_the_rest(sent).await?;
-        self.calls.node.committed.insert(self.key, self.version);
+        self.coordinator.committed.insert(self.key, self.version);
         Ok(())
     }
 
@@ -175,7 +179,7 @@ impl Commit<'_> {
     /// Any seat may become the last survivor, and must then have this write or know that it may not.
     async fn await_the_rest(&mut self, sent: Instant) -> Result<(), Refusal> {
         let node = &self.calls.node;
-        let mut stragglers = StragglerWait::new(node, node.now() - sent, self.deadline);
+        let mut stragglers = StragglerWait::new(self.coordinator, node.now() - sent, self.deadline);
         loop {
             let lacks = |seat: Seat| match self.progress[seat] {
                 Progress::Sent => Some((seat, None)),

@@ -13,14 +13,14 @@ use cairn_map::Rule;
 use cairn_store::Version;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Node;
+use crate::Coordinator;
 use crate::route::Route;
 
 /// The table has a slot of eight bytes for each so many bytes of the node's cache.
 const CACHE_BYTES_PER_SLOT: u64 = 512;
 
 /// Fingerprints of committed versions. One that is overwritten by another only costs a vote.
-pub(crate) struct Committed(Box<[AtomicU64]>);
+pub(super) struct Committed(Box<[AtomicU64]>);
 
 impl Committed {
     pub fn new(cache_bytes: u64) -> Self {
@@ -47,13 +47,13 @@ impl Committed {
     }
 }
 
-impl Node {
+impl Coordinator {
     /// Whether a read may show `version` on the word of a quorum alone.
     pub(super) fn knows_committed(&self, route: &Route, key: &[u8], version: Version) -> bool {
         version.born < route.floor.0
             || self.committed.contains(key, version)
             || ![Rule::WriteBack, Rule::ReadsNeedEverySeat]
                 .iter()
-                .all(|&it| self.peek_map().obeys(it))
+                .all(|&it| self.node.peek_map().obeys(it))
     }
 }

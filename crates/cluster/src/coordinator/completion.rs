@@ -12,12 +12,12 @@ use cairn_store::{Key, Version};
 use super::claim::{Claim, Proposer, Write};
 use super::reserve::Author;
 use crate::message::Source;
-use crate::{Condition, Error, Node, ObjectInfo, UploadId, key};
+use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, key};
 
 /// The parts that a client has listed, each by number and ETag.
 type Listed = [(u16, [u8; 16])];
 
-impl Node {
+impl Coordinator {
     /// Makes the object from these parts, and ends the upload. `metadata` is told their sizes.
     pub async fn complete_upload(
         self: &Arc<Self>,
@@ -109,7 +109,7 @@ impl Node {
             let found = uploaded.binary_search_by_key(&number, |(number, _)| *number).ok();
             let part = found.map(|at| uploaded[at].1).filter(|part| part.attributes.etag == etag);
             let part = part.ok_or(Error::InvalidPart(number))?;
-            if part.size_bytes < self.config.min_part_bytes && index + 1 < parts.len() {
+            if part.size_bytes < self.node.config.min_part_bytes && index + 1 < parts.len() {
                 return Err(Error::PartTooSmall(number));
             }
             Ok(((number, part.version), part.size_bytes))

@@ -15,9 +15,9 @@ use super::failed_writes::Sought;
 use super::inquiry::Finding;
 use super::tally::version;
 use crate::message::{Content, Source};
-use crate::{Condition, Error, Node, ObjectInfo, key};
+use crate::{Condition, Coordinator, Error, ObjectInfo, key};
 
-impl Node {
+impl Coordinator {
     /// Deletes the object if `condition` holds of it, and gives the tombstone's version.
     pub async fn delete_if(
         self: &Arc<Self>,
@@ -49,7 +49,7 @@ impl Node {
         self: &'a Arc<Self>,
         key: &'a Key,
     ) -> Result<Proposer<'a>, Error> {
-        if self.peek_map().obeys(Rule::FailedPutsFirst) {
+        if self.node.peek_map().obeys(Rule::FailedPutsFirst) {
             self.surface(key, Sought::Puts).await?;
         }
         Proposer::prepare(self, key).await
@@ -67,7 +67,7 @@ impl Node {
         let Finding { route, holding, .. } = finding;
         let mut base = version(&holding).unwrap_or_default();
         // Members may still have tombstones from below the floor, which they report as absence.
-        if found.is_none() && self.peek_map().obeys(Rule::StepFromFloor) {
+        if found.is_none() && self.node.peek_map().obeys(Rule::StepFromFloor) {
             base = base.max(Version { epoch: route.floor.0, ..Version::default() });
         }
         Ok(next_step(base))

@@ -11,9 +11,8 @@ use cairn_map::{Members, NodeId, REPLICAS, Rule};
 use futures::future::try_join_all;
 
 use crate::Node;
-use crate::message::{Refusal, Request};
+use crate::message::{Question, Refusal, Request};
 use crate::route::Seat;
-use crate::upkeep::Question;
 
 /// The nodes of those voters that `answered`, and for which no other that did can make up.
 pub(super) fn sole_witnesses(
@@ -26,15 +25,13 @@ pub(super) fn sole_witnesses(
     voters().filter(is_alone).map(|seat| members.disks[seat].node).collect()
 }
 
-impl Node {
-    /// Fails unless each of `nodes` finds now that it has not been turned back.
-    pub(super) async fn confirm(self: Arc<Self>, nodes: BTreeSet<NodeId>) -> Result<(), Refusal> {
-        if !self.peek_map().obeys(Rule::SoleWitnessesConfirm) {
-            return Ok(());
-        }
-        let ask = |node| self.call(node, Request::Upkeep(Question::Confirm.into()));
-        let answers = try_join_all(nodes.into_iter().map(ask));
-        let answers = self.env.runtime.within(self.config.quorum_timeout / 4, answers).await;
-        answers.ok_or(Refusal::Unreachable)?.map(drop)
+/// Fails unless each of `nodes` finds now that it has not been turned back.
+pub(super) async fn confirm(node: &Arc<Node>, nodes: BTreeSet<NodeId>) -> Result<(), Refusal> {
+    if !node.peek_map().obeys(Rule::SoleWitnessesConfirm) {
+        return Ok(());
     }
+    let ask = |id| node.call(id, Request::Upkeep(Question::Confirm.into()));
+    let answers = try_join_all(nodes.into_iter().map(ask));
+    let answers = node.env.runtime.within(node.config.quorum_timeout / 4, answers).await;
+    answers.ok_or(Refusal::Unreachable)?.map(drop)
 }

@@ -10,13 +10,14 @@ use std::sync::Arc;
 use cairn_map::{Change, Epoch};
 use cairn_store::{Key, Stat, Version};
 
-use super::attempts::{Access, Attempts, Verdict};
+use super::attempts::{Access, Attempts};
 use super::calls::{Calls, News, Purpose};
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Unfinished};
 use crate::policy::Backoff;
+use crate::retry::Verdict;
 use crate::route::{MAX_SEATS, Route, Seat};
-use crate::{Error, Instant, Node};
+use crate::{Coordinator, Error, Instant};
 
 /// Which writes are looked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,7 +29,7 @@ pub(super) enum Sought {
 }
 
 struct Search<'a> {
-    node: &'a Arc<Node>,
+    coordinator: &'a Arc<Coordinator>,
     key: &'a Key,
     sought: Sought,
     /// The first epoch in which a quorum answered. What is sought was sent no later.
@@ -39,33 +40,35 @@ struct Search<'a> {
     needs_fence: bool,
 }
 
-impl Node {
+impl Coordinator {
     /// Afterwards none of the `sought` writes can turn up above what a read finds.
     pub(super) async fn surface(self: &Arc<Self>, key: &Key, sought: Sought) -> Result<(), Error> {
-        let (began, config) = (self.now(), &self.config);
+        let (began, config) = (self.node.now(), &self.node.config);
         let mut attempts = Attempts::new(self, config.quorum_timeout);
         let mut backoff = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
         let first = [None; MAX_SEATS];
         let mut search =
-            Search { node: self, key, sought, began_in: None, first, needs_fence: false };
+            Search { coordinator: self, key, sought, began_in: None, first, needs_fence: false };
         loop {
             let route = attempts.route(key, Access::Write).await?;
-            let alarm = attempts.deadline.min(self.now() + backoff.next_delay());
+            let alarm = attempts.retries.deadline.min(self.node.now() + backoff.next_delay());
             let Err(refusal) = search.run(&route, alarm).await else { return Ok(()) };
             // A write that is merely in progress ends sooner than this.
-            if std::mem::take(&mut search.needs_fence) && self.now() - began > config.behind_after {
+            if std::mem::take(&mut search.needs_fence)
+                && self.node.now() - began > config.behind_after
+            {
                 self.fence(&route).await?;
             }
-            attempts.recover(refusal).await?;
+            attempts.retries.recover(refusal).await?;
         }
     }
 
     /// Ends the epoch of `route`, unless it has ended.
     pub(super) async fn fence(self: &Arc<Self>, route: &Route) -> Result<(), Error> {
         let (partition, epoch) = (route.partition, route.epoch);
-        self.counters.note(Event::Fence);
-        self.propose(Change::Fence { partition, epoch }).await.ok();
-        let is_over = self.peek_map().members(partition).is_some_and(|now| now.epoch > epoch);
+        self.node.counters.note(Event::Fence);
+        self.node.propose(Change::Fence { partition, epoch }).await.ok();
+        let is_over = self.node.peek_map().members(partition).is_some_and(|now| now.epoch > epoch);
         is_over.then_some(()).ok_or(Error::Unavailable)
     }
 }
@@ -74,7 +77,7 @@ type Answers = [Option<Unfinished>; MAX_SEATS];
 
 impl Search<'_> {
     async fn run(&mut self, route: &Route, alarm: Instant) -> Result<(), Refusal> {
-        let mut calls = Calls::new(self.node, route.clone());
+        let mut calls = Calls::new(&self.coordinator.node, route.clone());
         for seat in route.seats() {
             calls.send(seat, Purpose::Search, Op::Unfinished { key: self.key.clone() });
         }
@@ -140,12 +143,13 @@ impl Search<'_> {
     ) -> Result<(), Refusal> {
         let has = |stat: Option<Stat>| stat.is_some_and(|stat| stat.version >= newest.version);
         let mut holds = answers.map(|answer| has(answer.and_then(|answer| answer.stat)));
-        let mut calls = Calls::new(self.node, route.clone());
+        let mut calls = Calls::new(&self.coordinator.node, route.clone());
         let (version, from) = (newest.version, route.disks[holder].disk);
         for seat in route.seats().filter(|&seat| !holds[seat]) {
             calls.send(seat, Purpose::Pull, Op::Pull { key: self.key.clone(), version, from });
         }
-        let deadline = self.node.now() + self.node.config.copy_timeout(newest.size_bytes());
+        let deadline = self.coordinator.node.now()
+            + self.coordinator.node.config.copy_timeout(newest.size_bytes());
         let mut verdict = Verdict::default();
         while !route.can_hold(|seat| holds[seat]) {
             if calls.is_idle() {

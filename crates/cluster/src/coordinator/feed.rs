@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use cairn_store::{Block, Key};
 
-use super::attempts::{Access, Attempts, Verdict};
+use super::attempts::{Access, Attempts};
 use super::calls::{Calls, News, Purpose};
 use crate::counters::Event;
 use crate::message::{LeaseId, Op, Refusal, length};
 use crate::policy::tuning::{FAST_WINDOW, MAX_IN_FLIGHT, MAX_LEAD};
 use crate::policy::{Cost, Share, StreamAllowance};
+use crate::retry::Verdict;
 use crate::route::{MAX_SEATS, Seat, home_seat};
-use crate::{Error, Instant, Node, key};
+use crate::{Coordinator, Error, Instant, key};
 
 pub(super) struct Feed {
     calls: Calls,
@@ -44,12 +45,17 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub async fn new(node: &Arc<Node>, key: &Key, size_bytes: u64) -> Result<Self, Error> {
+    pub async fn new(
+        coordinator: &Arc<Coordinator>,
+        key: &Key,
+        size_bytes: u64,
+    ) -> Result<Self, Error> {
         // A body cannot be sent twice, so it waits here for enough members to be up.
-        let mut attempts = Attempts::new(node, node.config.quorum_timeout);
+        let node = &coordinator.node;
+        let mut attempts = Attempts::new(coordinator, node.config.quorum_timeout);
         let mut route = attempts.route(key, Access::Write).await?;
         while !route.can_hold(|_| true) {
-            attempts.recover(Refusal::Unreachable).await?;
+            attempts.retries.recover(Refusal::Unreachable).await?;
             route = attempts.route(key, Access::Write).await?;
         }
         let mut taken = [None; MAX_SEATS];

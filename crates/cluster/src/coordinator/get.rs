@@ -8,12 +8,11 @@ use cairn_disk::Priority;
 use cairn_map::Bucket;
 use cairn_store::{Key, Stat};
 
-use super::Body;
 use super::attempts::{Access, Attempts};
 use super::inquiry::{Finding, Goal, Inquiry};
 use super::tally::version;
 use crate::message::Refusal;
-use crate::{ByteRange, Error, Node, ObjectInfo, Read, key};
+use crate::{Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key};
 
 /// An object that is being read.
 pub struct Object {
@@ -27,7 +26,7 @@ pub struct Object {
     pub body: Body,
 }
 
-impl Node {
+impl Coordinator {
     /// Opens an object. The version is chosen now, and the body never mixes in another.
     pub async fn get(
         self: &Arc<Self>,
@@ -62,8 +61,8 @@ impl Node {
             match object.body.secure().await {
                 Ok(()) => return Ok(object),
                 Err(refusal) => {
-                    let first = || Attempts::new(self, self.config.quorum_timeout);
-                    Box::pin(attempts.get_or_insert_with(first).recover(refusal)).await?;
+                    let first = || Attempts::new(self, self.node.config.quorum_timeout);
+                    Box::pin(attempts.get_or_insert_with(first).retries.recover(refusal)).await?;
                 }
             }
         }
@@ -71,7 +70,7 @@ impl Node {
 
     async fn choose(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
         // The cache serves only what it can serve whole: the rest would need a replica's lease.
-        let cached = self.cache.get(&key, 0).and_then(|entry| {
+        let cached = self.node.cache.get(&key, 0).and_then(|entry| {
             let range = read.range.clip(entry.stat.object?.size_bytes);
             Some((entry.stat.version, entry.contents(&range, true)?))
         });
@@ -80,18 +79,18 @@ impl Node {
         if let Some((outdated, _)) =
             cached.as_ref().filter(|(v, _)| Some(*v) != version(&finding.holding))
         {
-            self.cache.remove(&key, |version| version == *outdated);
+            self.node.cache.remove(&key, |version| version == *outdated);
         }
         let info = finding.certain(read.possibly_stale)?;
         let (Some(info), Finding { route, holding: Some(stat), source }) = (info, finding) else {
             return Err(Error::NoSuchKey);
         };
-        let mut body = Body::new(self, key, stat, read.range, Priority::Foreground);
+        let mut body = Body::new(&self.node, key, stat, read.range, Priority::Foreground);
         let range = body.unread();
         let metadata = match source {
             Some((seat, contents)) => {
                 if contents.hot && contents.lease.is_none() && range.start == 0 {
-                    self.cache.insert(
+                    self.node.cache.insert(
                         body.key(),
                         &range,
                         stat,
@@ -131,7 +130,7 @@ impl Node {
         stat: Stat,
     ) -> Result<Bytes, Refusal> {
         let range = if stat.is_damaged() { ByteRange::ALL } else { ByteRange::Nothing };
-        let mut body = Body::new(self, key.clone(), stat, range, Priority::Foreground);
+        let mut body = Body::new(&self.node, key.clone(), stat, range, Priority::Foreground);
         let metadata = body.reopen().await?;
         while body.next_blocks().await?.is_some() {}
         Ok(metadata)
@@ -144,19 +143,19 @@ impl Node {
         mut goal: Goal,
     ) -> Result<Finding, Error> {
         let access = if matches!(goal, Goal::Bound(_)) { Access::Write } else { Access::Read };
-        let mut attempts = Attempts::new(self, self.config.quorum_timeout);
+        let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
         let mut lacks_room = false;
         loop {
             let route = attempts.route(key, access).await?;
-            let slot = self.admission.reads.join(self.now());
+            let slot = self.node.admission.reads.join(self.node.now());
             let outcome = {
-                let mut inquiry = Inquiry::new(self, route, key, goal, attempts.deadline);
+                let mut inquiry = Inquiry::new(self, route, key, goal, attempts.retries.deadline);
                 inquiry.avoids_write_back = lacks_room;
                 inquiry.run().await
             };
             match outcome {
                 Ok(finding) => {
-                    slot.served(self.now());
+                    slot.served(self.node.now());
                     let shows_object = access == Access::Read
                         && finding.holding.is_some_and(|stat| stat.object.is_some());
                     match attempts.closed.filter(|_| shows_object && key::is_object(key)) {
@@ -172,11 +171,11 @@ impl Node {
                     if let Goal::Contents { cached, .. } = &mut goal {
                         *cached = None;
                     }
-                    attempts.recover(Refusal::Unreachable).await?;
+                    attempts.retries.recover(Refusal::Unreachable).await?;
                 }
                 Err(refusal) => {
                     drop(slot);
-                    attempts.recover(refusal).await?;
+                    attempts.retries.recover(refusal).await?;
                 }
             }
         }

@@ -11,17 +11,17 @@ use cairn_map::Rule;
 use cairn_store::{Key, Stat, Version};
 use smallvec::SmallVec;
 
-use super::attempts::Verdict;
 use super::behind::{Lacking, StragglerWait};
 use super::calls::{Calls, News, Purpose};
-use super::confirm::sole_witnesses;
+use super::confirm::{confirm, sole_witnesses};
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::message::{Contents, Op, Opener, Refusal, Reply, Reservation, Response};
 use crate::policy::Cost;
 use crate::policy::selection::{self, Rank, Terms};
+use crate::retry::Verdict;
 use crate::route::{MAX_SEATS, Route, Seat, home_seat};
-use crate::{ByteRange, Instant, Node, key};
+use crate::{ByteRange, Coordinator, Instant, key};
 
 /// What is to be learned.
 #[derive(Debug, Clone, Copy)]
@@ -55,6 +55,7 @@ struct Asked {
 }
 
 pub(super) struct Inquiry<'a> {
+    coordinator: &'a Arc<Coordinator>,
     key: &'a Key,
     goal: Goal,
     calls: Calls,
@@ -73,12 +74,13 @@ pub(super) struct Inquiry<'a> {
 
 impl<'a> Inquiry<'a> {
     pub fn new(
-        node: &Arc<Node>,
+        coordinator: &'a Arc<Coordinator>,
         route: Route,
         key: &'a Key,
         goal: Goal,
         deadline: Instant,
     ) -> Self {
+        let node = &coordinator.node;
         // Once its bytes are cached here, the votes on a hot key are spread.
         let order = match goal {
             Goal::Contents { cached: None, .. } => {
@@ -87,6 +89,7 @@ impl<'a> Inquiry<'a> {
             _ => node.by_health(&route, node.env.runtime.random(), Cost::Memory),
         };
         Self {
+            coordinator,
             key,
             goal,
             calls: Calls::new(node, route),
@@ -120,7 +123,7 @@ impl<'a> Inquiry<'a> {
                 if self.tally.corroborated_least(&self.calls.route).is_none() {
                     let Calls { node, route, .. } = &self.calls;
                     let witnesses = sole_witnesses(route, |seat| self.tally.has_answered(seat));
-                    Box::pin(node.clone().confirm(witnesses)).await?;
+                    Box::pin(confirm(node, witnesses)).await?;
                 }
                 if let Some(stat) = holding.filter(|stat| self.needs_every_seat(stat)) {
                     self.await_the_rest(stat).await?;
@@ -148,21 +151,21 @@ impl<'a> Inquiry<'a> {
     }
 
     fn needs_every_seat(&self, stat: &Stat) -> bool {
-        let Calls { node, route, .. } = &self.calls;
+        let route = &self.calls.route;
         !matches!(self.goal, Goal::Bound { .. })
-            && !node.knows_committed(route, self.key, stat.version)
+            && !self.coordinator.knows_committed(route, self.key, stat.version)
     }
 
     /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other
     /// seat must get it too, or be put on record as behind.
     async fn await_the_rest(&mut self, stat: Stat) -> Result<(), Refusal> {
-        let mut stragglers = StragglerWait::new(&self.calls.node, Duration::ZERO, self.deadline);
+        let mut stragglers = StragglerWait::new(self.coordinator, Duration::ZERO, self.deadline);
         loop {
             let (route, holding) = (&self.calls.route, Some(stat));
             let lacking = self.tally.lacking(route, &holding);
             let lacking: Lacking = lacking.map(|seat| (seat, self.asked[seat].refusal)).collect();
             if lacking.is_empty() {
-                self.calls.node.committed.insert(self.key, stat.version);
+                self.coordinator.committed.insert(self.key, stat.version);
                 return Ok(());
             }
             for &(seat, _) in &lacking {

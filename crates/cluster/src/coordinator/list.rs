@@ -15,7 +15,7 @@ use super::attempts::{Access, Attempts};
 use super::survey::Survey;
 use crate::key::{self, HEAD_BYTES, Kind, Parsed};
 use crate::message::{Folding, Scan};
-use crate::{Error, ListQuery, Listing, Node, ObjectInfo};
+use crate::{Coordinator, Error, ListQuery, Listing, ObjectInfo};
 
 /// How many keys on which the replicas disagree are read at once.
 const DISPUTES_AT_ONCE: usize = 16;
@@ -76,7 +76,7 @@ impl Scope {
     }
 }
 
-impl Node {
+impl Coordinator {
     /// One page of a bucket's objects.
     pub async fn list(
         self: &Arc<Self>,
@@ -146,14 +146,14 @@ impl Node {
     }
 
     async fn survey(self: &Arc<Self>, scope: &Scope, limit: usize) -> Result<Survey, Error> {
-        let mut attempts = Attempts::new(self, self.config.quorum_timeout);
+        let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
         loop {
             attempts.route(&scope.anchor, Access::Read).await?;
             let scan = Scan { range: scope.range.clone(), limit, folding: scope.folding.clone() };
             let group = scope.grouped.then_some(&scope.anchor[..]);
-            match Survey::take(self, group, scan, attempts.deadline).await {
+            match Survey::take(&self.node, group, scan, attempts.retries.deadline).await {
                 Ok(survey) => return Ok(survey),
-                Err(refusal) => attempts.recover(refusal).await?,
+                Err(refusal) => attempts.retries.recover(refusal).await?,
             }
         }
     }

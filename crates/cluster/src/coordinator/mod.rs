@@ -5,7 +5,6 @@
 
 mod attempts;
 mod behind;
-mod body;
 mod bucket;
 mod calls;
 mod claim;
@@ -29,8 +28,31 @@ mod survey;
 mod tags;
 mod tally;
 
-pub(crate) use behind::Absentees;
-pub use body::Body;
-pub(crate) use committed::Committed;
-pub use get::Object;
-pub use put::Put;
+use std::sync::Arc;
+
+pub use self::get::Object;
+pub use self::put::Put;
+use crate::{Node, RestoreGuard};
+
+/// Carries out clients' requests.
+///
+/// Every request counts references to it, which must not be on a cache line with what they read.
+#[repr(align(128))]
+pub struct Coordinator {
+    pub(crate) node: Arc<Node>,
+    guard: Arc<RestoreGuard>,
+    absentees: behind::Absentees,
+    committed: committed::Committed,
+}
+
+impl Coordinator {
+    pub(crate) fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
+        let committed = committed::Committed::new(node.config.cache_bytes);
+        Arc::new(Self { node, guard, absentees: Default::default(), committed })
+    }
+
+    /// The node that it runs on.
+    pub fn node(&self) -> &Arc<Node> {
+        &self.node
+    }
+}

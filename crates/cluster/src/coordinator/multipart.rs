@@ -15,12 +15,12 @@ use super::Put;
 use super::list::{Item, Scope};
 use crate::key::{self, Kind, Parsed};
 use crate::message::Source;
-use crate::{Error, ListQuery, Listing, Node, ObjectInfo, UploadId};
+use crate::{Coordinator, Error, ListQuery, Listing, ObjectInfo, UploadId};
 
 /// How many parts of a finished upload are deleted at once.
 const DELETES_AT_ONCE: usize = 16;
 
-impl Node {
+impl Coordinator {
     /// Begins an upload, and keeps `metadata` with it.
     pub async fn create_upload(
         self: &Arc<Self>,
@@ -28,8 +28,9 @@ impl Node {
         name: &str,
         metadata: Bytes,
     ) -> Result<UploadId, Error> {
-        let created_ms = self.cluster_time().await?.latest_ms;
-        let id = UploadId(u128::from(created_ms) << 64 | u128::from(self.env.runtime.random()));
+        let created_ms = self.node.cluster_time().await?.latest_ms;
+        let id =
+            UploadId(u128::from(created_ms) << 64 | u128::from(self.node.env.runtime.random()));
         let (upload, empty) = (key::upload(bucket, name, id)?, Source::Inline(Vec::new()));
         self.write_object(&upload, Default::default(), metadata, empty, 0).await?;
         Ok(id)
@@ -138,8 +139,8 @@ impl Node {
     /// The record goes first, so that a sweep can tell any part that is left for an orphan.
     pub(super) async fn remove_upload(self: &Arc<Self>, upload: Key) -> Result<(), Error> {
         self.erase(&upload).await?;
-        let node = self.clone();
-        self.spawn(async move { node.remove_parts(&upload).await });
+        let coordinator = self.clone();
+        self.node.spawn(async move { coordinator.remove_parts(&upload).await });
         Ok(())
     }
 

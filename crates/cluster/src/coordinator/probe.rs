@@ -10,12 +10,12 @@ use futures::stream::FuturesUnordered;
 use super::attempts::Attempts;
 use super::inquiry::{Goal, Inquiry};
 use crate::message::Refusal;
-use crate::{Node, key};
+use crate::{Coordinator, key};
 
 /// How many keys stand for all. They are the same each time, so that chance cannot flip the result.
 const SAMPLE_KEYS: usize = 15;
 
-impl Node {
+impl Coordinator {
     /// Whether a quorum answers within `limit` for most keys.
     ///
     /// It does not ask for all. A few partitions that are down are down for every node, and
@@ -29,11 +29,12 @@ impl Node {
 
     async fn reaches(self: &Arc<Self>, key: Key, limit: Duration) -> bool {
         let mut attempts = Attempts::new(self, limit);
-        while let Ok(route) = self.route(&key) {
-            match Inquiry::new(self, route, &key, Goal::Stat, attempts.deadline).run().await {
+        while let Ok(route) = self.node.route(&key) {
+            match Inquiry::new(self, route, &key, Goal::Stat, attempts.retries.deadline).run().await
+            {
                 // Turning clients away from a busy node would only overload the next.
                 Ok(_) | Err(Refusal::Busy) => return true,
-                Err(refusal) if attempts.recover(refusal).await.is_err() => break,
+                Err(refusal) if attempts.retries.recover(refusal).await.is_err() => break,
                 Err(_) => {}
             }
         }

@@ -11,7 +11,7 @@ use super::feed::Feed;
 use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, Source};
 use crate::policy::Share;
-use crate::{Condition, Error, Instant, Node, ObjectInfo};
+use crate::{Condition, Coordinator, Error, Instant, ObjectInfo};
 
 /// What a put is charged at most: a window here, and one more for its copies on their way to the disks.
 const WINDOWS_HELD: u64 = 2;
@@ -19,7 +19,7 @@ const WINDOWS_HELD: u64 = 2;
 /// An object on its way in. Nothing of it is visible before [`commit`](Self::commit), and dropping
 /// it gives its space back.
 pub struct Put {
-    node: Arc<Node>,
+    coordinator: Arc<Coordinator>,
     /// Or why the put cannot succeed.
     key: Result<Key, Error>,
     size_bytes: u64,
@@ -38,7 +38,7 @@ pub struct Put {
     tags_id: Option<NonZeroU32>,
 }
 
-impl Node {
+impl Coordinator {
     /// Begins a put of exactly `size_bytes`. If it is refused, the first use of it says why.
     pub fn put(self: &Arc<Self>, bucket: &Bucket, name: &str, size_bytes: u64) -> Put {
         Put::new(self, key::object(bucket, name), size_bytes)
@@ -56,13 +56,13 @@ impl Node {
 
     /// Those of an object that is written now.
     fn attributes(&self, etag: [u8; 16], parts: u16) -> Attributes {
-        Attributes { etag, parts, modified_ms: self.env.runtime.wall_ms(), tags_id: None }
+        Attributes { etag, parts, modified_ms: self.node.env.runtime.wall_ms(), tags_id: None }
     }
 
     /// The same for one that may be a step above the object that it replaces. It must not be given
     /// that one's tags, even if both have the same time.
     pub(super) fn attributes_of_claim(&self, etag: [u8; 16], parts: u16) -> Attributes {
-        let tags_id = Some(Tagged::id_from(self.env.runtime.random()));
+        let tags_id = Some(Tagged::id_from(self.node.env.runtime.random()));
         Attributes { tags_id, ..self.attributes(etag, parts) }
     }
 
@@ -89,15 +89,19 @@ impl Node {
 }
 
 impl Put {
-    pub(super) fn new(node: &Arc<Node>, key: Result<Key, Error>, size_bytes: u64) -> Self {
+    pub(super) fn new(
+        coordinator: &Arc<Coordinator>,
+        key: Result<Key, Error>,
+        size_bytes: u64,
+    ) -> Self {
         Self {
-            node: node.clone(),
-            key: node.admit_body(size_bytes).and(key),
+            coordinator: coordinator.clone(),
+            key: coordinator.node.admit_body(size_bytes).and(key),
             size_bytes,
             cut_bytes: 0,
             partial: BytesMut::new(),
             window: Vec::new(),
-            window_began: node.now(),
+            window_began: coordinator.node.now(),
             feed: None,
             share: None,
             tags_id: None,
@@ -117,7 +121,7 @@ impl Put {
         if (self.partial.len() + bytes.len()) as u64 > self.size_bytes - self.cut_bytes {
             return Err(Error::WrongLength);
         }
-        let window_bytes = self.node.config.window_bytes;
+        let window_bytes = self.coordinator.node.config.window_bytes;
         let come_bytes = self.cut_bytes + (self.partial.len() + bytes.len()) as u64;
         self.charge_for(come_bytes.min(WINDOWS_HELD * window_bytes))?;
         while let Some(block) = self.cut(&mut bytes) {
@@ -140,15 +144,15 @@ impl Put {
     fn charge_for(&mut self, held_bytes: u64) -> Result<(), Error> {
         match &mut self.share {
             Some(share) if share.amount() == held_bytes => {}
-            Some(share) => share.merge(self.node.charge(held_bytes - share.amount())?),
-            None => self.share = Some(self.node.charge(held_bytes)?),
+            Some(share) => share.merge(self.coordinator.node.charge(held_bytes - share.amount())?),
+            None => self.share = Some(self.coordinator.node.charge(held_bytes)?),
         }
         Ok(())
     }
 
     /// The next whole block, copied only if it does not lie within `bytes`.
     fn cut(&mut self, bytes: &mut Bytes) -> Option<Block> {
-        let window = self.node.config.first_window(&(self.cut_bytes..self.size_bytes));
+        let window = self.coordinator.node.config.first_window(&(self.cut_bytes..self.size_bytes));
         let block_bytes = (window.end - window.start).min(BLOCK_BYTES as u64) as usize;
         let lacking = block_bytes - self.partial.len();
         if bytes.is_empty() {
@@ -164,16 +168,18 @@ impl Put {
     }
 
     async fn send(&mut self, key: &Key) -> Result<(), Error> {
-        let filled_in = self.node.now() - self.window_began;
+        let filled_in = self.coordinator.node.now() - self.window_began;
         let feed = match &mut self.feed {
             Some(feed) => feed,
             unset => {
-                Box::pin(self.node.require_room(key, self.size_bytes)).await?;
-                unset.insert(Box::new(Box::pin(Feed::new(&self.node, key, self.size_bytes)).await?))
+                Box::pin(self.coordinator.require_room(key, self.size_bytes)).await?;
+                unset.insert(Box::new(
+                    Box::pin(Feed::new(&self.coordinator, key, self.size_bytes)).await?,
+                ))
             }
         };
         Box::pin(feed.push(std::mem::take(&mut self.window), filled_in)).await?;
-        self.window_began = self.node.now();
+        self.window_began = self.coordinator.node.now();
         Ok(())
     }
 
@@ -186,7 +192,7 @@ impl Put {
         let body = match &mut self.feed {
             Some(feed) => Source::Streamed(Box::pin(feed.finish()).await?),
             None => {
-                self.node.require_room(&key, self.size_bytes).await?;
+                self.coordinator.require_room(&key, self.size_bytes).await?;
                 Source::Inline(std::mem::take(&mut self.window))
             }
         };
@@ -207,19 +213,21 @@ impl Put {
         condition: &Condition<'_>,
     ) -> Result<ObjectInfo, Error> {
         let (key, body) = self.finish().await?;
-        let Self { node, size_bytes, .. } = &self;
-        let mut attributes = node.attributes_of_claim(etag, 0);
+        let Self { coordinator, size_bytes, .. } = &self;
+        let mut attributes = coordinator.attributes_of_claim(etag, 0);
         attributes.tags_id = self.tags_id.or(attributes.tags_id);
-        let write = node.write_if(&key, Some((attributes, metadata)), body, *size_bytes, condition);
+        let write =
+            coordinator.write_if(&key, Some((attributes, metadata)), body, *size_bytes, condition);
         Ok(ObjectInfo { version: write.await?, size_bytes: *size_bytes, attributes })
     }
 
     /// Makes the object visible. Done once two replicas have flushed it.
     pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
         let (key, body) = self.finish().await?;
-        let info = self.node.write_object(&key, etag, metadata, body, self.size_bytes).await?;
+        let info =
+            self.coordinator.write_object(&key, etag, metadata, body, self.size_bytes).await?;
         if Parsed::of(&key).is_some_and(|parsed| parsed.kind == Kind::Part) {
-            Box::pin(self.node.confirm_part(&key)).await?;
+            Box::pin(self.coordinator.confirm_part(&key)).await?;
         }
         Ok(info)
     }

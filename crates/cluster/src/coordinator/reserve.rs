@@ -13,7 +13,7 @@ use super::inquiry::Goal;
 use super::tally::version;
 use crate::counters::Event;
 use crate::message::Reservation;
-use crate::{Error, Node};
+use crate::{Coordinator, Error};
 
 /// What a quorum said on reserving a counter.
 pub(super) struct Reserved {
@@ -42,7 +42,7 @@ pub(super) enum Author {
     Claim,
 }
 
-impl Node {
+impl Coordinator {
     /// A reserved version that is higher than all which were reserved before this call.
     ///
     /// The clock supplies only a first guess, which usually saves the second round trip. That one
@@ -52,15 +52,15 @@ impl Node {
         key: &Key,
         author: Author,
     ) -> Result<Version, Error> {
-        let writer = self.env.runtime.random();
+        let writer = self.node.env.runtime.random();
         let reservation = |counter| match author {
             Author::Plain => Reservation::Write { counter, writer },
             Author::Claim => Reservation::Counter(counter),
         };
-        let mut counter = self.env.runtime.wall_ms();
+        let mut counter = self.node.env.runtime.wall_ms();
         let mut reserved = self.reserve_at_quorum(key, reservation(counter)).await?;
         if reserved.highest >= counter {
-            self.counters.note(Event::LowGuess);
+            self.node.counters.note(Event::LowGuess);
             counter = reserved.next()?;
             reserved = self.reserve_at_quorum(key, reservation(counter)).await?;
         }
@@ -82,8 +82,8 @@ impl Node {
             }
             // A member looks at its index after it has checked the epoch, and in between a write
             // of the next may come. Failing that, the registry has gone back in time.
-            Box::pin(self.catch_up(written)).await;
-            if self.route(key)?.epoch == epoch {
+            Box::pin(self.node.catch_up(written)).await;
+            if self.node.route(key)?.epoch == epoch {
                 tracing::error!(
                     "{key:?} was written in {written}, which the map does not reach; \
                      if this lasts and the registry is up, rebuild the registry"

@@ -8,30 +8,29 @@
 
 use std::sync::Arc;
 
-use cairn_map::{DiskId, Presence, REPLICAS};
+use cairn_map::{Presence, REPLICAS};
 use cairn_store::Key;
 use futures::future::join_all;
 
-use super::attempts::Verdict;
-use crate::message::{Op, Refusal, Reply, Response};
+use crate::message::{Op, Refusal, Reply, Room};
 use crate::policy::Cost;
-use crate::replica::Room;
+use crate::retry::Verdict;
 use crate::route::{Route, Seat};
-use crate::{Error, Node};
+use crate::{Coordinator, Error};
 
-impl Node {
+impl Coordinator {
     /// Fails if a put of `size_bytes` to `key` should be refused for lack of room.
     pub(super) async fn require_room(
         self: &Arc<Self>,
         key: &Key,
         size_bytes: u64,
     ) -> Result<(), Error> {
-        let Ok(route) = self.route(key) else { return Ok(()) };
+        let Ok(route) = self.node.route(key) else { return Ok(()) };
         // One that has been given up is being replaced, and need never catch up.
         let counts =
             |&seat: &Seat| seat < REPLICAS && route.disks[seat].presence != Presence::GivenUp;
         let members = || route.seats().filter(counts);
-        if !members().any(|seat| self.health.is_nearly_full(route.disks[seat].disk)) {
+        if !members().any(|seat| self.node.health.is_nearly_full(route.disks[seat].disk)) {
             return Ok(());
         }
         let answers = join_all(members().map(|seat| self.ask_for_room(&route, seat, size_bytes)));
@@ -54,29 +53,18 @@ impl Node {
     ) -> Result<Room, Refusal> {
         let (disk, presence) = (route.disks[seat].disk, route.disks[seat].presence);
         let mut answer = None;
-        if presence == Presence::Up && !self.health.breaker(disk, Cost::Memory).is_tripped() {
-            let asked = self.ask(route, seat, Op::Room { size_bytes });
-            answer = self.env.runtime.within(self.config.behind_after, asked).await;
+        if presence == Presence::Up && !self.node.health.breaker(disk, Cost::Memory).is_tripped() {
+            let asked = self.node.ask(route, seat, Op::Room { size_bytes });
+            answer = self.node.env.runtime.within(self.node.config.behind_after, asked).await;
         }
         match answer {
             Some(Ok(Reply::Room(room))) => {
-                self.health.set_nearly_full(disk, room == Room::NearlyFull);
+                self.node.health.set_nearly_full(disk, room == Room::NearlyFull);
                 Ok(room)
             }
             Some(Err(refusal @ (Refusal::Full | Refusal::TooLarge))) => Err(refusal),
-            _ if self.health.is_nearly_full(disk) => Err(Refusal::Unreachable),
+            _ if self.node.health.is_nearly_full(disk) => Err(Refusal::Unreachable),
             _ => Ok(Room::Ample),
-        }
-    }
-
-    /// Takes note of what `response` says about the room on `disk`, and gives the rest of it.
-    pub(super) fn heed_warning(&self, disk: DiskId, response: Response) -> Response {
-        if let Ok(Reply::DoneNearlyFull) | Err(Refusal::Full) = response {
-            self.health.set_nearly_full(disk, true);
-        }
-        match response {
-            Ok(Reply::DoneNearlyFull) => Ok(Reply::Done),
-            response => response,
         }
     }
 }

@@ -8,14 +8,14 @@ use cairn_store::Key;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::attempts::Verdict;
-use super::confirm::sole_witnesses;
+use super::confirm::{confirm, sole_witnesses};
 use super::tally::{Holding, Tally};
+use crate::entry::counts;
 use crate::message::{Op, Page, Refusal, Reply, Request, Scan, Target};
 use crate::policy::Cost;
-use crate::replica::counts;
+use crate::retry::Verdict;
 use crate::route::Route;
-use crate::{Instant, Node, key};
+use crate::{Coordinator, Instant, Node, key};
 
 /// The pages of enough disks to make a quorum in every partition concerned.
 ///
@@ -99,7 +99,7 @@ impl Survey {
     }
 
     /// What `key` holds, if the pages of the first pass alone prove it as a get would.
-    pub fn settle(&self, node: &Node, key: &[u8]) -> Option<Holding> {
+    pub fn settle(&self, coordinator: &Coordinator, key: &[u8]) -> Option<Holding> {
         let route = Route::of(&self.first.map, key)?;
         if !self.first.concerns(route.partition) {
             return Some(None);
@@ -118,7 +118,7 @@ impl Survey {
             tally.corroborated_least(&route).filter(|least| tally.is_held(&route, least))?;
         let Some(stat) = least else { return Some(None) };
         let is_committed = tally.lacking(&route, &least).next().is_none()
-            || node.knows_committed(&route, key, stat.version);
+            || coordinator.knows_committed(&route, key, stat.version);
         // An object in a closed bucket is read singly, which calls off the bucket's removal.
         let is_closed = stat.object.is_some() && key::is_in_closing_bucket(&self.first.map, key);
         (is_committed && !is_closed).then_some(least)
@@ -186,7 +186,7 @@ impl Pass {
                 None | Some(None) => return Err(verdict.refusal()),
             }
         }
-        node.clone().confirm(self.sole_witnesses()).await?;
+        confirm(node, self.sole_witnesses()).await?;
         Ok(self)
     }
 

@@ -19,9 +19,9 @@ use super::failed_writes::Sought;
 use super::list::Item;
 use crate::key::{self, Tagged};
 use crate::message::Source;
-use crate::{ByteRange, Error, Node, ObjectInfo, Read};
+use crate::{ByteRange, Coordinator, Error, ObjectInfo, Read};
 
-impl Node {
+impl Coordinator {
     /// Replaces the tags of the object that `name` now has. To the cluster they are opaque.
     pub async fn set_tags(
         self: &Arc<Self>,

@@ -20,10 +20,8 @@ use self::current::Current;
 use self::divergence::descends;
 use crate::Env;
 use crate::policy::Backoff;
-
 pub use identity::Estranged;
 pub use propose::ProposeError;
-pub(crate) use propose::Verdicts;
 
 /// How many deltas are kept for peers that missed them and cannot reach the registry.
 const RECENT_DELTAS: usize = 256;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::{FIRST_RETRY, Follower, LONGEST_RETRY};
+use crate::message::Verdicts;
 use crate::policy::Backoff;
 
 /// Why a change was not made, or may not have been.
@@ -27,9 +28,6 @@ pub enum ProposeError {
     )]
     Unratified,
 }
-
-/// For each change, whether it was made.
-pub(crate) type Verdicts = Vec<Result<(), Refusal>>;
 
 /// What must be true of the very map to which some changes are made.
 type Condition = Box<dyn Fn(&Map) -> Result<(), Refusal> + Send + Sync>;

@@ -11,10 +11,9 @@ use cairn_map::registry::{Error, Position};
 use cairn_map::{Change, Map, NodeId};
 
 use super::divergence::descends;
-use super::propose::Verdicts;
 use super::{Follower, LONGEST_RETRY};
 use crate::Instant;
-use crate::message::{Call, Reply, Request, Response, Wire};
+use crate::message::{Call, Reply, Request, Response, Verdicts, Wire};
 
 /// A single lost race is chance; so many in a row are contention.
 const CONTENDED_AFTER_LOSSES: u32 = 2;

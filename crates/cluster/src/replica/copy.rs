@@ -11,12 +11,12 @@ use cairn_disk::Priority;
 use cairn_map::DiskId;
 use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 
-use super::{Replica, Visit, holds};
-use crate::coordinator::Body;
+use super::{Replica, Visit};
+use crate::entry::holds;
 use crate::message::{Op, Refusal, Reply, Response};
 use crate::policy::Cost;
 use crate::route::Route;
-use crate::{ByteRange, Node};
+use crate::{Body, ByteRange};
 
 /// How many changes of epoch one copy follows before it leaves the retrying to its caller.
 const MAX_EPOCHS: usize = 8;
@@ -28,14 +28,14 @@ impl Visit<'_> {
         let _turn = self.replica.copies.wait_for(&key).await;
         let mut stat = self.stat(&key).await?;
         if !holds(stat, version) {
-            self.node.copy(self.replica, &key, from, Priority::Foreground).await?;
+            self.replica.copy(&key, from, Priority::Foreground).await?;
             stat = self.stat(&key).await?;
         }
         Ok(Reply::Stat(stat))
     }
 }
 
-impl Node {
+impl Replica {
     /// Has each member copy `version` from disk `from`. One that fails gets it in its next round.
     pub(super) async fn spread(
         self: &Arc<Self>,
@@ -45,32 +45,34 @@ impl Node {
         from: DiskId,
     ) {
         for seat in route.seats() {
-            self.ask_once(route, seat, Op::Pull { key: key.clone(), version, from }).await.ok();
+            self.node
+                .ask_once(route, seat, Op::Pull { key: key.clone(), version, from })
+                .await
+                .ok();
         }
     }
 
-    /// Gives `replica` what disk `from` has under `key`, durably, unless its own is newer.
+    /// Gives this disk what disk `from` has under `key`, durably, unless its own is newer.
     ///
     /// Both must be members of the key's partition. Bytes that are damaged at `from` are taken
     /// from any other member that has the same version.
     pub(crate) async fn copy(
         self: &Arc<Self>,
-        replica: &Arc<Replica>,
         key: &Key,
         from: DiskId,
         priority: Priority,
     ) -> Result<(), Refusal> {
         let mut staged: Option<(Version, Submit)> = None;
         for _ in 0..MAX_EPOCHS {
-            let route = self.route(key)?;
+            let route = self.node.route(key)?;
             let source = route.seat_of(from).ok_or(Refusal::Unreachable)?;
-            let visit = self.visit(replica, &route)?;
+            let visit = self.visit(&route)?;
             let range = if staged.is_some() { ByteRange::Nothing } else { ByteRange::ALL };
             let open = Op::Open { key: key.clone(), range, opener: priority.into() };
-            let (stat, contents) = match self.ask_once(&route, source, open).await {
+            let (stat, contents) = match self.node.ask_once(&route, source, open).await {
                 Ok(Reply::Opened(Some(stat), contents)) => (stat, contents),
                 Ok(_) => return Ok(()),
-                Err(Refusal::Stale(epoch)) if self.catch_up(epoch).await => continue,
+                Err(Refusal::Stale(epoch)) if self.node.catch_up(epoch).await => continue,
                 Err(refusal) => return Err(refusal),
             };
             match &staged {
@@ -80,16 +82,16 @@ impl Node {
                     continue;
                 }
                 None => {
-                    let mut body = self.body_of(key, stat, priority);
+                    let mut body = Body::whole(&self.node, key, stat, priority);
                     let metadata = contents.map(|contents| body.start(route, source, contents));
-                    if holds(replica.store.stat(key.clone()).await?, stat.version) {
+                    if holds(self.store.stat(key.clone()).await?, stat.version) {
                         return Ok(());
                     }
-                    let submit = self.stage(&replica.store, key.clone(), stat, metadata, body);
+                    let submit = self.stage(&self.store, key.clone(), stat, metadata, body);
                     staged = Some((stat.version, submit.await?));
                 }
             }
-            let submit = |_: &Route| staged.take().map(|(_, submit)| submit(&replica.store));
+            let submit = |_: &Route| staged.take().map(|(_, submit)| submit(&self.store));
             match visit.admit(key, submit).await {
                 Ok(written) => return Ok(written.ok_or(Refusal::Missing)?.await.map(drop)?),
                 Err(Refusal::Stale(_)) => {}
@@ -99,29 +101,24 @@ impl Node {
         Err(Refusal::Unreachable)
     }
 
-    /// Gives `replica` an intact `version` of `key`, or a higher one, from whichever peer has it.
-    pub(super) async fn fetch(
+    /// Gives this disk an intact `version` of `key`, or a higher one, from whichever peer has it.
+    pub(crate) async fn fetch(
         self: &Arc<Self>,
-        replica: &Arc<Replica>,
         key: &Key,
         version: Version,
         priority: Priority,
     ) -> Result<(), Refusal> {
-        let route = self.route(key)?;
+        let route = self.node.route(key)?;
         // This disk is among them, since its cache may have what it has not.
-        for seat in self.by_health(&route, 0, Cost::Disk) {
+        for seat in self.node.by_health(&route, 0, Cost::Disk) {
             let peer = route.disks[seat].disk;
-            if self.copy(replica, key, peer, priority).await.is_ok()
-                && holds(replica.store.stat(key.clone()).await?, version)
+            if self.copy(key, peer, priority).await.is_ok()
+                && holds(self.store.stat(key.clone()).await?, version)
             {
                 return Ok(());
             }
         }
         Err(Refusal::Missing)
-    }
-
-    pub(crate) fn body_of(self: &Arc<Self>, key: &Key, stat: Stat, priority: Priority) -> Body {
-        Body::new(self, key.clone(), stat, ByteRange::ALL, priority)
     }
 
     pub(super) fn stage_tombstone(key: Key, version: Version) -> Submit {
@@ -146,7 +143,7 @@ impl Node {
             None => body.reopen().await?,
         };
         let header = Header { key, version, attributes: object.attributes, metadata };
-        if object.size_bytes <= self.config.window_bytes {
+        if object.size_bytes <= self.node.config.window_bytes {
             let mut whole = Vec::new();
             while let Some(blocks) = body.next_blocks().await? {
                 whole.extend(blocks);

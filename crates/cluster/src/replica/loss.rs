@@ -12,11 +12,23 @@ use cairn_disk::Priority;
 use cairn_map::{Change, DiskId, Map, Presence, REPLICAS, Rule};
 use cairn_store::{Header, Key, Stat, Version};
 
-use super::{Replica, holds};
+use super::Replica;
 use crate::counters::Event;
+use crate::entry::holds;
 use crate::message::{Op, Refusal, Reply};
 use crate::route::{Route, Seat};
-use crate::{Node, key};
+use crate::{Body, key};
+
+/// What is left to do about a stray.
+pub(crate) enum Voiding {
+    Done,
+    /// A coordinator must write the key's value again, as a conditional write. The other members have
+    /// `least` or later.
+    Rewrite {
+        above: Version,
+        least: Option<Version>,
+    },
+}
 
 /// What the members have of a key, in one epoch, with nothing of earlier epochs still in flight.
 struct Census {
@@ -42,12 +54,11 @@ impl Census {
     }
 }
 
-impl Node {
+impl Replica {
     /// Does for a round what can be done about a `key` that is damaged at `from`, and has no good
     /// copy. Otherwise one rotten object would keep the round from ever finishing.
     pub(crate) async fn copy_loss(
         self: &Arc<Self>,
-        replica: &Arc<Replica>,
         key: &Key,
         from: DiskId,
     ) -> Result<(), Refusal> {
@@ -56,7 +67,7 @@ impl Node {
             // The round counts on `from` for every acknowledged write, and the stray may have
             // replaced one. The member that still has it need not be among the round's sources.
             let Some((source, _)) = census.newest_elsewhere() else { return Ok(()) };
-            match self.copy(replica, key, source, Priority::Background).await {
+            match self.copy(key, source, Priority::Background).await {
                 Err(Refusal::Damaged) => census = self.census(key, source).await?,
                 copied => return copied,
             }
@@ -68,8 +79,8 @@ impl Node {
         let Census { route, answers, damaged, .. } = census;
         // A member that is only given up may return with a good copy. Once its seat had been taken
         // it would forget that, so the move waits.
-        let moving = self.map().partition(route.partition).and_then(|it| it.moving);
-        let leaving = moving.filter(|it| it.to == replica.disk).map(|it| it.from);
+        let moving = self.node.map().partition(route.partition).and_then(|it| it.moving);
+        let leaving = moving.filter(|it| it.to == self.disk).map(|it| it.from);
         let unheard = |&disk: &DiskId| {
             route.seat_of(disk).is_some_and(|seat| answers.iter().all(|(by, _)| *by != seat))
         };
@@ -83,25 +94,21 @@ impl Node {
         let object = damaged.object.ok_or(Refusal::Missing)?;
         let (version, attributes) = (damaged.version, object.attributes);
         let header = Header { key: key.clone(), version, attributes, metadata: Bytes::new() };
-        self.salvage(replica, &route, key, version).await?;
-        let put_lost = |_: &Route| replica.store.put_lost(header, object.size_bytes);
-        self.visit(replica, &route)?.admit(key, put_lost).await?.await?;
+        self.salvage(&route, key, version).await?;
+        let put_lost = |_: &Route| self.store.put_lost(header, object.size_bytes);
+        self.visit(&route)?.admit(key, put_lost).await?.await?;
         tracing::error!(path = "loss-copied", "no replica has a good copy of {key:?}");
-        replica.report_damage(key.clone());
+        self.report_damage(key.clone());
         Ok(())
     }
 
-    /// If what `replica` has of `key` is a stray, replaces it with the value that the others have.
+    /// If what this disk has of `key` is a stray, replaces it with the value that the others have.
     ///
     /// No version ever goes back, so that value is written one step above the stray. Nothing can
     /// come between the two, nor can the stray's own commit still arrive somewhere, once the
     /// stray's epoch is sealed. Only a conditional write could, so an object is rewritten as one.
-    pub(super) async fn void_stray(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        key: &Key,
-    ) -> Result<(), Refusal> {
-        let census = self.census(key, replica.disk).await?;
+    pub(crate) async fn void_stray(self: &Arc<Self>, key: &Key) -> Result<Voiding, Refusal> {
+        let census = self.census(key, self.disk).await?;
         let held = census.newest_elsewhere();
         let Census { route, answers, damaged, stray, .. } = census;
         // A disk that is only given up may come back with a good copy.
@@ -110,40 +117,38 @@ impl Node {
         }
         if route.seal.0 <= damaged.version.born {
             let seal = Change::Seal { partition: route.partition, seal: route.map_epoch() };
-            self.propose(seal).await.ok();
+            self.node.propose(seal).await.ok();
             return Err(Refusal::Damaged);
         }
-        if key::is_object(key) && self.peek_map().obeys(Rule::ClaimedVoids) {
+        if key::is_object(key) && self.node.peek_map().obeys(Rule::ClaimedVoids) {
             if let Some((source, held)) = held {
                 self.spread(&route, key, held.version, source).await;
             }
             let least = held.map(|(_, held)| held.version);
-            let voided = self.rewrite_above(key, damaged.version, least).await;
-            return voided.map(|()| self.counters.note(Event::Void)).or(Err(Refusal::Damaged));
+            return Ok(Voiding::Rewrite { above: damaged.version, least });
         }
         let version = Version { step: damaged.version.step + 1, ..damaged.version };
         let submit = match held {
             Some((_, held)) => {
-                let body = self.body_of(key, held, Priority::Background);
-                self.stage(&replica.store, key.clone(), Stat { version, ..held }, None, body)
-                    .await?
+                let body = Body::whole(&self.node, key, held, Priority::Background);
+                self.stage(&self.store, key.clone(), Stat { version, ..held }, None, body).await?
             }
             None => Self::stage_tombstone(key.clone(), version),
         };
-        self.visit(replica, &route)?.admit(key, |_| submit(&replica.store)).await?.await?;
-        self.counters.note(Event::Void);
-        self.spread(&route, key, version, replica.disk).await;
-        Ok(())
+        self.visit(&route)?.admit(key, |_| submit(&self.store)).await?.await?;
+        self.node.counters.note(Event::Void);
+        self.spread(&route, key, version, self.disk).await;
+        Ok(Voiding::Done)
     }
 
     /// Fails unless every member that can be expected to answer says that it has no good copy of
     /// what is damaged at `holder`.
     async fn census(self: &Arc<Self>, key: &Key, holder: DiskId) -> Result<Census, Refusal> {
-        let (route, asked_under) = (self.route(key)?, self.map());
+        let (route, asked_under) = (self.node.route(key)?, self.node.map());
         let holder = route.seat_of(holder).ok_or(Refusal::Unreachable)?;
         let mut answers = Vec::new();
         for seat in route.seats() {
-            match self.ask_once(&route, seat, Op::Attest { key: key.clone() }).await {
+            match self.node.ask_once(&route, seat, Op::Attest { key: key.clone() }).await {
                 Ok(Reply::Stat(stat)) => answers.push((seat, stat)),
                 _ if route.disks[seat].presence == Presence::GivenUp => {}
                 other => return Err(other.err().unwrap_or(Refusal::Unreachable)),
@@ -156,7 +161,7 @@ impl Node {
         }
 
         // An acknowledged write was flushed by two members, and received by any that is unmarked.
-        let map = self.refresh().await.map_err(|_| Refusal::Unreachable)?;
+        let map = self.node.refresh().await.map_err(|_| Refusal::Unreachable)?;
         let lacks = |stat: &Option<Stat>| stat.is_none_or(|stat| stat.version < damaged.version);
         let lacking = answers.iter().filter(|(_, stat)| lacks(stat)).map(|(seat, _)| *seat);
         let alone = lacking.clone().count() + 1 == answers.len();

@@ -1,35 +1,35 @@
 //! One disk's side of the protocol: its store, behind the fence of the map.
 
 mod copy;
+mod damage;
 mod fence;
 mod leases;
 mod locks;
 mod loss;
 mod read;
-mod repair;
 mod reservations;
 mod room;
 mod salvage;
 mod scan;
-mod sweep;
 mod unfinished;
 mod write;
 
 use std::sync::Arc;
 
 use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
-use cairn_store::{Handle, Key, Pending, Sight, Stat, Version};
+use cairn_store::{Handle, Key, Pending, Sight, Stat};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use self::leases::Leases;
-pub(crate) use self::room::Room;
+pub(crate) use self::loss::Voiding;
 use crate::counters::Event;
+use crate::entry::counts;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::policy::{CopyThrottle, Direction, DiskQueue};
 use crate::route::Route;
 use crate::turns::Turns;
-use crate::{Config, Node, key};
+use crate::{Node, RestoreGuard, key};
 
 /// A disk that this node serves.
 pub struct Replica {
@@ -37,6 +37,8 @@ pub struct Replica {
     pub disk: DiskId,
     /// Its contents.
     pub store: Handle,
+    node: Arc<Node>,
+    guard: Arc<RestoreGuard>,
     fence: fence::Fence,
     noted_flush_count: Mutex<u64>,
     copy_throttle: CopyThrottle,
@@ -48,27 +50,34 @@ pub struct Replica {
     uploads: Leases<write::Incoming>,
     /// Many gets of one key may all ask for its write-back.
     copies: Turns,
-    damage: repair::Damage,
+    pub(crate) damage: damage::Damage,
     /// Told when the node stops serving it.
     pub(crate) detached: tokio::sync::Notify,
 }
 
 impl Replica {
-    pub(crate) fn new(disk: DiskId, store: Handle, config: &Config) -> Self {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        guard: &Arc<RestoreGuard>,
+        disk: DiskId,
+        store: Handle,
+    ) -> Self {
         Self {
             disk,
             store,
+            node: node.clone(),
+            guard: guard.clone(),
             fence: fence::Fence::new(),
             noted_flush_count: Mutex::new(0),
             copy_throttle: CopyThrottle::default(),
-            queue: DiskQueue::new(config),
+            queue: DiskQueue::new(&node.config),
             reservations: reservations::Reservations::default(),
             unfinished: unfinished::UnfinishedWrites::default(),
             locks: locks::Locks::default(),
             readers: Leases::new(),
             uploads: Leases::new(),
             copies: Turns::default(),
-            damage: repair::Damage::default(),
+            damage: damage::Damage::default(),
             detached: tokio::sync::Notify::new(),
         }
     }
@@ -81,6 +90,39 @@ impl Replica {
         {
             node.counters.add(Event::ThrottledCopy, 1);
             node.env.runtime.sleep(delay).await;
+        }
+    }
+
+    /// Answers one request.
+    pub(crate) async fn serve(self: &Arc<Self>, from: NodeId, target: Target, op: Op) -> Response {
+        let response = Visit { node: &self.node, replica: self, from, target }.serve(op).await;
+        match response {
+            Err(Refusal::Busy) => self.node.counters.note(Event::Overload),
+            Err(Refusal::Sealed) => self.node.counters.note(Event::Sealed),
+            _ => {}
+        }
+        response
+    }
+
+    /// For what this node does to its own replica, under `route`.
+    fn visit(self: &Arc<Self>, route: &Route) -> Result<Visit<'_>, Refusal> {
+        let seat = route.seat_of(self.disk).ok_or(Refusal::Unreachable)?;
+        Ok(Visit {
+            node: &self.node,
+            replica: self,
+            from: self.node.id,
+            target: route.target(seat),
+        })
+    }
+
+    /// Drops idle leases. Done when the node no longer serves this disk.
+    pub(crate) async fn expire_leases_until_detached(&self) {
+        let (runtime, config) = (&self.node.env.runtime, &self.node.config);
+        // Ending at once frees the device, which an operator may be waiting to replace.
+        while runtime.within(config.lease / 4, self.detached.notified()).await.is_none() {
+            self.readers.expire(self.node.now(), config.lease);
+            self.uploads.expire(self.node.now(), config.lease);
+            self.locks.expire(self.node.now(), config.lock_term());
         }
     }
 
@@ -98,34 +140,6 @@ struct Visit<'a> {
     replica: &'a Arc<Replica>,
     from: NodeId,
     target: Target,
-}
-
-impl Node {
-    pub(crate) async fn serve_replica(
-        self: Arc<Self>,
-        from: NodeId,
-        target: Target,
-        op: Op,
-    ) -> Response {
-        let replica = self.replica(target.disk).ok_or(Refusal::Unreachable)?;
-        let response = Visit { node: &self, replica: &replica, from, target }.serve(op).await;
-        match response {
-            Err(Refusal::Busy) => self.counters.note(Event::Overload),
-            Err(Refusal::Sealed) => self.counters.note(Event::Sealed),
-            _ => {}
-        }
-        response
-    }
-
-    /// For what this node does to one of its own replicas, under `route`.
-    fn visit<'a>(
-        self: &'a Arc<Self>,
-        replica: &'a Arc<Replica>,
-        route: &Route,
-    ) -> Result<Visit<'a>, Refusal> {
-        let seat = route.seat_of(replica.disk).ok_or(Refusal::Unreachable)?;
-        Ok(Visit { node: self, replica, from: self.id, target: route.target(seat) })
-    }
 }
 
 impl Visit<'_> {
@@ -193,7 +207,7 @@ impl Visit<'_> {
             };
             match standing {
                 Standing::Lagging(wanted) => self.catch_up(wanted).await?,
-                Standing::Unsecured(wanted) => Box::pin(self.node.secure(wanted)).await?,
+                Standing::Unsecured(wanted) => Box::pin(self.replica.guard.secure(wanted)).await?,
                 Standing::Level(_) => {}
             }
         }
@@ -226,7 +240,7 @@ impl Visit<'_> {
         // Otherwise they would never be forgotten, and could outlast their own tombstones.
         let may_be_new = seat == REPLICAS || !route.disks[seat].votes;
         let seated_at = if may_be_new { route.seated_at } else { map.placed_at() };
-        if self.node.memory.secured() < seated_at {
+        if self.replica.guard.secured() < seated_at {
             return Ok(Standing::Unsecured(map.landmark(seated_at)));
         }
         // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not.
@@ -244,9 +258,9 @@ impl Visit<'_> {
     /// Has `write` answered only when this node cannot forget the map that it rests on. Any later
     /// quorum then has a member that refuses to go on from an older backup of the registry.
     async fn vouching(&self, write: BoxFuture<'_, Response>) -> Response {
-        let (node, basis) = (self.node, self.target.basis);
-        let reply = if node.memory.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
-            let (response, vowed) = futures::join!(write, Box::pin(node.vow(basis)));
+        let (node, guard, basis) = (self.node, &self.replica.guard, self.target.basis);
+        let reply = if guard.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
+            let (response, vowed) = futures::join!(write, Box::pin(guard.vow(basis)));
             response.and_then(|reply| vowed.map(|()| reply))?
         } else {
             write.await?
@@ -261,7 +275,7 @@ impl Visit<'_> {
         let flush_count = store.flush_count();
         let mut noted = noted_flush_count.lock();
         if *noted < flush_count {
-            self.node.memory.archive.note_flush_count(*disk, flush_count);
+            self.replica.guard.archive.note_flush_count(*disk, flush_count);
             *noted = flush_count;
         }
     }
@@ -319,14 +333,4 @@ enum Standing {
     Lagging(Epoch),
     /// It is level, but must first save a map in which this epoch is ratified.
     Unsecured(Landmark),
-}
-
-/// A tombstone below the floor is as good as gone, and other replicas may have dropped it.
-pub(crate) fn counts(stat: &Stat, floor: Epoch) -> bool {
-    stat.object.is_some() || stat.version.born >= floor.0
-}
-
-/// Whether `stat` is that of `version` or a higher one, with nothing lost.
-pub(crate) fn holds(stat: Option<Stat>, version: Version) -> bool {
-    stat.is_some_and(|stat| stat.version >= version && !stat.is_damaged())
 }

@@ -4,26 +4,15 @@
 //! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
 //! leave *headroom*. Rounds may use half of that, and write-backs and small records all of it.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Replica, Visit};
 use crate::Config;
-use crate::message::{Refusal, Reply, Response};
+use crate::message::{Refusal, Reply, Response, Room};
 
 /// The headroom is one part in so many of the capacity, or else so many windows.
 const HEADROOM_SHARE: u64 = 50;
 const HEADROOM_WINDOWS: u64 = 4;
 /// Room is ample while more than one part in so many is free.
 const AMPLE_SHARE: u64 = 8;
-
-/// How much room a disk has left for puts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Room {
-    Ample,
-    Scarce,
-    /// Less than its headroom again. It should be asked before each put.
-    NearlyFull,
-}
 
 impl Replica {
     pub(crate) fn headroom_bytes(&self, config: &Config) -> u64 {

@@ -11,27 +11,25 @@ use cairn_disk::Priority;
 use cairn_store::{Header, Key, ObjectStat, Span, Stat, Version};
 
 use super::Replica;
-use crate::Node;
 use crate::key::{self, Kind};
 use crate::message::Refusal;
 use crate::route::Route;
 
-impl Node {
-    /// Sets aside what `replica` has of `key`, if that is a good value or a tombstone, and older than `lost`.
+impl Replica {
+    /// Sets aside what this disk has of `key`, if that is a good value or a tombstone, and older than `lost`.
     pub(super) async fn salvage(
         self: &Arc<Self>,
-        replica: &Arc<Replica>,
         route: &Route,
         key: &Key,
         lost: Version,
     ) -> Result<(), Refusal> {
-        let Some(reader) = replica.store.open(key.clone()).await? else { return Ok(()) };
+        let Some(reader) = self.store.open(key.clone()).await? else { return Ok(()) };
         let stat @ Stat { version, object } = *reader.stat();
         if !key::is_object(key) || stat.is_damaged() || version >= lost {
             return Ok(());
         }
-        let (store, salvage) = (&replica.store, key::as_kind(key, Kind::Salvage));
-        let visit = self.visit(replica, route)?;
+        let (store, salvage) = (&self.store, key::as_kind(key, Kind::Salvage));
+        let visit = self.visit(route)?;
         let kept = match object {
             Some(ObjectStat { attributes, .. }) => {
                 let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
@@ -44,26 +42,7 @@ impl Node {
         };
         kept.await?;
         tracing::warn!(path = "salvaged", "kept the value of {key:?} before its loss");
-        self.spread(route, &salvage, version, replica.disk).await;
+        self.spread(route, &salvage, version, self.disk).await;
         Ok(())
-    }
-
-    /// Deletes the value kept at `salvage`, once its key has been deleted or has a newer good one.
-    pub(super) async fn review_salvage(
-        self: &Arc<Self>,
-        replica: &Replica,
-        salvage: &Key,
-        kept: Version,
-    ) {
-        let key = key::as_kind(salvage, Kind::Object);
-        let outdated = match replica.store.stat(key.clone()).await {
-            Ok(Some(stat)) => stat.version > kept && !stat.is_damaged(),
-            // This disk may have yet to copy the key, or may have dropped its tombstone.
-            Ok(None) => self.stat(&key, false).await == Ok(None),
-            Err(_) => false,
-        };
-        if outdated {
-            self.erase(salvage).await.ok();
-        }
     }
 }

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_map::{DiskId, Rule};
+use cairn_map::Rule;
 use cairn_store::{
     Block, Handle, Header, Key, ObjectStat, Pending, Stat, Upload, Version, Written,
 };
 use futures::StreamExt;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use super::{Replica, Visit, holds};
+use super::{Replica, Visit};
 use crate::counters::Event;
+use crate::entry::holds;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
 use crate::policy::Share;
 use crate::route::{Route, home_seat};
@@ -157,19 +158,18 @@ impl Visit<'_> {
     ///
     /// On a slow disk that waits for the flush, until which gets are answered with the old value.
     fn refresh_cache(&self, key: &Key, version: Version, content: &Content) {
-        let (node, Replica { store, disk, .. }) = (self.node, &**self.replica);
+        let store = &self.replica.store;
         let streamed = match content {
             Content::Object { body: Source::Streamed(lease), .. } => self.take_kept(*lease),
             _ => None,
         };
         if !store.commits_slowly() {
-            return node.cache_write(*disk, key, version, content, streamed);
+            return self.replica.cache_write(key, version, content, streamed);
         }
-        let (node, store, disk, key, content) =
-            (node.clone(), store.clone(), *disk, key.clone(), content.clone());
+        let (replica, key, content) = (self.replica.clone(), key.clone(), content.clone());
         self.node.spawn(async move {
-            if store.flush().await.is_ok() {
-                node.cache_write(disk, &key, version, &content, streamed);
+            if replica.store.flush().await.is_ok() {
+                replica.cache_write(&key, version, &content, streamed);
             }
         });
     }
@@ -246,7 +246,7 @@ impl Visit<'_> {
             .map(|(key, version)| async move {
                 if !holds(self.replica.store.stat(key.clone()).await?, version) {
                     self.node.counters.note(Event::PartFetch);
-                    self.node.fetch(self.replica, &key, version, Priority::Foreground).await?;
+                    self.replica.fetch(&key, version, Priority::Foreground).await?;
                 }
                 Ok::<_, Refusal>(())
             })
@@ -258,22 +258,18 @@ impl Visit<'_> {
     }
 }
 
-impl Node {
-    /// Offers a value where it will be looked for: here if the old one was, or if `disk` is the
+impl Replica {
+    /// Offers a value where it will be looked for: here if the old one was, or if this disk is the
     /// key's home. A short one that costs nobody its room spares gets through this node a transfer.
-    fn cache_write(
-        &self,
-        disk: DiskId,
-        key: &Key,
-        version: Version,
-        content: &Content,
-        streamed: Option<Kept>,
-    ) {
-        let was_cached = self.cache.remove(key, |cached| cached < version);
+    fn cache_write(&self, key: &Key, version: Version, content: &Content, streamed: Option<Kept>) {
+        let was_cached = self.node.cache.remove(key, |cached| cached < version);
         let Content::Object { attributes, metadata, body } = content else { return };
         let is_wanted = |blocks: &[Block]| {
-            (blocks.len() == 1 && self.cache.has_room_to_spare(key))
-                || self.route(key).is_ok_and(|route| route.seat_of(disk) == Some(home_seat(key)))
+            (blocks.len() == 1 && self.node.cache.has_room_to_spare(key))
+                || self
+                    .node
+                    .route(key)
+                    .is_ok_and(|route| route.seat_of(self.disk) == Some(home_seat(key)))
         };
         let blocks = match (body, &streamed) {
             (Source::Inline(blocks), _)
@@ -286,6 +282,6 @@ impl Node {
         };
         let (size_bytes, attributes) = (length(blocks), *attributes);
         let object = Some(ObjectStat { size_bytes, attributes, damaged: false, position: 0 });
-        self.cache.offer(key, Stat { version, object }, metadata, blocks);
+        self.node.cache.offer(key, Stat { version, object }, metadata, blocks);
     }
 }

@@ -15,7 +15,7 @@ const RUN: Duration = Duration::from_secs(12);
 /// A name in the partition that `disk` is in.
 fn name_on(stage: &Stage, disk: u32) -> String {
     let is_on_disk = |name: &String| {
-        let route = stage.client.route(&key::object(&stage.bucket, name).unwrap()).unwrap();
+        let route = stage.client.node.route(&key::object(&stage.bucket, name).unwrap()).unwrap();
         route.seat_of(cairn_map::DiskId(disk)).is_some()
     };
     (0..).map(|number: u32| number.to_string()).find(is_on_disk).unwrap()
@@ -34,7 +34,7 @@ async fn clients_that_wait_for_a_lost_quorum_keep_nobody_from_slow_healthy_disks
         let client = async |nth: u64, name: &str, succeeds: bool| {
             sleep(Duration::from_millis(7 * nth)).await;
             while Instant::now() < end {
-                refused.set(refused.get() + u32::from(!stage.client.admits_write()));
+                refused.set(refused.get() + u32::from(!stage.client.node.admits_write()));
                 assert_eq!(stage.get(name).await.is_ok(), succeeds);
             }
         };
@@ -82,7 +82,7 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
     };
     let puts = async {
         sleep(RUN / 6).await;
-        assert!(!stage.client.admits_read());
+        assert!(!stage.client.node.admits_read());
         assert_eq!(stage.put("long", &long).await, Err(Error::Overloaded));
         stage.put("short", &short).await.unwrap();
     };

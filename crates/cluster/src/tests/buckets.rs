@@ -55,6 +55,7 @@ async fn a_put_that_waits_for_room_on_its_second_disk_keeps_its_bucket_from_look
 
     stage
         .client
+        .node
         .propose(Change::MarkBehind { disk: DiskId(3), partition: cairn_map::PartitionId(0) })
         .await
         .unwrap();

@@ -117,7 +117,7 @@ async fn a_full_disk_takes_a_conditional_delete_and_an_abort() {
 #[tokio::test(start_paused = true)]
 async fn a_slow_writer_keeps_its_turn() {
     let (stage, value) = (Stage::new().await, body(1, 10));
-    let slow = Fate::Delayed(stage.client.config.lock_term() * 3 / 2);
+    let slow = Fate::Delayed(stage.client.node.config.lock_term() * 3 / 2);
     stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", slow)));
     let (first, second) = futures::join!(stage.put_if(4, &value, ABSENT), async {
         tokio::time::sleep(HOP * 100).await;

@@ -227,7 +227,7 @@ async fn with_every_copy_rotten_a_get_fails_until_the_key_is_put_again() {
     stage.put("k", &bytes).await.unwrap();
     assert_eq!(stage.get("k").await, Ok(bytes));
     tokio::time::sleep(Duration::from_secs(10)).await;
-    assert_eq!(stage.nodes[0].replicas()[0].damaged_count(), 0);
+    assert_eq!(stage.servers[0].replicas()[0].damaged_count(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -244,14 +244,14 @@ async fn a_failed_put_whose_only_copy_rots_does_not_cost_the_value_before_it() {
 
         // A round, which finds the newer version on disk 1 and cannot read it.
         stage.obstruct(&[]);
-        let (node, key) = (&stage.nodes[1], key::object(&stage.bucket, "k").unwrap());
-        node.copy_loss(&node.replicas()[0], &key, DiskId(1)).await.unwrap();
+        let (node, key) = (&stage.servers[1], key::object(&stage.bucket, "k").unwrap());
+        node.replicas()[0].copy_loss(&key, DiskId(1)).await.unwrap();
         tokio::time::sleep(Duration::from_secs(30)).await;
         for down in 1..=3 {
             stage.down(&[down]);
             assert_eq!(stage.get("k").await, before);
         }
-        assert_eq!(stage.nodes[0].replicas()[0].damaged_count(), 0);
+        assert_eq!(stage.servers[0].replicas()[0].damaged_count(), 0);
     }
 }
 
@@ -282,18 +282,19 @@ async fn the_value_before_a_lost_one_can_be_had_as_possibly_stale_until_the_key_
     stage.change(Change::LoseDisk { disk: DiskId(2), loss: Loss::Failed }).await;
     assert_eq!(stage.get("k").await, Err(Error::Damaged));
 
-    let (node, key) = (&stage.nodes[2], key::object(&stage.bucket, "k").unwrap());
-    node.copy_loss(&node.replicas()[0], &key, DiskId(1)).await.unwrap();
+    let (node, key) = (&stage.servers[2], key::object(&stage.bucket, "k").unwrap());
+    node.replicas()[0].copy_loss(&key, DiskId(1)).await.unwrap();
     tokio::time::sleep(Duration::from_secs(30)).await;
     assert_eq!(stage.get("k").await, Err(Error::Damaged));
     let read = crate::Read { range: crate::ByteRange::ALL, possibly_stale: true };
-    let (mut object, mut bytes) = (node.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
+    let (mut object, mut bytes) =
+        (node.coordinator.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
     while let Some(piece) = object.body.next().await.unwrap() {
         bytes.extend(piece);
     }
     assert_eq!(bytes, before);
 
-    node.delete(&stage.bucket, "k").await.unwrap();
+    node.coordinator.delete(&stage.bucket, "k").await.unwrap();
     tokio::time::sleep(Duration::from_secs(30)).await;
     let kept = stage.store(3).stat(key::as_kind(&key, key::Kind::Salvage)).await.unwrap();
     assert!(kept.is_some_and(|stat| stat.object.is_none()));
@@ -304,7 +305,7 @@ async fn a_new_object_is_cached_by_all_if_short_by_one_if_longer_and_by_none_if_
     let config = Config { cache_bytes: 32 * 8 * WINDOW as u64, ..Stage::config() };
     let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
     let reads = || (1..=3).map(|disk| stage.store(disk).stats().io.reads).sum::<u64>();
-    let cached = || stage.nodes.iter().filter(|node| node.cache.used_bytes() > 0).count();
+    let cached = || stage.nodes.iter().filter(|node| node.node.cache.used_bytes() > 0).count();
     for size in [1, WINDOW, 3 * WINDOW + 7, 8 * WINDOW, 8 * WINDOW + 1] {
         let (bytes, fits) = (body(size as u64, size), size <= 8 * WINDOW);
         stage.put("k", &bytes).await.unwrap();

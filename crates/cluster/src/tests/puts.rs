@@ -51,12 +51,12 @@ async fn a_silent_replica_is_put_on_record_once_and_then_not_waited_for() {
     stage.obstruct(&[(3, "", Fate::Ignored)]);
     stage.put("k", &body(1, 10)).await.unwrap();
     assert!(stage.is_behind(3));
-    let epoch = stage.client.map().epoch();
+    let epoch = stage.client.node.map().epoch();
     for size in [10, 9 * WINDOW] {
         let (outcome, took) = timed(stage.put("k", &body(2, size))).await;
         assert!(outcome.is_ok() && took < Stage::config().behind_after / 2, "{took:?}");
     }
-    assert_eq!(stage.client.map().epoch(), epoch);
+    assert_eq!(stage.client.node.map().epoch(), epoch);
 }
 
 #[tokio::test(start_paused = true)]
@@ -147,7 +147,7 @@ async fn a_member_that_a_stream_left_behind_does_not_cache_what_it_got_as_the_wh
     put.write(bytes.slice(2 * WINDOW..)).await.unwrap();
     put.commit([0; 16], "metadata".into()).await.unwrap();
     sleep(Duration::from_secs(1)).await;
-    assert_eq!(stage.nodes[home].cached_bytes(), 0);
+    assert_eq!(stage.nodes[home].node.cached_bytes(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -184,13 +184,13 @@ async fn a_prompt_member_is_sent_two_windows_at_a_time_and_a_slow_one_is_not() {
 #[tokio::test(start_paused = true)]
 async fn a_window_waits_for_the_one_that_it_overtook_and_never_leaves_a_gap() {
     let stage = Stage::new().await;
-    let route = stage.client.route(&key::object(&stage.bucket, "k").unwrap()).unwrap();
+    let route = stage.client.node.route(&key::object(&stage.bucket, "k").unwrap()).unwrap();
     let append = async |nth: u64, after| {
         sleep(after).await;
         let (size_bytes, offset) = (9 * WINDOW as u64, nth * WINDOW as u64);
         let blocks = vec![Block::new(body(nth, WINDOW))];
         let op = Op::Append { lease: LeaseId(1), size_bytes, offset, home: false, blocks };
-        stage.client.ask_once(&route, 0, op).await.is_ok()
+        stage.client.node.ask_once(&route, 0, op).await.is_ok()
     };
     assert!(append(0, HOP).await);
     let ((overtaker, took), overtaken) = tokio::join!(timed(append(2, HOP)), append(1, 50 * HOP));
@@ -214,13 +214,13 @@ async fn a_slow_client_gets_no_lead() {
     let stage = Stage::new().await;
     let mut put = stage.client.put(&stage.bucket, "k", 40 * WINDOW as u64);
     put.write(body(1, WINDOW)).await.unwrap();
-    assert_eq!(stage.client.lead.used(), WINDOW as u64);
+    assert_eq!(stage.client.node.lead.used(), WINDOW as u64);
     sleep(Duration::from_secs(1)).await;
     put.write(body(2, WINDOW)).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     put.write(body(3, WINDOW / 2)).await.unwrap();
     put.write(body(3, WINDOW / 2)).await.unwrap();
-    assert_eq!(stage.client.lead.used(), 0);
+    assert_eq!(stage.client.node.lead.used(), 0);
 }
 
 /// How far a long put gets before it fails.
@@ -318,7 +318,7 @@ async fn during_a_move_two_of_the_previous_members_are_not_a_quorum() {
 async fn a_put_that_finds_a_write_of_the_next_epoch_catches_up_and_goes_above_it() {
     let stage = Stage::new().await;
     let change = Change::StartMove { partition: PartitionId(0), from: DiskId(1), to: DiskId(4) };
-    let next = stage.nodes[3].propose(change).await.unwrap().epoch();
+    let next = stage.nodes[3].node.propose(change).await.unwrap().epoch();
     // As if it had come between a member's check of the epoch and its look at the index.
     let rival = Version { epoch: next.0, ..Version::default() };
     for disk in 1..=3 {
@@ -331,7 +331,7 @@ async fn a_put_that_finds_a_write_of_the_next_epoch_catches_up_and_goes_above_it
 #[tokio::test(start_paused = true)]
 async fn a_put_that_finds_a_write_of_an_epoch_that_never_comes_is_refused() {
     let stage = Stage::new().await;
-    let rival = Version { epoch: stage.client.map().epoch().0 + 1, ..Version::default() };
+    let rival = Version { epoch: stage.client.node.map().epoch().0 + 1, ..Version::default() };
     for disk in 1..=3 {
         stage.store(disk).delete(key::object(&stage.bucket, "k").unwrap(), rival).await.unwrap();
     }

@@ -12,8 +12,10 @@ use parking_lot::Mutex;
 
 use super::world::{Drive, Fate, HOP, Oblivion, World};
 use crate::follower::Follower;
-use crate::memory::Memory;
-use crate::{ByteRange, Config, Env, Error, Node, ObjectInfo, Read, Runtime, key};
+use crate::server::Server;
+use crate::{
+    ByteRange, Config, Coordinator, Env, Error, Node, ObjectInfo, Read, RestoreGuard, Runtime, key,
+};
 
 pub const WINDOW: usize = 4096;
 pub const SEEK: Duration = Duration::from_millis(40);
@@ -21,8 +23,9 @@ pub const SEEK: Duration = Duration::from_millis(40);
 /// Node `n` has disk `n`. One more node has none, so that every call it makes can be obstructed.
 pub struct Stage {
     pub world: Arc<World>,
-    pub nodes: Vec<Arc<Node>>,
-    pub client: Arc<Node>,
+    pub servers: Vec<Arc<Server>>,
+    pub nodes: Vec<Arc<Coordinator>>,
+    pub client: Arc<Coordinator>,
     pub bucket: Arc<Bucket>,
     disks: Vec<Arc<Drive>>,
 }
@@ -56,15 +59,20 @@ impl Stage {
         let snapshot = Snapshot { position, map: map.encode() };
         world.registry.lock().found(None, snapshot.clone()).unwrap();
         let env = Env { runtime: world.clone(), transport: world.clone(), registry: world.clone() };
-        let (mut nodes, mut disks) = (Vec::new(), Vec::new());
+        let (mut servers, mut disks) = (Vec::new(), Vec::new());
         for id in 1..=disk_count + 1 {
             let follower = Follower::new(env.clone(), &snapshot, None).unwrap();
             tokio::spawn(follower.clone().run());
-            let memory = Memory::new(Arc::new(Oblivion), map.epoch(), &map);
-            nodes.push(Node::new(env.clone(), config.clone(), NodeId(id), follower, memory));
+            let node = Node::new(env.clone(), config.clone(), NodeId(id), follower);
+            let (upkeep, archive) = (Default::default(), Arc::new(Oblivion));
+            servers.push(Server::new(
+                node.clone(),
+                RestoreGuard::new(node, upkeep, archive, map.epoch(), &map),
+            ));
         }
-        *world.nodes.lock() = nodes.iter().map(Arc::downgrade).collect();
-        for (id, node) in (1..=disk_count).map(DiskId).zip(&nodes) {
+        *world.nodes.lock() = servers.iter().map(|it| Arc::downgrade(&it.node)).collect();
+        let nodes: Vec<_> = servers.iter().map(|it| it.coordinator.clone()).collect();
+        for (id, node) in (1..=disk_count).map(DiskId).zip(&servers) {
             let disk = Arc::new(Mutex::new(SimDisk::new(geometry.disk_bytes, 512, 0)));
             let (start, owner) =
                 (Start::Format { label: Label([0; 32]), geometry }, Arc::downgrade(node));
@@ -85,7 +93,7 @@ impl Stage {
         }
         let (client, bucket) =
             (nodes[disk_count as usize].clone(), map.bucket_named("b").unwrap().clone());
-        Self { world, nodes, client, bucket, disks }
+        Self { world, servers, nodes, client, bucket, disks }
     }
 
     /// Replaces all obstacles. Each is a node, the start of a request's name, and its fate.
@@ -100,16 +108,16 @@ impl Stage {
 
     /// Makes a change that only the nodes with disks hear of.
     pub async fn change(&self, change: Change) {
-        let map = self.nodes[0].propose(change).await.unwrap();
+        let map = self.nodes[0].node.propose(change).await.unwrap();
         if map.awaits_ratification() {
-            self.nodes[0].propose(Change::Ratify { through: map.epoch() }).await.unwrap();
+            self.nodes[0].node.propose(Change::Ratify { through: map.epoch() }).await.unwrap();
         }
         self.announce().await;
     }
 
     pub async fn announce(&self) {
         for node in &self.nodes[..self.disks.len()] {
-            node.refresh().await.unwrap();
+            node.node.refresh().await.unwrap();
         }
     }
 
@@ -132,7 +140,7 @@ impl Stage {
     }
 
     pub fn store(&self, disk: u32) -> Handle {
-        self.nodes[disk as usize - 1].replica(DiskId(disk)).unwrap().store.clone()
+        self.servers[disk as usize - 1].replica(DiskId(disk)).unwrap().store.clone()
     }
 
     pub async fn stat(&self, disk: u32, name: &str) -> Option<Stat> {
@@ -188,13 +196,14 @@ impl Stage {
     }
 
     pub fn is_behind(&self, disk: u32) -> bool {
-        !self.client.map().seated(DiskId(disk)).behind.is_empty()
+        !self.client.node.map().seated(DiskId(disk)).behind.is_empty()
     }
 
     /// The total of a counter over all nodes.
     pub fn count(&self, counter: &str) -> u64 {
-        let value =
-            |node: &Arc<Node>| node.counters().find(|(name, ..)| *name == counter).unwrap().2;
+        let value = |node: &Arc<Coordinator>| {
+            node.node.counters().find(|(name, ..)| *name == counter).unwrap().2
+        };
         self.nodes.iter().map(value).sum()
     }
 

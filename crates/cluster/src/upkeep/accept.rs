@@ -5,8 +5,9 @@ use std::sync::Arc;
 use cairn_map::{Change, Map, PartitionId};
 use futures::future::join_all;
 
-use super::{Answer, Host, OperationError, Question};
-use crate::message::Refusal;
+use super::Host;
+use crate::OperationError;
+use crate::message::{Answer, Question, Refusal};
 
 impl Host {
     /// Ends the doubt in `partitions`. First every disk within reach must have handed over what it

@@ -12,9 +12,9 @@ use cairn_disk::Device;
 use cairn_map::{Change, Disk, DiskId, Epoch, Map, Node, Refusal, registry};
 use cairn_store::Handle;
 
-use super::{Answer, Host, Question, read_label};
+use super::{Host, read_label};
 use crate::follower::{Estranged, Follower, ProposeError};
-use crate::message::{Reply, Request};
+use crate::message::{Answer, Question, Reply, Request};
 
 /// How a node describes itself.
 #[derive(Clone)]

@@ -4,25 +4,26 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use cairn_disk::Device;
-use cairn_map::registry;
-use cairn_map::{Change, DiskId, Epoch, NodeId, Refusal, Undecodable};
+use cairn_map::{Change, DiskId, Epoch, NodeId, Refusal, Undecodable, registry};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+use super::DiskSpec;
 use super::disk::{Bay, ServingDisk};
 use super::enrol::Enrolment;
 use super::latch::Latch;
 use super::reach::Reach;
-use super::{Archive, DiskReport, DiskSpec, FlushCounts, Upkeep};
 use crate::follower::{Estranged, Follower, ProposeError};
 use crate::jobs::Blocker;
-use crate::memory::Memory;
-use crate::{Config, Env, Node};
+use crate::server::Server;
+use crate::{
+    Archive, Config, Coordinator, DiskReport, Env, FlushCounts, Node, Replica, RestoreGuard, Upkeep,
+};
 
 /// Memory for the bodies that rounds are copying to this node's disks, in KiB.
 const COPY_KIB: usize = 64 * 1024;
@@ -56,6 +57,8 @@ pub enum StartError {
 /// A [`Node`] with its disks and their upkeep.
 pub struct Host {
     pub(super) node: Arc<Node>,
+    pub(super) guard: Arc<RestoreGuard>,
+    pub(super) server: Arc<Server>,
     pub(super) upkeep: Upkeep,
     pub(super) archived_flush_counts: Mutex<FlushCounts>,
     /// Told each time that those are brought up to date.
@@ -74,8 +77,6 @@ pub struct Host {
     pub(super) ledger: Mutex<BTreeMap<DiskId, DiskReport>>,
     /// Why this node, as the controller, cannot place all partitions as it should.
     pub(super) shortfall: Mutex<Option<String>>,
-    /// Whether this node has lately failed to find a majority for a change.
-    pub(super) lacks_majority: AtomicBool,
     /// The latest epoch that any of this node's disks has been found to know of.
     pub(super) seen_by_disks: Mutex<Epoch>,
     pub(super) copy_kib: Semaphore,
@@ -104,24 +105,28 @@ impl Host {
         let snapshot = match saved {
             Some(snapshot) => snapshot,
             None => {
-                let first = persist(&env, &upkeep, || first_snapshot(&env)).await;
-                persist(&env, &upkeep, || archive.save(first.clone())).await;
+                let first = upkeep.persist(&env, || first_snapshot(&env)).await;
+                upkeep.persist(&env, || archive.save(first.clone())).await;
                 first
             }
         };
         let vow = archive.load_vow().await;
         let follower = Follower::new(env.clone(), &snapshot, vow)?;
-        let memory = Memory::new(archive, vow.map_or(Epoch(0), |vow| vow.epoch), &follower.map());
+        let (vowed, archived) = (vow.map_or(Epoch(0), |vow| vow.epoch), follower.map());
         env.runtime.spawn(Box::pin(follower.clone().run()));
 
         let enrolment = Enrolment { name, zone, address };
-        let id = persist(&env, &upkeep, || async {
+        let id = upkeep.persist(&env, || async {
             let enrolled = enrolment.propose(&follower, &enrolment.address).await;
             let known = follower.assume(&enrolment.name, &enrolment.address);
             known.ok_or_else(|| enrolled.err().unwrap_or(Refusal::Overtaken.into()))
         });
+        let node = Node::new(env.clone(), config, id.await, follower.clone());
+        let guard = RestoreGuard::new(node.clone(), upkeep.clone(), archive, vowed, &archived);
         let host = Arc::new(Self {
-            node: Node::new(env.clone(), config, id.await, follower.clone(), memory),
+            server: Server::new(node.clone(), guard.clone()),
+            node,
+            guard,
             upkeep,
             archived_flush_counts: Mutex::default(),
             report_due: Notify::new(),
@@ -134,19 +139,49 @@ impl Host {
             serving: Mutex::default(),
             ledger: Mutex::default(),
             shortfall: Mutex::default(),
-            lacks_majority: AtomicBool::new(false),
             seen_by_disks: Mutex::default(),
             copy_kib: Semaphore::new(COPY_KIB),
             reach: Reach::new(),
         });
-        host.node.host.set(Arc::downgrade(&host)).ok();
+        let weak = Arc::downgrade(&host);
+        host.server.upkeep.get_or_init(|| {
+            Box::new(move |question| {
+                let host = weak.upgrade().ok_or(crate::message::Refusal::Unreachable);
+                Box::pin(async { host?.answer(question).await })
+            })
+        });
         let devices = disks.iter().map(|disk| disk.device.clone()).collect();
         disks.into_iter().for_each(|disk| host.add_disk(disk));
         env.runtime.spawn(Box::pin(host.clone().run(enrolment, devices)));
         Ok(host)
     }
 
-    /// What serves clients and peers.
+    /// What carries out clients' requests.
+    pub fn coordinator(&self) -> &Arc<Coordinator> {
+        &self.server.coordinator
+    }
+
+    /// What makes changes to the map that no restored registry may lack.
+    pub fn restore_guard(&self) -> &RestoreGuard {
+        &self.guard
+    }
+
+    /// One of the disks that this node serves.
+    pub fn replica(&self, disk: DiskId) -> Option<Arc<Replica>> {
+        self.server.replica(disk)
+    }
+
+    /// All the disks that this node serves, in order of id.
+    pub fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.server.replicas()
+    }
+
+    /// The name, meaning and value of each gauge of a control loop's state.
+    pub fn gauges(&self) -> Vec<(&'static str, &'static str, f64)> {
+        self.node.gauges(self.replicas().iter().map(|it| it.queue.waiting_bytes()).max())
+    }
+
+    /// What has the map, and takes calls from peers.
     pub fn node(&self) -> &Arc<Node> {
         &self.node
     }
@@ -177,7 +212,7 @@ impl Host {
             tracing::warn!("a disk or the registry is too slow; the next start may need a round");
         }
         runtime.within(self.upkeep.peer_timeout, self.node.env.registry.resign(self.id())).await;
-        self.node.archive_through(self.node.map().epoch()).await.ok();
+        self.guard.archive_through(self.node.map().epoch()).await.ok();
         self.phase.update(|phase| *phase = Phase::Stopped);
     }
 
@@ -191,8 +226,8 @@ impl Host {
             futures::join!(
                 self.keep_reporting(),
                 self.keep_probing(),
-                self.keep_archive(),
-                self.keep_ratifying(),
+                self.guard.keep_archive(),
+                self.guard.keep_ratifying(),
                 self.keep_flush_counts(),
                 self.stand_for_controller()
             );
@@ -246,7 +281,7 @@ impl Host {
         &self,
         attempt: impl FnMut() -> F,
     ) -> T {
-        persist(&self.node.env, &self.upkeep, attempt).await
+        self.upkeep.persist(&self.node.env, attempt).await
     }
 
     /// What `work` gives, or `None` if the node is told to stop first.
@@ -261,21 +296,4 @@ impl Host {
 
 async fn first_snapshot(env: &Env) -> Result<registry::Snapshot, registry::Error> {
     env.registry.read(None).await?.snapshot.ok_or(registry::Error::Empty)
-}
-
-/// Tries until it works, and says once that it is waiting.
-async fn persist<T, E: Display, F: Future<Output = Result<T, E>>>(
-    env: &Env,
-    upkeep: &Upkeep,
-    mut attempt: impl FnMut() -> F,
-) -> T {
-    let (mut backoff, mut told) = (upkeep.backoff(), false);
-    loop {
-        match attempt().await {
-            Ok(value) => return value,
-            Err(error) if !std::mem::replace(&mut told, true) => tracing::warn!("waiting: {error}"),
-            Err(_) => {}
-        }
-        env.runtime.sleep(backoff.next_delay()).await;
-    }
 }

@@ -5,7 +5,6 @@
 //! preconditions decide whether that still counts.
 
 mod accept;
-mod archive;
 mod controller;
 mod disk;
 mod enrol;
@@ -13,20 +12,12 @@ mod host;
 mod latch;
 mod operate;
 mod peer;
-mod ratifier;
 mod reach;
 mod readiness;
-mod refound;
 mod report;
-mod settings;
 mod sync;
 
-pub use archive::{Archive, FlushCounts};
 pub use disk::{DiskSpec, DiskState, Format, read_label};
 pub use host::{Host, Setup, StartError};
-pub use operate::{Operation, OperationError};
-pub(crate) use peer::{Answer, Question};
+pub use operate::Operation;
 pub use readiness::{Readiness, Unready};
-pub use refound::found;
-pub use report::{DiskReport, NodeReport};
-pub use settings::Upkeep;

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use cairn_map::{
-    Change, DiskId, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement, registry,
-};
+use cairn_map::{Change, DiskId, Loss, Map, NodeId, PartitionId, Presence, placement};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Host, NodeReport, Question};
+use super::Host;
+use crate::message::Question;
+use crate::{NodeReport, OperationError};
 
 /// An operator's command. Each only starts something, which the cluster then sees through.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,34 +42,11 @@ pub enum Operation {
     },
 }
 
-/// Why a command was not carried out.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum OperationError {
-    /// It does not apply, and no part of it was done.
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    /// It may have been carried out.
-    #[error(transparent)]
-    Registry(#[from] registry::Error),
-    /// A node that had to take part did not.
-    #[error("node {0} does not answer; start it, or say that it is gone for good")]
-    Unanswered(String),
-    /// A disk that can be read may have newer values than the survivors.
-    #[error(
-        "{0} has yet to hand over what it has, so nothing was accepted; try again later, and see \
-         that the partitions have members with room"
-    )]
-    HandingOver(String),
-    /// There is nothing to rebuild.
-    #[error("the registry has every change that the nodes have seen, so it was left as it is")]
-    RegistryIsSound,
-}
-
 impl Host {
     /// Carries out a command, on any node. To repeat one is harmless, except for a split.
     pub async fn operate(&self, operation: Operation) -> Result<(), OperationError> {
         match operation {
-            Operation::RebuildRegistry { without } => self.rebuild_registry(without).await,
+            Operation::RebuildRegistry { without } => self.guard.rebuild_registry(without).await,
             Operation::AcceptSurvivors => {
                 let doubted = self.follower().refresh().await?.doubted().collect();
                 self.accept(doubted).await
@@ -104,12 +81,7 @@ impl Host {
         let nodes: Vec<_> = self.node.map().node_ids().collect();
         let answers = join_all(nodes.iter().map(|&node| self.ask_briefly(node, Question::Scrub)));
         let silent = nodes.iter().zip(answers.await).find(|(_, answer)| answer.is_none());
-        silent.map_or(Ok(()), |(&node, _)| Err(self.unanswered(node)))
-    }
-
-    pub(super) fn unanswered(&self, id: NodeId) -> OperationError {
-        let name = self.node.map().node(id).map(|node| node.name.clone());
-        OperationError::Unanswered(name.unwrap_or_else(|| id.0.to_string()))
+        silent.map_or(Ok(()), |(&node, _)| Err(OperationError::unanswered(&self.node.map(), node)))
     }
 }
 

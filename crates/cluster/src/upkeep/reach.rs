@@ -15,9 +15,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::{Answer, Host, Question};
+use super::Host;
 use crate::Instant;
 use crate::jobs::Blocker;
+use crate::message::{Answer, Question};
 
 const PROBES_AT_ONCE: usize = 16;
 /// A peer is severed when it has failed to answer for so many times as long as the controller takes

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use super::Host;
 use crate::jobs::Blocker;
-use crate::{Instant, Node};
+use crate::{Coordinator, Instant, Node};
 
 /// Why a node that has started cannot serve.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +26,7 @@ pub enum Unready {
 /// The outcome of a node's latest checks. One that fails changes nothing, as long as the next passes.
 pub struct Readiness {
     node: Arc<Node>,
+    coordinator: Arc<Coordinator>,
     /// How long the node stays ready after a check has passed.
     grace: Duration,
     max_clock_error: Duration,
@@ -37,7 +38,9 @@ impl Readiness {
     /// Checks `host` from now on. Requests fail if its clock is further out than `max_clock_error`.
     pub fn watch(host: &Host, max_clock_error: Duration) -> Arc<Self> {
         let (node, grace) = (host.node.clone(), host.upkeep.silent_after);
-        let readiness = Arc::new(Self { node, grace, max_clock_error, checks: Mutex::default() });
+        let coordinator = host.coordinator().clone();
+        let readiness =
+            Arc::new(Self { node, coordinator, grace, max_clock_error, checks: Mutex::default() });
         host.node.spawn(readiness.clone().keep_checking(host.upkeep.retry_after));
         readiness
     }
@@ -72,7 +75,7 @@ impl Readiness {
             let error_ms = own_ms.abs_diff(own_ms.clamp(time.earliest_ms, time.latest_ms));
             Some(Duration::from_millis(error_ms))
         };
-        match futures::join!(node.reaches_most_keys(limit), clock_error) {
+        match futures::join!(self.coordinator.reaches_most_keys(limit), clock_error) {
             (_, Some(error)) if error > self.max_clock_error => Err(Unready::WrongClock(error)),
             (reached, _) => reached.then_some(()).ok_or(Unready::NoQuorum),
         }

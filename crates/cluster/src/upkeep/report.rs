@@ -3,71 +3,16 @@
 use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 
-use bytes::Bytes;
-use cairn_map::{DiskId, Epoch, Map, NodeId, Trouble, registry};
+use cairn_map::{DiskId, Map, NodeId, Trouble, registry};
 use futures::StreamExt;
 use futures::future::select;
-use serde::{Deserialize, Serialize};
 
-use super::{Answer, FlushCounts, Host, Question};
+use super::Host;
 use crate::jobs::Blocker;
+use crate::message::{Answer, Question};
+use crate::{DiskReport, FlushCounts, NodeReport};
 
-/// The first byte of a report.
-const FORMAT: u8 = 1;
 const NODES_AT_ONCE: usize = 256;
-
-/// Left with the registry about once a second.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeReport {
-    /// Each of its disks has been opened or found wanting.
-    pub started: bool,
-    /// Those that are not lost, whether they serve or not.
-    pub disks: Vec<DiskReport>,
-    /// What an operator should know, in words.
-    pub problems: Vec<String>,
-    /// The peers that are up, and that it has been unable to reach for some time.
-    pub severed: Vec<NodeId>,
-}
-
-/// The last that a node knows of one disk.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskReport {
-    /// Which disk.
-    pub disk: DiskId,
-    /// Which of its openings this is about.
-    pub opened_at: Epoch,
-    /// Whether it answers now.
-    pub serving: bool,
-    /// Whether it stopped serving because a write failed.
-    pub failed: bool,
-    /// If it ever shows a lower one, it is old.
-    pub flush_count: u64,
-    /// What its objects and their index take.
-    pub used_bytes: u64,
-    /// What they may take.
-    pub capacity_bytes: u64,
-    /// How many objects are known to be damaged, and are not yet repaired.
-    pub damaged: u64,
-    /// Whether its last round stopped for lack of room.
-    pub lacks_room: bool,
-}
-
-impl NodeReport {
-    /// `None` if it is of another format.
-    pub fn decode(body: &[u8]) -> Option<Self> {
-        postcard::from_bytes(body.strip_prefix(&[FORMAT])?).ok()
-    }
-
-    /// As the registry keeps it.
-    pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![FORMAT]).expect("a report is plain data").into()
-    }
-
-    /// What it says of one disk.
-    pub fn disk(&self, id: DiskId) -> Option<&DiskReport> {
-        self.disks.iter().find(|report| report.disk == id)
-    }
-}
 
 impl Host {
     /// Every node's latest report, however old.
@@ -132,7 +77,7 @@ impl Host {
     pub(super) fn report(&self) -> NodeReport {
         let serving: Vec<_> = self.serving.lock().values().cloned().collect();
         let mut problems: Vec<_> = self.shortfall.lock().iter().cloned().collect();
-        problems.extend(self.ratification_problem());
+        problems.extend(self.guard.ratification_problem());
         for disk in &serving {
             problems.extend(disk.problem());
             self.note(disk.report());
@@ -176,7 +121,7 @@ impl Host {
         let reports = self.node.env.registry.reports(Some(self.id())).await?;
         let last = reports.iter().filter_map(|report| NodeReport::decode(&report.body));
         last.flat_map(|report| report.disks).for_each(|disk| self.note(disk));
-        for (disk, flush_count) in self.node.memory.archive.load_flush_counts().await {
+        for (disk, flush_count) in self.guard.archive.load_flush_counts().await {
             let mut ledger = self.ledger.lock();
             let known = ledger.entry(disk).or_insert(DiskReport { disk, ..DiskReport::default() });
             known.flush_count = known.flush_count.max(flush_count);
@@ -194,7 +139,7 @@ impl Host {
         flush_count: u64,
     ) -> Result<(), String> {
         self.note(DiskReport { disk, flush_count, ..DiskReport::default() });
-        self.node.memory.archive.note_flush_count(disk, flush_count);
+        self.guard.archive.note_flush_count(disk, flush_count);
         self.archive_flush_counts().await?;
         self.send_report().await.map(drop)
     }
@@ -248,6 +193,27 @@ impl Host {
         }
         let sent = self.node.env.registry.report(self.id(), Some(report.encode())).await;
         sent.map(|()| report).map_err(|error| error.to_string())
+    }
+
+    /// The counts in the registry catch a whole machine that goes back in time. These catch a disk
+    /// that does so while the registry is down, or before it is lost.
+    pub(super) async fn archive_flush_counts(&self) -> Result<(), String> {
+        let _turn = self.archiving_flush_counts.lock().await;
+        let counts = self.flush_counts();
+        if counts != *self.archived_flush_counts.lock() {
+            self.guard.archive.save_flush_counts(counts.clone()).await?;
+            *self.archived_flush_counts.lock() = counts;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn keep_flush_counts(&self) {
+        let job = self.node.job("save-flush-counts", None, "times");
+        loop {
+            self.persist(|| job.attempt(Blocker::StateDir, self.archive_flush_counts())).await;
+            self.report_due.notify_one();
+            self.sleep(self.upkeep.report_every).await;
+        }
     }
 
     pub(super) async fn keep_reporting(&self) {

@@ -15,7 +15,7 @@ mod sigv4;
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cairn_cluster::Node;
+use cairn_cluster::Coordinator;
 use cairn_map::AccessKey;
 use cairn_net::Incidents;
 use hyper::body::{Body as _, Incoming};
@@ -53,7 +53,7 @@ const MAX_XML_BYTES: u64 = 4 << 20;
 
 /// Admits requests, or refuses them before they have any effect.
 pub struct Guard {
-    node: Arc<Node>,
+    coordinator: Arc<Coordinator>,
     config: Config,
     failed_authentications: Incidents,
     signing_keys: sigv4::SigningKeys,
@@ -119,10 +119,15 @@ impl Submission {
 
 impl Guard {
     /// A guard that looks access keys up through `node`.
-    pub fn new(node: Arc<Node>, config: Config, failures: Counter) -> Self {
+    pub fn new(coordinator: Arc<Coordinator>, config: Config, failures: Counter) -> Self {
         let what = "an S3 request had a wrong signature, or a form broke its policy";
         let failed_authentications = Incidents::new(what, failures);
-        Self { node, config, failed_authentications, signing_keys: sigv4::SigningKeys::default() }
+        Self {
+            coordinator,
+            config,
+            failed_authentications,
+            signing_keys: sigv4::SigningKeys::default(),
+        }
     }
 
     /// Works out what a request is for.
@@ -189,7 +194,7 @@ impl Guard {
         }
         let application =
             Application { key, need: operation.need, bucket, source: source.as_deref() };
-        let permit = application.decide(&self.node).await?;
+        let permit = application.decide(&self.coordinator).await?;
         connection.admit_with(application.key.as_ref());
         if operation.is_copy() {
             parts.extensions.insert(connection.clone());
@@ -202,7 +207,7 @@ impl Guard {
         let (body, payload) =
             self.read_body(operation.input, headers, body, chain, connection).await?;
         if matches!(operation.input, Input::Xml | Input::PartList) {
-            permit.confirm(&self.node)?;
+            permit.confirm(&self.coordinator)?;
         }
         if stored.is_some() || payload.is_some() {
             parts.extensions.insert(Submission::new(stored.unwrap_or_default(), payload));
@@ -274,7 +279,7 @@ impl Guard {
     }
 
     async fn key(&self, id: &str) -> S3Result<Arc<AccessKey>> {
-        self.node.look_up(|map| key_in(map, id).cloned()).await.or_s3_error()?
+        self.coordinator.look_up(|map| key_in(map, id).cloned()).await.or_s3_error()?
     }
 
     /// The body for `s3s`, which is verified XML or nothing; and the payload for the operation.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cairn_cluster::{Error, Node};
+use cairn_cluster::{Coordinator, Error};
 use cairn_map::{AccessKey, Bucket, Map, Right};
 use s3s::{S3Error, S3Result, s3_error};
 
@@ -42,13 +42,13 @@ pub struct Permit {
 
 impl Application<'_> {
     /// Nothing is denied on this node's word alone, so a new right holds at once on every node.
-    pub async fn decide(&self, node: &Arc<Node>) -> S3Result<Permit> {
+    pub async fn decide(&self, coordinator: &Arc<Coordinator>) -> S3Result<Permit> {
         if matches!(self.need, Need::Right(Right::Owner)) {
             // These are about the bucket itself, which no replica would find out of date. While the
             // registry is down nothing changes, and this node's map serves.
-            let _ = Box::pin(node.refresh()).await;
+            let _ = Box::pin(coordinator.node().refresh()).await;
         }
-        node.look_up(|map| self.judge(map)).await.or_s3_error()?
+        coordinator.look_up(|map| self.judge(map)).await.or_s3_error()?
     }
 
     fn judge(&self, map: &Map) -> S3Result<Permit> {
@@ -94,8 +94,8 @@ impl Permit {
 
     /// Checks that it still holds. A client decides how long its body takes, and must not be able
     /// to keep a revoked key alive by sending slowly.
-    pub fn confirm(&self, node: &Node) -> S3Result<()> {
-        let map = node.peek_map();
+    pub fn confirm(&self, coordinator: &Coordinator) -> S3Result<()> {
+        let map = coordinator.node().peek_map();
         let key = current(self.key.as_deref(), &map)?;
         let Some((bucket, right)) = &self.bucket else { return Ok(()) };
         match map.bucket(bucket.id) {

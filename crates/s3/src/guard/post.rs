@@ -77,7 +77,7 @@ impl Guard {
         check_fields(&policy, &fields)?;
         let application =
             Application { key: Some(signer), need: operation.need, bucket, source: None };
-        let permit = application.decide(&self.node).await?;
+        let permit = application.decide(&self.coordinator).await?;
         connection.admit_with(application.key.as_ref());
 
         let key = fields.remove("key").filter(|key| !key.is_empty());

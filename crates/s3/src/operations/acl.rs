@@ -46,7 +46,7 @@ impl Operations {
             _ => return Err(s3_error!(InvalidRequest, "send either x-amz-acl or a body")),
         };
         let bucket = permit(&request.extensions).bucket();
-        self.node.set_public_read(bucket.id, public_read).await.or_s3_error()?;
+        self.coordinator.set_public_read(bucket.id, public_read).await.or_s3_error()?;
         Ok(S3Response::new(PutBucketAclOutput::default()))
     }
 }

@@ -47,8 +47,8 @@ impl Operations {
             public_read: acl.as_ref().map_or(Ok(false), acl::is_public)?,
             grants: [(key.id.clone(), Right::Owner)].into(),
         };
-        let created = self.node.create_bucket(&bucket, grouping_depth, access).await;
-        let map = self.node.map();
+        let created = self.coordinator.create_bucket(&bucket, grouping_depth, access).await;
+        let map = self.coordinator.node().map();
         let is_anothers =
             map.bucket_named(&bucket).is_some_and(|it| !it.allows(Some(key), Right::Write));
         if created == Err(Error::BucketExists) && is_anothers {
@@ -88,7 +88,7 @@ impl Operations {
 
     /// Asks the registry. Requests for objects need not: the replicas notice a deleted bucket.
     async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
-        let buckets = self.node.buckets().await;
+        let buckets = self.coordinator.buckets().await;
         let exists = buckets.iter().any(|bucket| bucket.name == name);
         exists.then_some(()).ok_or(Error::NoSuchBucket).or_s3_error()
     }
@@ -106,8 +106,8 @@ impl Operations {
             ));
         };
         let region = &self.config.region;
-        let mut found = self.node.buckets().await;
-        let (map, signer) = (self.node.map(), permit(&request.extensions).key());
+        let mut found = self.coordinator.buckets().await;
+        let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {
             key.right_on(bucket).is_some()
@@ -130,7 +130,10 @@ impl Operations {
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> Answer<DeleteBucketOutput> {
-        self.node.delete_bucket(permit(&request.extensions).bucket().id).await.or_s3_error()?;
+        self.coordinator
+            .delete_bucket(permit(&request.extensions).bucket().id)
+            .await
+            .or_s3_error()?;
         Ok(S3Response::new(DeleteBucketOutput::default()))
     }
 }

@@ -90,9 +90,13 @@ impl Operations {
         };
         let (Upload { bucket, key, id, .. }, etag) = (upload, manifest.etag());
         let info = match precondition.condition() {
-            None => self.node.complete_upload(bucket, key, *id, &parts, etag, metadata).await,
+            None => {
+                self.coordinator.complete_upload(bucket, key, *id, &parts, etag, metadata).await
+            }
             Some(it) => {
-                self.node.complete_upload_if(bucket, key, *id, &parts, etag, metadata, &it).await
+                self.coordinator
+                    .complete_upload_if(bucket, key, *id, &parts, etag, metadata, &it)
+                    .await
             }
         };
         Ok((info.or_s3_error()?, record.checksum))
@@ -105,7 +109,8 @@ impl Operations {
         manifest: &Manifest,
     ) -> S3Result<Option<(ObjectInfo, Option<Checksum>)>> {
         let object =
-            match self.node.get(&upload.bucket, upload.key, ByteRange::Nothing.into()).await {
+            match self.coordinator.get(&upload.bucket, upload.key, ByteRange::Nothing.into()).await
+            {
                 Err(Error::NoSuchKey) => return Ok(None),
                 outcome => outcome.or_s3_error()?,
             };

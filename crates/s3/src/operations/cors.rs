@@ -37,7 +37,10 @@ impl Operations {
     }
 
     async fn set_cors<T: Default>(&self, extensions: &Extensions, rules: Rules) -> Answer<T> {
-        self.node.set_cors(permit(extensions).bucket().id, rules.encode()).await.or_s3_error()?;
+        self.coordinator
+            .set_cors(permit(extensions).bucket().id, rules.encode())
+            .await
+            .or_s3_error()?;
         Ok(S3Response::new(T::default()))
     }
 }

@@ -69,9 +69,9 @@ impl Operations {
         precondition: &Precondition,
     ) -> S3Result<()> {
         let deleted = match precondition.condition() {
-            None => self.node.delete(bucket, key).await.map(drop),
+            None => self.coordinator.delete(bucket, key).await.map(drop),
             Some(condition) => {
-                Box::pin(self.node.delete_if(bucket, key, &condition)).await.map(drop)
+                Box::pin(self.coordinator.delete_if(bucket, key, &condition)).await.map(drop)
             }
         };
         deleted.or_s3_error()

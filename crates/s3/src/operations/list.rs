@@ -86,7 +86,7 @@ impl Operations {
             request.input;
         let page = Page::new(prefix, delimiter, marker, max_keys, encoding_type, &request.headers)?;
         let listing = self
-            .node
+            .coordinator
             .list(permit(&request.extensions).bucket(), &page.query)
             .await
             .or_s3_error()?;
@@ -127,7 +127,7 @@ impl Operations {
             &request.headers,
         )?;
         let bucket = permit(&request.extensions).bucket();
-        let listing = self.node.list(bucket, &page.query).await.or_s3_error()?;
+        let listing = self.coordinator.list(bucket, &page.query).await.or_s3_error()?;
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: page.write(&page.query.prefix),
@@ -162,7 +162,7 @@ impl Operations {
             ));
         }
         let bucket = permit(&request.extensions).bucket();
-        let listing = self.node.list(bucket, &page.query).await.or_s3_error()?;
+        let listing = self.coordinator.list(bucket, &page.query).await.or_s3_error()?;
         let versions = page.objects(&listing, true).into_iter().flatten().map(|object| {
             let Object { key, size, e_tag, last_modified, owner, .. } = object;
             ObjectVersion {
@@ -212,7 +212,8 @@ impl Operations {
             .transpose()
             .map_err(|_| s3_error!(InvalidArgument, "the upload-id-marker is not one of ours"))?;
         let bucket = permit(&request.extensions).bucket();
-        let listing = self.node.list_uploads(bucket, &page.query, after_id).await.or_s3_error()?;
+        let listing =
+            self.coordinator.list_uploads(bucket, &page.query, after_id).await.or_s3_error()?;
         let uploads = listing.entries.iter().map(|(key, id)| MultipartUpload {
             key: page.write(key),
             upload_id: Some(id.to_string()),

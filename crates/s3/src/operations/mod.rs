@@ -19,7 +19,7 @@ mod write;
 
 use std::sync::Arc;
 
-use cairn_cluster::Node;
+use cairn_cluster::Coordinator;
 use hyper::HeaderMap;
 use hyper::http::Extensions;
 use s3s::dto::*;
@@ -34,7 +34,7 @@ type Answer<T> = S3Result<S3Response<T>>;
 /// What the frontend and `s3s` call. The guard has already refused any input that these do not look at.
 #[derive(Clone)]
 pub struct Operations {
-    pub node: Arc<Node>,
+    pub coordinator: Arc<Coordinator>,
     pub config: Config,
     pub metrics: Arc<Metrics>,
 }

@@ -120,7 +120,7 @@ impl Operations {
         headers: &HeaderMap,
     ) -> S3Result<Object> {
         let possibly_stale = allows_stale(headers)?;
-        self.node.get(bucket, key, Read { range, possibly_stale }).await.or_s3_error()
+        self.coordinator.get(bucket, key, Read { range, possibly_stale }).await.or_s3_error()
     }
 
     async fn send(&self, object: Object, connection: &Arc<Connection>) -> S3Result<s3s::Body> {

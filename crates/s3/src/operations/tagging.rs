@@ -47,7 +47,10 @@ impl Operations {
         key: &str,
         tags: Tags,
     ) -> Answer<T> {
-        self.node.set_tags(permit(extensions).bucket(), key, tags.encode()).await.or_s3_error()?;
+        self.coordinator
+            .set_tags(permit(extensions).bucket(), key, tags.encode())
+            .await
+            .or_s3_error()?;
         Ok(S3Response::new(T::default()))
     }
 
@@ -60,7 +63,8 @@ impl Operations {
         headers: &HeaderMap,
     ) -> S3Result<(Object, Tags)> {
         let read = Read { range, possibly_stale: allows_stale(headers)? };
-        let (object, set_later) = self.node.get_with_tags(bucket, key, read).await.or_s3_error()?;
+        let (object, set_later) =
+            self.coordinator.get_with_tags(bucket, key, read).await.or_s3_error()?;
         let tags = match set_later {
             Some(stored) => Tags::decode(&stored)?,
             None => ObjectRecord::decode_with_annex(&object.metadata)?.1.tags,

@@ -3,7 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 
-use cairn_cluster::{Node, UploadId};
+use cairn_cluster::{Coordinator, UploadId};
 use cairn_map::Bucket;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::http::Extensions;
@@ -37,7 +37,7 @@ pub fn part_number(number: i32) -> S3Result<u16> {
 
 /// The upload that a request names, which may or may not exist.
 pub struct Upload<'a> {
-    node: &'a Arc<Node>,
+    coordinator: &'a Arc<Coordinator>,
     pub bucket: Arc<Bucket>,
     pub key: &'a str,
     pub id: UploadId,
@@ -46,14 +46,15 @@ pub struct Upload<'a> {
 impl Upload<'_> {
     /// What it was begun with.
     pub async fn record(&self) -> S3Result<(UploadRecord, Annex)> {
-        let stored = self.node.upload_metadata(&self.bucket, self.key, self.id).await;
+        let stored = self.coordinator.upload_metadata(&self.bucket, self.key, self.id).await;
         UploadRecord::decode_with_annex(&stored.or_s3_error()?)
     }
 
     /// What is stored with these parts. Each costs a read of a disk.
     pub async fn part_records(&self, numbers: Vec<u16>) -> S3Result<Vec<PartRecord>> {
         let reads = stream::iter(numbers).map(|number| async move {
-            let stored = self.node.part_metadata(&self.bucket, self.key, self.id, number).await;
+            let stored =
+                self.coordinator.part_metadata(&self.bucket, self.key, self.id, number).await;
             PartRecord::decode(&stored.or_s3_error()?)
         });
         reads.buffered(PART_READS_IN_FLIGHT).try_collect().await
@@ -68,7 +69,7 @@ impl Operations {
         id: &str,
     ) -> S3Result<Upload<'a>> {
         let bucket = permit(extensions).bucket().clone();
-        Ok(Upload { node: &self.node, bucket, key, id: id.parse().or_s3_error()? })
+        Ok(Upload { coordinator: &self.coordinator, bucket, key, id: id.parse().or_s3_error()? })
     }
 
     pub(super) async fn create_multipart_upload(
@@ -88,7 +89,7 @@ impl Operations {
         let annex = Annex::of(Tags::in_headers(&request.headers)?);
         let record = UploadRecord { headers, scheme }.encode_with_annex(&annex);
         let bucket = permit(&request.extensions).bucket();
-        let id = self.node.create_upload(bucket, &input.key, record).await.or_s3_error()?;
+        let id = self.coordinator.create_upload(bucket, &input.key, record).await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
@@ -106,7 +107,7 @@ impl Operations {
     ) -> Answer<AbortMultipartUploadOutput> {
         let AbortMultipartUploadInput { key, upload_id, .. } = &request.input;
         let upload = self.upload(&request.extensions, key, upload_id)?;
-        self.node.abort_upload(&upload.bucket, key, upload.id).await.or_s3_error()?;
+        self.coordinator.abort_upload(&upload.bucket, key, upload.id).await.or_s3_error()?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 
@@ -119,7 +120,8 @@ impl Operations {
         let scheme = upload.record().await?.0.scheme;
         let limit = page_size(input.max_parts)?;
         let after = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PARTS.into()) as u16;
-        let found = self.node.list_parts(&upload.bucket, upload.key, upload.id, after, limit + 1);
+        let found =
+            self.coordinator.list_parts(&upload.bucket, upload.key, upload.id, after, limit + 1);
         let mut found = found.await.or_s3_error()?;
         let is_truncated = found.len() > limit;
         found.truncate(limit);

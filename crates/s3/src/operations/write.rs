@@ -84,7 +84,7 @@ impl Operations {
     }
 
     pub(super) fn begin_put(&self, permit: &Permit, key: &str, payload: &Payload) -> S3Result<Put> {
-        Ok(self.node.put(permit.bucket(), key, allowed_size(payload)?))
+        Ok(self.coordinator.put(permit.bucket(), key, allowed_size(payload)?))
     }
 
     pub(super) async fn store_object(
@@ -113,7 +113,8 @@ impl Operations {
         if let Some(scheme) = upload.record().await?.0.scheme {
             payload.compute(scheme.algorithm)?;
         }
-        let put = self.node.put_part(&upload.bucket, upload.key, upload.id, number, size_bytes);
+        let put =
+            self.coordinator.put_part(&upload.bucket, upload.key, upload.id, number, size_bytes);
         self.store(permit, put.await.or_s3_error()?, payload, None, |digests| {
             PartRecord { etag: digests.md5, size_bytes, checksum: digests.checksum.clone() }
                 .encode()
@@ -136,7 +137,7 @@ impl Operations {
             }
         }
         let digests = payload.finish()?;
-        permit.confirm(&self.node)?;
+        permit.confirm(&self.coordinator)?;
         let (etag, record) = (digests.md5, record(&digests));
         let committed = match condition {
             None => put.commit(etag, record).await,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_bench::history::{Action, Outcome};
 use cairn_cluster::{
-    ByteRange, Error, ListQuery, Listing, Node, ObjectInfo, Put, Read, UploadId, key,
+    ByteRange, Coordinator, Error, ListQuery, Listing, ObjectInfo, Put, Read, UploadId, key,
 };
 use cairn_map::{Bucket, NodeId};
 use cairn_store::{Key, Version};
@@ -58,7 +58,7 @@ impl Client {
     }
 
     /// Starts `request` in the node's process, where it goes on whether or not anybody waits.
-    fn ask<T: 'static, F: AsyncFnOnce(&Self, Arc<Node>) -> Result<T, Error> + 'static>(
+    fn ask<T: 'static, F: AsyncFnOnce(&Self, Arc<Coordinator>) -> Result<T, Error> + 'static>(
         &self,
         request: F,
     ) -> impl Future<Output = Result<T, Error>> + use<T, F> {
@@ -67,7 +67,8 @@ impl Client {
             let in_flight = self.world.requests.clone();
             life.process.perform(async move {
                 let _in_flight = in_flight;
-                executor::timeout(client.patience, request(&client, host.node().clone())).await
+                executor::timeout(client.patience, request(&client, host.coordinator().clone()))
+                    .await
             })
         });
         async {

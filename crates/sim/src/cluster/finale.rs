@@ -219,7 +219,7 @@ impl World {
         for machine in self.machines().iter().filter(|machine| machine.host().is_some()) {
             // In the node's own process, because a store that loses power never answers.
             let leak = machine.perform(async |host| {
-                for replica in host.node().replicas() {
+                for replica in host.replicas() {
                     if let Some(leak) = leak_on(&replica, &host.node().map()).await {
                         return Some(format!("{} {leak}", replica.disk));
                     }

@@ -146,7 +146,7 @@ impl Machine {
 
     /// The disks that its node serves.
     pub fn replicas(&self) -> Vec<Arc<Replica>> {
-        self.host().map(|host| host.node().replicas()).unwrap_or_default()
+        self.host().map(|host| host.replicas()).unwrap_or_default()
     }
 
     /// Runs `work` in its node's process. `None` if there is no node, or it dies first.

@@ -139,7 +139,7 @@ impl World {
 
     /// `disk`, if its node serves it.
     pub fn replica(&self, disk: &Disk) -> Option<Arc<Replica>> {
-        self.machine_of(disk).host()?.node().replica(disk.id)
+        self.machine_of(disk).host()?.replica(disk.id)
     }
 
     /// What the stores call the object `name`.

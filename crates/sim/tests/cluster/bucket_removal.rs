@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_cluster::{ByteRange, Error, ListQuery, Node, Operation, key};
+use cairn_cluster::{ByteRange, Coordinator, Error, ListQuery, Operation, key};
 use cairn_map::NodeId;
 use cairn_map::registry::State;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -27,7 +27,7 @@ enum Request {
 }
 
 impl Request {
-    async fn send_to(self, node: Arc<Node>) -> Result<(), Error> {
+    async fn send_to(self, node: Arc<Coordinator>) -> Result<(), Error> {
         if let Self::Create = self {
             node.create_bucket(BUCKET, 0, Default::default()).await?;
         }
@@ -49,7 +49,7 @@ impl Request {
 
 async fn ask(stage: &Stage, through: NodeId, request: Request) -> Result<(), Error> {
     let machine = stage.machine(through);
-    let answer = machine.perform(move |host| request.send_to(host.node().clone())).await;
+    let answer = machine.perform(move |host| request.send_to(host.coordinator().clone())).await;
     answer.unwrap_or(Err(Error::Unavailable))
 }
 

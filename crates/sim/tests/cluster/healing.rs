@@ -167,7 +167,7 @@ fn a_node_that_was_down_since_the_backup_does_not_go_on_from_a_restored_registry
         stage.machine(C).start();
         stage.let_reports_pass().await;
         let host = stage.machine(C).host().expect("it starts from its own copy of the map");
-        assert!(host.registry_problem().is_some() && host.node().replicas().is_empty());
+        assert!(host.registry_problem().is_some() && host.replicas().is_empty());
         Ok(())
     });
     assert_eq!(counters.get("a restored registry was written to"), 0);

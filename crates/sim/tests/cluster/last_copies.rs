@@ -258,7 +258,7 @@ fn a_bucket_that_is_younger_than_a_doubt_can_be_listed() {
         until_in_doubt(&stage).await?;
         let reader = stage.machine(READER);
         let listed = reader.perform(async |host| {
-            let node = host.node();
+            let node = host.coordinator();
             node.create_bucket("later", 0, Default::default()).await?;
             node.list(
                 &*node.bucket("later").await?,

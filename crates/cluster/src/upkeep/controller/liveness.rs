@@ -10,8 +10,7 @@ use cairn_map::placement::Obstacles;
 use cairn_map::registry::Report;
 use cairn_map::{Change, Disk, DiskId, Epoch, Map, NodeId, Presence};
 
-use crate::Instant;
-use crate::upkeep::{NodeReport, Upkeep};
+use crate::{Instant, NodeReport, Upkeep};
 
 #[derive(Default)]
 pub(super) struct Liveness {

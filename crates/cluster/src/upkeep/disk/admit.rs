@@ -219,7 +219,7 @@ impl<'a> Admission<'a> {
         tracing::warn!(path = "old-disk", "{disk} lacks writes that it had flushed");
         host.insist(Change::RollBack { disk, opened_at, stamp }).await?;
         let map = host.node.map();
-        host.node.secure(map.shape()).await.map_err(|_| unratified())?;
+        host.guard.secure(map.shape()).await.map_err(|_| unratified())?;
         Ok(map.disk(disk).ok_or(Refusal::NoSuchDisk(disk))?.opened_at)
     }
 
@@ -311,7 +311,7 @@ impl<'a> Admission<'a> {
         let unused = map.disk_at(host.id(), path).filter(|disk| disk.opened_at == Epoch(0));
         let unused = unused.ok_or(Refusal::Overtaken)?;
         let disk = unused.id;
-        host.node.secure(map.shape()).await.map_err(|_| unratified())?;
+        host.guard.secure(map.shape()).await.map_err(|_| unratified())?;
 
         tracing::info!(path = "format", "formatting {path} as {disk}");
         let label = label::write(map.cluster(), disk);

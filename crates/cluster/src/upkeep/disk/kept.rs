@@ -16,7 +16,7 @@ impl Admission<'_> {
         host.update_bay(&self.spec.path, |bay| _ = bay.handing_over.get_or_insert(Pending::All));
         let map = host.node.map();
         // Or a rebuilt registry might lack the members that are about to be relied on.
-        host.node.secure(map.shape()).await.map_err(|_| Setback::Kept(disk))?;
+        host.guard.secure(map.shape()).await.map_err(|_| Setback::Kept(disk))?;
         let mut hand_over = HandOver::new(host, disk, store, &map);
         let (mut next, mut is_readable) = (Some(Key::new()), true);
         while let Some(start) = next.take() {

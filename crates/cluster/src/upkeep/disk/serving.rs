@@ -12,9 +12,9 @@ use tokio::sync::{Notify, mpsc};
 use super::admit::Admitted;
 use super::stamp::Stamp;
 use crate::policy::{Budget, RateLimiter};
+use crate::upkeep::Host;
 use crate::upkeep::sync::{Digests, Lane, Strays};
-use crate::upkeep::{DiskReport, Host};
-use crate::{Node, Replica};
+use crate::{DiskReport, Node, Replica};
 
 /// One opening of one disk.
 pub(in crate::upkeep) struct ServingDisk {
@@ -89,7 +89,7 @@ impl Host {
     pub(super) async fn serve(&self, admitted: Admitted) -> Ending {
         let Admitted { disk: id, opened_at, store, stamp, events } = admitted;
         let disk = Arc::new(ServingDisk {
-            replica: self.node.attach(id, store.clone()),
+            replica: self.server.attach(id, store.clone()),
             opened_at,
             digests: Digests::default(),
             page_limiter: RateLimiter::default(),
@@ -105,7 +105,7 @@ impl Host {
         let ending =
             self.unless_stopping(self.tend(&disk, events)).await.unwrap_or(Ending::Stopped);
         self.serving.lock().remove(&id);
-        self.node.detach(id);
+        self.server.detach(id);
 
         let report = disk.report();
         self.note(match ending {

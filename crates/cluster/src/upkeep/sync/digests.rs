@@ -9,80 +9,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cairn_map::{Epoch, Map, PartitionId, Partitioner};
-use cairn_store::{Error, Handle, Key, Observer, Stat, Version};
+use cairn_store::{Error, Handle, Key, Observer, Stat};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::recent::Recent;
+use crate::entry::counts;
 use crate::key::Parsed;
-use crate::replica::counts;
-
-/// 2 KiB for each partition. A missed write costs the listing of a 256th of its partition.
-const SLICES: usize = 256;
-
-/// Equal digests mean equal keys and versions.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Digest(u64);
-
-impl Digest {
-    pub(super) fn sum(slices: &[Self]) -> Self {
-        Self(slices.iter().fold(0, |sum, digest| sum.wrapping_add(digest.0)))
-    }
-
-    fn add(&mut self, other: Self) {
-        self.0 = self.0.wrapping_add(other.0);
-    }
-
-    fn negated(self) -> Self {
-        Self(self.0.wrapping_neg())
-    }
-
-    fn of(key_hash: u64, stat: &Stat) -> Self {
-        let Version { epoch, counter, writer, step, born } = stat.version;
-        let fields = [epoch, counter, writer, step, born];
-        Self(xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), key_hash))
-    }
-}
-
-/// The digest of a whole partition, without its tombstones below `floor`.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Root {
-    pub partition: PartitionId,
-    pub floor: Epoch,
-    pub digest: Digest,
-}
-
-/// Some slices of each of some partitions.
-pub(crate) type Selection = Vec<(PartitionId, Slices)>;
-
-/// Some of a partition's slices.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Slices([u64; SLICES / 64]);
-
-impl Slices {
-    pub(super) const ALL: Self = Self([u64::MAX; SLICES / 64]);
-
-    pub(super) fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
-    pub(super) fn count(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
-    fn cover(&self, slice: usize) -> bool {
-        self.0[slice / 64] & 1 << (slice % 64) != 0
-    }
-
-    /// Keeps only those whose digests differ.
-    pub(super) fn narrow(&mut self, ours: &[Digest], theirs: &[Digest]) {
-        for slice in (0..SLICES).filter(|&slice| ours.get(slice) == theirs.get(slice)) {
-            self.0[slice / 64] &= !(1 << (slice % 64));
-        }
-    }
-}
+use crate::message::{Digest, SLICES, Selection, Slices};
 
 fn slice_of(key_hash: u64) -> usize {
     key_hash as usize % SLICES
@@ -154,8 +89,10 @@ impl Surplus {
             let stat = stat.filter(|stat| counts(stat, floor));
             stat.map(|stat| Digest::of(key_hash, stat)).unwrap_or_default()
         });
-        let slices =
-            self.partitions.entry(partition).or_insert_with(|| Box::new([Digest(0); SLICES]));
+        let slices = self
+            .partitions
+            .entry(partition)
+            .or_insert_with(|| Box::new([Digest::default(); SLICES]));
         slices[slice_of(key_hash)].add(ours);
         slices[slice_of(key_hash)].add(theirs.negated());
     }
@@ -198,7 +135,11 @@ struct Summary {
 
 impl Summary {
     fn empty() -> Box<Self> {
-        Box::new(Self { objects: [Digest(0); SLICES], tombstones: BTreeMap::new(), entries: 0 })
+        Box::new(Self {
+            objects: [Digest::default(); SLICES],
+            tombstones: BTreeMap::new(),
+            entries: 0,
+        })
     }
 
     fn slices(&self, floor: Epoch) -> Vec<Digest> {
@@ -275,7 +216,9 @@ impl Table {
     /// Without the tombstones below `floor`.
     pub fn slices(&self, partition: PartitionId, floor: Epoch) -> Vec<Digest> {
         let partitions = &self.tally.lock().partitions;
-        partitions.get(&partition).map_or_else(|| vec![Digest(0); SLICES], |it| it.slices(floor))
+        partitions
+            .get(&partition)
+            .map_or_else(|| vec![Digest::default(); SLICES], |it| it.slices(floor))
     }
 
     /// Writes wait while `look` runs.

@@ -8,8 +8,8 @@ use cairn_store::{Key, Stat};
 use futures::future::try_join_all;
 
 use super::HandOver;
+use crate::entry::counts;
 use crate::jobs::Blocker;
-use crate::replica::counts;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -63,8 +63,8 @@ impl Host {
         let mut from = (floors.iter().any(risen) || !possible.is_empty()).then(Key::new);
         while let Some(start) = from {
             // A floor rests on the shape too, since rounds pass over the keys of removed buckets.
-            self.node.secure(map.shape()).await.ok()?;
-            self.node.archive_through(map.epoch()).await.ok()?;
+            self.guard.secure(map.shape()).await.ok()?;
+            self.guard.archive_through(map.epoch()).await.ok()?;
             let page = self.browse(disk, None, start, |_| true).await.ok()?;
             let is_leftover =
                 |key: &Key| table.partition_of(key).is_some_and(|id| possible.contains(&id));

@@ -15,12 +15,13 @@ use cairn_map::{DiskId, Epoch, Map, PartitionId, Presence, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Span, Stat, Version};
 use futures::future::join_all;
 
+use crate::Body;
 use crate::counters::Event;
+use crate::entry::{counts, holds};
 use crate::key::{self, Kind};
-use crate::message::{Content, LeaseId, Op, Refusal, Reply, Source, length};
-use crate::replica::{counts, holds};
+use crate::message::{Answer, Content, LeaseId, Op, Question, Refusal, Reply, Source, length};
 use crate::route::{Route, Seat};
-use crate::upkeep::{Answer, Host, Question};
+use crate::upkeep::Host;
 
 const KEYS_AT_ONCE: usize = 32;
 /// So many members must have a key, unless fewer are left.
@@ -216,7 +217,7 @@ impl<'a> HandOver<'a> {
     async fn verify(&self, route: &Route, seat: Seat, key: &Key) -> Result<(), Refusal> {
         let theirs = self.stat(route, seat, key).await?;
         if let Some(stat) = theirs.filter(|it| it.object.is_some() && !it.is_damaged()) {
-            let mut body = self.host.node.body_of(key, stat, Priority::Background);
+            let mut body = Body::whole(&self.host.node, key, stat, Priority::Background);
             while body.next().await.map_err(|_| Refusal::Damaged)?.is_some() {}
         }
         Ok(())
@@ -255,8 +256,11 @@ impl<'a> HandOver<'a> {
         }
         // What cannot be read or stored is left to the plain way, which knows what to do about it.
         let Ok(content) = content else { return Ok(()) };
-        let written =
-            node.write_as_claim(key, version, content, ours.size_bytes(), is_wanted).await;
+        let written = self
+            .host
+            .coordinator()
+            .write_as_claim(key, version, content, ours.size_bytes(), is_wanted)
+            .await;
         written.or(Err(Refusal::Unreachable))
     }
 

@@ -1,15 +1,13 @@
 //! Listing what a disk holds in some slices, a stretch at a time, and without its clients noticing.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_store::{Key, Page, Stat};
-use serde::{Deserialize, Serialize};
 
-use super::digests::{Selection, Sieve, Table};
+use super::digests::{Sieve, Table};
 use crate::counters::Event;
-use crate::message::Refusal;
+use crate::message::{Listing, Refusal, Selection, Stretch};
 use crate::policy::tuning::INDEX_PAGE_COST;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
@@ -19,22 +17,6 @@ pub(in crate::upkeep) const PAGE_ENTRIES: usize = 512;
 /// A stretch is no more pages than this, nor more than about so many bytes of keys.
 const STRETCH_PAGES: usize = 1024;
 const STRETCH_KEY_BYTES: usize = 256 * 1024;
-
-/// What is left of a listing.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Listing {
-    /// The keys of about so many of the last writes.
-    Latest(u64),
-    /// Those of these writes; and then the `Newest` of so many, if the disk remembers too few.
-    Remembered(Range<u64>, Option<u64>),
-    /// The newest runs of the index, with about so many entries at most, from a key on.
-    Newest(u64, Key),
-    /// The whole index, from a key on. Only this leaves nothing out.
-    All(Key),
-}
-
-/// Some entries, and the rest of their listing.
-pub(crate) type Stretch = (Vec<(Key, Stat)>, Option<Listing>);
 
 impl Host {
     /// The next stretch of `listing`, which serves all the partitions in `slices` at once.

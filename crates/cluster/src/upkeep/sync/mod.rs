@@ -25,9 +25,7 @@ mod source;
 mod strays;
 
 pub(super) use digests::Digests;
-pub(crate) use digests::{Digest, Root, Selection};
 pub(super) use hand_over::HandOver;
 pub(super) use listing::PAGE_ENTRIES;
-pub(crate) use listing::{Listing, Stretch};
 pub(super) use round::Lane;
 pub(super) use strays::Strays;

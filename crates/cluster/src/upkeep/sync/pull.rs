@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 
 use super::digests::Table;
 use crate::counters::Event;
+use crate::entry::counts;
 use crate::jobs::{Blocker, Job};
 use crate::key;
 use crate::message::Refusal;
 use crate::policy::{Direction, Share};
-use crate::replica::counts;
 use crate::turns::Turns;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
@@ -142,8 +142,8 @@ impl Pull<'_> {
             self.job.wait(Blocker::CopyMemory, self.host.copy_kib.acquire_many(held_kib)).await;
         let _copying = self.job.block(Blocker::Source(self.source));
         tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);
-        match node.copy(replica, key, self.source, Priority::Background).await {
-            Err(Refusal::Damaged) => node.copy_loss(replica, key, self.source).await,
+        match replica.copy(key, self.source, Priority::Background).await {
+            Err(Refusal::Damaged) => replica.copy_loss(key, self.source).await,
             outcome => outcome.inspect(|()| {
                 node.counters.add(Event::CopiedByte, size_bytes);
                 self.job.add_bytes(size_bytes);

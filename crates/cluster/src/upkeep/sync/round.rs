@@ -12,10 +12,10 @@ use super::digests::Table;
 use super::pull::{Crew, Pull};
 use crate::Instant;
 use crate::jobs::{Blocker, Job};
-use crate::message::Refusal;
+use crate::message::{Question, Refusal};
 use crate::policy::Backoff;
+use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
-use crate::upkeep::{Host, Question};
 
 /// How many partitions one round of the bulk lane takes on. Each round costs its sources a pass
 /// over their indexes, but nothing counts until the round is recorded.
@@ -164,12 +164,12 @@ impl Rounds<'_> {
         // So that a registry rebuilt from the nodes lacks at most the end of one move (after two,
         // none of the members that it knew of need have the latest writes), and knows who has copies.
         let seated = errands.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
-        let secured = host.node.secure(map.landmark(seated.max()?));
+        let secured = host.guard.secure(map.landmark(seated.max()?));
         job.wait(Blocker::Majority, secured)
             .await
             .inspect_err(|_| self.obstacles = vec![Blocker::Majority])
             .ok()?;
-        host.node.vow(map.landmark(map.epoch())).await.ok()?;
+        host.guard.vow(map.landmark(map.epoch())).await.ok()?;
 
         let failures = self.pull(map, &table, &errands).await;
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));

@@ -11,10 +11,10 @@ use cairn_map::{Epoch, PartitionId};
 use cairn_store::{Key, Stat};
 use parking_lot::Mutex;
 
-use super::digests::{Digest, Root, Selection, Slices, Surplus};
-use super::listing::{Listing, PAGE_ENTRIES, yield_now};
+use super::digests::Surplus;
+use super::listing::{PAGE_ENTRIES, yield_now};
 use super::pull::{Pull, Shortfalls};
-use crate::upkeep::{Answer, Question};
+use crate::message::{Answer, Digest, Listing, Question, Root, Selection, Slices};
 
 /// Writes in flight make digests differ for a moment. A slice that agrees once is done.
 const COMPARISONS: usize = 4;

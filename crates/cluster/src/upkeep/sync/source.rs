@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cairn_map::PartitionId;
 
-use super::digests::{Digest, Root, Table};
-use crate::message::Refusal;
+use super::digests::Table;
+use crate::message::{Digest, Refusal, Root};
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 

@@ -12,8 +12,9 @@ use tokio::sync::Notify;
 
 use super::pull::{Crew, Pull};
 use crate::jobs::Job;
+use crate::message::Question;
+use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
-use crate::upkeep::{Host, Question};
 
 /// The peers that have said they have such writes.
 #[derive(Default)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_bench::{Choice, Sampler, Workload};
-use cairn_cluster::{ByteRange, Error, Node};
+use cairn_cluster::{ByteRange, Coordinator, Error, Node};
 use cairn_map::{DiskId, NodeId};
 use cairn_sim::cluster::World;
 use cairn_sim::cluster::machinery::{dice, executor};
@@ -304,12 +304,12 @@ impl Load {
     async fn ask<T: 'static>(
         &self,
         admits: fn(&Node) -> bool,
-        request: impl AsyncFnOnce(Arc<Node>) -> Result<T, Error> + 'static,
+        request: impl AsyncFnOnce(Arc<Coordinator>) -> Result<T, Error> + 'static,
     ) -> Option<T> {
         let machine = self.world.machine(NodeId(dice::within(1..=self.doors)));
         let answer = machine.perform(move |host| async move {
             match admits(host.node()) {
-                true => request(host.node().clone()).await,
+                true => request(host.coordinator().clone()).await,
                 false => Err(Error::Overloaded),
             }
         });

@@ -4,8 +4,8 @@ use cairn_map::registry::{Error, Position, Snapshot};
 use cairn_map::{Epoch, Map, NodeId};
 use futures::future::join_all;
 
-use super::{Answer, Host, OperationError, Question};
-use crate::Env;
+use crate::message::{Answer, Question};
+use crate::{Env, OperationError, RestoreGuard};
 
 /// Starts a cluster with `map`. It is a [`Conflict`](Error::Conflict) if the registry has one.
 pub async fn found(env: &Env, map: &Map) -> Result<(), Error> {
@@ -16,22 +16,22 @@ fn founding(env: &Env, map: &Map) -> Snapshot {
     Snapshot { position: Position::founding(env.runtime.random(), map.epoch()), map: map.encode() }
 }
 
-impl Host {
+impl RestoreGuard {
     /// Has the registry rebuilt by the node with the best map.
-    pub(super) async fn rebuild_registry(
+    pub(crate) async fn rebuild_registry(
         &self,
         without: Vec<String>,
     ) -> Result<(), OperationError> {
         let best = self.best_map(&without).await?;
         let limit = self.upkeep.work_timeout() * 3;
-        match self.ask_within(limit, best, Question::Refound { without }).await {
+        match self.node.ask_within(limit, best, Question::Refound { without }).await {
             Some(Answer::Refounded(outcome)) => outcome,
-            _ => Err(self.unanswered(best)),
+            _ => Err(OperationError::unanswered(&self.node.map(), best)),
         }
     }
 
     /// Replaces what the registry holds by this node's map.
-    pub(super) async fn refound(&self, without: &[String]) -> Result<(), OperationError> {
+    pub(crate) async fn refound(&self, without: &[String]) -> Result<(), OperationError> {
         loop {
             match self.try_refound(without).await {
                 // Each node moves the head once, by disowning it, and being asked may prompt that.
@@ -50,14 +50,14 @@ impl Host {
             Err(error) => return Err(error.into()),
         };
         // This map may name nodes that the first node to be asked had never heard of.
-        if self.best_map(without).await? != self.id() {
+        if self.best_map(without).await? != self.node.id {
             return Err(cairn_map::Refusal::Overtaken.into());
         }
         let map = self.node.map();
         let beyond = replacing.map_or(Epoch(0), |head| head.epoch);
         registry.found(replacing, founding(env, &map.rebuilt(beyond))).await?;
         tracing::warn!(path = "registry-rebuilt", "rebuilt the registry from {}", map.epoch());
-        self.follower().refresh().await?;
+        self.node.follower.refresh().await?;
         Ok(())
     }
 
@@ -67,11 +67,11 @@ impl Host {
         let map = self.node.map();
         let asked = map.nodes().filter(|node| !without.contains(&node.name)).map(|node| node.id);
         let standings = join_all(asked.map(|node| async move {
-            match self.ask(node, Question::Standing).await {
+            match self.node.ask_within(self.upkeep.work_timeout(), node, Question::Standing).await {
                 Some(Answer::Standing { level, ratified, epoch }) => {
                     Ok((ratified, epoch, node, level))
                 }
-                _ => Err(self.unanswered(node)),
+                _ => Err(OperationError::unanswered(&self.node.map(), node)),
             }
         }));
         let standings: Vec<_> = standings.await.into_iter().collect::<Result<_, _>>()?;

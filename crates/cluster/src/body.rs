@@ -15,10 +15,10 @@ use cairn_store::{Block, Key, Stat, Version};
 use futures::future::{BoxFuture, MaybeDone};
 use futures::{Stream, stream};
 
-use super::attempts::{Attempts, Verdict};
 use crate::counters::Event;
 use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Response, Window};
 use crate::policy::{Cost, Share};
+use crate::retry::{Retries, Verdict};
 use crate::route::{Route, Seat};
 use crate::{ByteRange, Config, Error, Instant, Node};
 
@@ -90,7 +90,12 @@ impl Body {
         }
     }
 
-    pub(super) fn key(&self) -> &Key {
+    /// All of an object, for a copy.
+    pub(crate) fn whole(node: &Arc<Node>, key: &Key, stat: Stat, priority: Priority) -> Self {
+        Self::new(node, key.clone(), stat, ByteRange::ALL, priority)
+    }
+
+    pub(crate) fn key(&self) -> &Key {
         &self.key
     }
 
@@ -98,7 +103,7 @@ impl Body {
         self.priority
     }
 
-    pub(super) fn unread(&self) -> Range<u64> {
+    pub(crate) fn unread(&self) -> Range<u64> {
         self.unread.clone()
     }
 
@@ -111,13 +116,13 @@ impl Body {
         metadata
     }
 
-    pub(super) fn accept(&mut self, contents: Contents) -> Bytes {
+    pub(crate) fn accept(&mut self, contents: Contents) -> Bytes {
         self.append(contents.window);
         contents.metadata
     }
 
     /// Sets memory aside for the windows still to come.
-    pub(super) fn reserve(&mut self) -> Result<(), Error> {
+    pub(crate) fn reserve(&mut self) -> Result<(), Error> {
         let most = (READ_AHEAD as u64 + 1) * self.node.config.window_bytes;
         if !self.unread.is_empty() {
             let bytes = most.min(self.unread.end - self.unread.start);
@@ -129,7 +134,7 @@ impl Body {
 
     /// Fetches the rest of a range that ends in the first window. No standby holds such a short
     /// one, so it could not outlive both its source and an overwrite.
-    pub(super) async fn secure(&mut self) -> Result<(), Refusal> {
+    pub(crate) async fn secure(&mut self) -> Result<(), Refusal> {
         self.bound = false;
         while !self.unread.is_empty() && self.unread.end <= self.node.config.window_bytes {
             Box::pin(self.fetch()).await?;
@@ -282,8 +287,7 @@ impl Body {
         }
         let is_fit = |standby: &&mut Source| {
             let disk = standby.route.disks[standby.seat].disk;
-            node.replica(disk).is_some_and(|replica| !replica.store.seeks())
-                && !node.health.breaker(disk, Cost::Disk).is_tripped()
+            node.has_flash(disk) && !node.health.breaker(disk, Cost::Disk).is_tripped()
         };
         let (Some(own), Some(source)) = (self.standbys.iter_mut().find(is_fit), &mut self.source)
         else {
@@ -338,10 +342,10 @@ impl Body {
     /// version. Gives the metadata.
     pub(crate) async fn reopen(&mut self) -> Result<Bytes, Refusal> {
         let node = self.node.clone();
-        let mut attempts = Attempts::new(&node, node.config.quorum_timeout);
+        let mut retries = Retries::new(&node, node.config.quorum_timeout);
         loop {
             match self.try_members().await {
-                Err(stale @ Refusal::Stale(_)) if attempts.recover(stale).await.is_ok() => {}
+                Err(stale @ Refusal::Stale(_)) if retries.recover(stale).await.is_ok() => {}
                 outcome => return outcome,
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 
-use super::Host;
+use crate::RestoreGuard;
 use crate::jobs::Blocker;
 
 /// A canvass is followed by a rest of this long for each node, which bounds the calls that it makes.
@@ -15,9 +15,9 @@ const REST_PER_NODE: Duration = Duration::from_micros(200);
 const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or disks or buckets \
                            be added; start them, or declare the disks of dead ones lost";
 
-impl Host {
-    pub(super) async fn keep_ratifying(&self) {
-        let (follower, job) = (self.follower(), self.node.job("ratify", None, "times"));
+impl RestoreGuard {
+    pub(crate) async fn keep_ratifying(&self) {
+        let (follower, job) = (&self.node.follower, self.node.job("ratify", None, "times"));
         loop {
             job.set_left(self.node.map().awaits_ratification().into());
             let map = follower.until(cairn_map::Map::awaits_ratification).await;
@@ -27,7 +27,11 @@ impl Host {
             let step_in_at = self.node.now() + self.deference(nodes);
             let turn = async {
                 while !follower.is_controller() && self.node.now() < step_in_at {
-                    self.sleep(self.upkeep.retry_after.min(step_in_at - self.node.now())).await;
+                    self.node
+                        .env
+                        .runtime
+                        .sleep(self.upkeep.retry_after.min(step_in_at - self.node.now()))
+                        .await;
                 }
             };
             if let Either::Left(_) = select(pin!(progress), pin!(turn)).await {
@@ -35,12 +39,12 @@ impl Host {
                 continue;
             }
             let ratify = async {
-                self.node.ratify(self.upkeep.peer_timeout).await.then_some(()).ok_or(NO_MAJORITY)
+                self.ratify(self.upkeep.peer_timeout).await.then_some(()).ok_or(NO_MAJORITY)
             };
             let carried = job.attempt(Blocker::Majority, ratify).await.is_ok();
             self.lacks_majority.store(!carried, Relaxed);
             let retry = if carried { Duration::ZERO } else { self.upkeep.retry_after };
-            self.sleep(retry + REST_PER_NODE * nodes).await;
+            self.node.env.runtime.sleep(retry + REST_PER_NODE * nodes).await;
         }
     }
 
@@ -51,7 +55,7 @@ impl Host {
         self.upkeep.retry_after * (4 + self.node.env.runtime.random() as u32 % spread.max(1))
     }
 
-    pub(super) fn ratification_problem(&self) -> Option<String> {
+    pub(crate) fn ratification_problem(&self) -> Option<String> {
         let stuck = self.lacks_majority.load(Relaxed) && self.node.map().awaits_ratification();
         stuck.then(|| NO_MAJORITY.into())
     }

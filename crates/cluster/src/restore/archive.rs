@@ -4,7 +4,7 @@ use cairn_map::registry::{Position, Snapshot};
 use cairn_map::{DiskId, Epoch};
 use futures::future::BoxFuture;
 
-use super::Host;
+use crate::RestoreGuard;
 use crate::jobs::Blocker;
 
 /// A map of so many partitions is saved at most once in each reporting period; a larger one, less
@@ -40,41 +40,24 @@ pub trait Archive: Send + Sync + 'static {
     fn note_flush_count(&self, disk: DiskId, flush_count: u64);
 }
 
-impl Host {
-    /// The counts in the registry catch a whole machine that goes back in time. These catch a disk
-    /// that does so while the registry is down, or before it is lost.
-    pub(super) async fn archive_flush_counts(&self) -> Result<(), String> {
-        let _turn = self.archiving_flush_counts.lock().await;
-        let counts = self.flush_counts();
-        if counts != *self.archived_flush_counts.lock() {
-            self.node.memory.archive.save_flush_counts(counts.clone()).await?;
-            *self.archived_flush_counts.lock() = counts;
-        }
-        Ok(())
-    }
-
-    pub(super) async fn keep_flush_counts(&self) {
-        let job = self.node.job("save-flush-counts", None, "times");
-        loop {
-            self.persist(|| job.attempt(Blocker::StateDir, self.archive_flush_counts())).await;
-            self.report_due.notify_one();
-            self.sleep(self.upkeep.report_every).await;
-        }
-    }
-
-    pub(super) async fn keep_archive(&self) {
+impl RestoreGuard {
+    pub(crate) async fn keep_archive(&self) {
         let job = self.node.job("save-map", None, "times");
         let mut epoch = Epoch(0);
         loop {
-            let map = self.follower().after(epoch).await;
+            let map = self.node.follower.after(epoch).await;
             let periods = map.partition_count().div_ceil(PARTITIONS_PER_PERIOD);
             epoch = map.epoch();
             drop(map);
-            self.persist(|| job.attempt(Blocker::StateDir, self.node.archive_through(epoch))).await;
+            self.upkeep
+                .persist(&self.node.env, || {
+                    job.attempt(Blocker::StateDir, self.archive_through(epoch))
+                })
+                .await;
             // The first requests wait for the first placement to be saved, so it skips the queue.
-            let placed = self.follower().until(|map| {
+            let placed = self.node.follower.until(|map| {
                 let placed_at = map.placed_at();
-                self.node.memory.secured() < placed_at && placed_at <= map.ratified()
+                self.secured() < placed_at && placed_at <= map.ratified()
             });
             self.node.env.runtime.within(self.upkeep.report_every * periods.max(1), placed).await;
         }

@@ -57,9 +57,8 @@ impl Node {
 
     /// The name, meaning and value of each gauge of a control loop's state.
     #[rustfmt::skip]
-    pub fn gauges(&self) -> Vec<(&'static str, &'static str, f64)> {
+    pub(crate) fn gauges(&self, disk_queue_bytes: Option<u64>) -> Vec<(&'static str, &'static str, f64)> {
         let (reads, commits, now) = (&self.admission.reads, &self.admission.commits, self.now());
-        let disk_queue_bytes = self.replicas().iter().map(|it| it.queue.waiting_bytes()).max();
         vec![
             ("read_queue_length", "Requests that wait for a quorum read", reads.length() as f64),
             ("read_queue_limit", "The length at which that queue would shed", reads.limit() as f64),

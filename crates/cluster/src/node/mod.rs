@@ -1,29 +1,39 @@
-//! What the parts of one node share: its map, its disks, and the way to the other nodes.
+//! The lowest layer of a node: its map, its way to the other nodes, and the memory that its parts
+//! share. It knows nothing of the coordinator, the replicas or upkeep, which are built on it.
 
-use std::collections::BTreeMap;
+mod clock;
+mod load;
+mod members;
+
 use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
-use arc_swap::{ArcSwap, Guard};
+use arc_swap::Guard;
 use cairn_map::{Change, DiskId, Epoch, Map, NodeId, registry};
-use cairn_store::Handle;
 use crossbeam_utils::CachePadded;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
+pub use self::clock::ClusterTime;
 use crate::cache::Cache;
-use crate::coordinator::{Absentees, Committed};
 use crate::counters::Counters;
 use crate::follower::{Follower, ProposeError};
 use crate::jobs::{Job, JobStatus, Jobs};
-use crate::memory::Memory;
-use crate::message::{Call, Refusal, Reply, Request, Response, Wire};
+use crate::message::{Answer, Call, Question, Refusal, Reply, Request, Response, Wire};
 use crate::policy::{AdmissionControl, Budget, CpuThrottle, DiskHealth};
 use crate::route::Route;
-use crate::upkeep::Question;
-use crate::{Config, Env, Frame, Host, Instant, Replica};
+use crate::{Config, Env, Frame, Instant};
 
-/// One node: a replica for each of its disks, and a coordinator for any key.
+/// Whoever answers the calls to a node, its own included.
+pub(crate) trait Service: Send + Sync {
+    fn dispatch(self: Arc<Self>, call: Call) -> BoxFuture<'static, Response>;
+
+    /// Whether `disk` is served here, and does not seek.
+    fn has_flash(&self, disk: DiskId) -> bool;
+}
+
+/// What all parts of one node share.
 ///
 /// Every request counts references to it, which must not be on a cache line with what they read.
 #[repr(align(128))]
@@ -42,25 +52,14 @@ pub struct Node {
     pub(crate) lead: Budget,
     pub(crate) admission: CachePadded<AdmissionControl>,
     pub(crate) cpu_throttle: CpuThrottle,
-    pub(crate) absentees: Absentees,
-    pub(crate) committed: Committed,
     pub(crate) follower: Arc<Follower>,
-    /// Who answers questions about upkeep.
-    pub(crate) host: OnceLock<Weak<Host>>,
-    pub(crate) memory: Memory,
+    /// Weak, because it is built on this node.
+    pub(crate) service: OnceLock<Weak<dyn Service>>,
     asking_around: tokio::sync::Mutex<()>,
-    replicas: ArcSwap<BTreeMap<DiskId, Arc<Replica>>>,
 }
 
 impl Node {
-    /// A node with no disks yet.
-    pub(crate) fn new(
-        env: Env,
-        config: Config,
-        id: NodeId,
-        follower: Arc<Follower>,
-        memory: Memory,
-    ) -> Arc<Self> {
+    pub(crate) fn new(env: Env, config: Config, id: NodeId, follower: Arc<Follower>) -> Arc<Self> {
         Arc::new(Self {
             id,
             cache: Cache::new(config.cache_bytes, config.window_bytes),
@@ -72,13 +71,9 @@ impl Node {
             lead: Budget::new(config.lead_bytes),
             admission: AdmissionControl::new(&config).into(),
             cpu_throttle: CpuThrottle::new(env.runtime.threads()),
-            absentees: Absentees::default(),
-            committed: Committed::new(config.cache_bytes),
             follower,
-            host: OnceLock::new(),
-            memory,
+            service: OnceLock::new(),
             asking_around: tokio::sync::Mutex::new(()),
-            replicas: ArcSwap::default(),
             env,
             config,
         })
@@ -155,40 +150,6 @@ impl Node {
         Route::of(&self.peek_map(), key).ok_or(Refusal::Unreachable)
     }
 
-    /// Starts serving `disk`. This node's map must already show that it has opened.
-    pub(crate) fn attach(self: &Arc<Self>, disk: DiskId, store: Handle) -> Arc<Replica> {
-        let replica = Arc::new(Replica::new(disk, store, &self.config));
-        self.change_replicas(|replicas| drop(replicas.insert(disk, replica.clone())));
-        self.spawn(self.clone().tend(replica.clone()));
-        replica
-    }
-
-    /// Stops serving `disk`. Requests that have begun may still reach its store.
-    pub(crate) fn detach(&self, disk: DiskId) {
-        if let Some(replica) = self.replica(disk) {
-            replica.detached.notify_one();
-        }
-        self.change_replicas(|replicas| drop(replicas.remove(&disk)));
-    }
-
-    fn change_replicas(&self, change: impl Fn(&mut BTreeMap<DiskId, Arc<Replica>>)) {
-        self.replicas.rcu(|replicas| {
-            let mut replicas = BTreeMap::clone(replicas);
-            change(&mut replicas);
-            replicas
-        });
-    }
-
-    /// One of the disks that this node serves.
-    pub fn replica(&self, disk: DiskId) -> Option<Arc<Replica>> {
-        self.replicas.load().get(&disk).cloned()
-    }
-
-    /// All the disks that this node serves, in order of id.
-    pub fn replicas(&self) -> Vec<Arc<Replica>> {
-        self.replicas.load().values().cloned().collect()
-    }
-
     /// The name, meaning and value of each of the data path's counters.
     pub fn counters(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
         self.counters.read()
@@ -219,31 +180,29 @@ impl Node {
         self.dispatch(call).map(Wire::encode)
     }
 
-    /// Each kind of request gets a box of its own size, so that the common ones stay small.
-    fn dispatch(self: &Arc<Self>, Call { from, request }: Call) -> BoxFuture<'static, Response> {
-        let node = self.clone();
-        match request {
-            Request::Replica(target, op) => Box::pin(node.serve_replica(from, target, op)),
-            Request::Deltas(after) => {
-                Box::pin(async move { Ok(Reply::Deltas(node.follower.deltas_after(after))) })
-            }
-            Request::Propose(head, changes) => Box::pin(async move {
-                node.follower.gather(head, changes).await.map_err(|_| Refusal::Unreachable)
-            }),
-            Request::Vow(landmark) => {
-                Box::pin(async move { node.endorse(landmark).await.map(|()| Reply::Done) })
-            }
-            Request::Clock => Box::pin(async move { Ok(Reply::Clock(node.env.runtime.wall_ms())) }),
-            // A node without upkeep makes no reports, and so has none to have forgotten.
-            Request::Upkeep(question)
-                if matches!(*question, Question::Confirm) && self.host.get().is_none() =>
-            {
-                Box::pin(async { Ok(Reply::Done) })
-            }
-            Request::Upkeep(question) => Box::pin(async move {
-                let host = node.host.get().and_then(Weak::upgrade).ok_or(Refusal::Unreachable)?;
-                host.answer(*question).await.map(|answer| Reply::Upkeep(answer.into()))
-            }),
+    fn dispatch(&self, call: Call) -> BoxFuture<'static, Response> {
+        match self.service.get().and_then(Weak::upgrade) {
+            Some(service) => service.dispatch(call),
+            None => Box::pin(async { Err(Refusal::Unreachable) }),
+        }
+    }
+
+    /// Whether `disk` is one of this node's, and does not seek.
+    pub(crate) fn has_flash(&self, disk: DiskId) -> bool {
+        self.service.get().and_then(Weak::upgrade).is_some_and(|service| service.has_flash(disk))
+    }
+
+    /// Asks `node` a question of upkeep.
+    pub(crate) async fn ask_within(
+        self: &Arc<Self>,
+        limit: Duration,
+        node: NodeId,
+        question: Question,
+    ) -> Option<Answer> {
+        let call = self.call(node, Request::Upkeep(question.into()));
+        match self.env.runtime.within(limit, call).await? {
+            Ok(Reply::Upkeep(answer)) => Some(*answer),
+            _ => None,
         }
     }
 

@@ -1,9 +1,11 @@
 //! How quickly a cluster heals.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use cairn_map::placement::PARTITIONS_PER_DISK;
 
+use crate::Env;
 use crate::policy::Backoff;
 
 /// The settings of a node's background work. They bear on how soon things happen, never on what
@@ -64,11 +66,30 @@ impl Default for Upkeep {
 }
 
 impl Upkeep {
-    pub(super) fn backoff(&self) -> Backoff {
+    pub(crate) fn backoff(&self) -> Backoff {
         Backoff::new(self.retry_after, self.max_backoff)
     }
 
-    pub(super) fn work_timeout(&self) -> Duration {
+    pub(crate) fn work_timeout(&self) -> Duration {
         self.peer_timeout * 10
+    }
+
+    /// Tries until it works, and says once that it is waiting.
+    pub(crate) async fn persist<T, E: Display, F: Future<Output = Result<T, E>>>(
+        &self,
+        env: &Env,
+        mut attempt: impl FnMut() -> F,
+    ) -> T {
+        let (mut backoff, mut told) = (self.backoff(), false);
+        loop {
+            match attempt().await {
+                Ok(value) => return value,
+                Err(error) if !std::mem::replace(&mut told, true) => {
+                    tracing::warn!("waiting: {error}")
+                }
+                Err(_) => {}
+            }
+            env.runtime.sleep(backoff.next_delay()).await;
+        }
     }
 }

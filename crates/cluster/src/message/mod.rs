@@ -1,5 +1,9 @@
 //! What nodes say to each other, and how it is encoded.
 
+mod digest;
+mod report;
+mod upkeep;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,9 +16,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::follower::Verdicts;
-use crate::replica::Room;
-use crate::upkeep::{Answer, Question};
+pub(crate) use self::digest::{Digest, Root, SLICES, Selection, Slices};
+pub use self::report::{DiskReport, NodeReport};
+pub use self::upkeep::OperationError;
+pub(crate) use self::upkeep::{Answer, Listing, Question, Stretch};
 use crate::{ByteRange, Frame, Lane};
 
 /// The first byte of every header.
@@ -521,6 +526,18 @@ impl Wire for Response {
         }
     }
 }
+
+/// How much room a disk has left for puts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Room {
+    Ample,
+    Scarce,
+    /// Less than its headroom again. It should be asked before each put.
+    NearlyFull,
+}
+
+/// For each change, whether it was made.
+pub(crate) type Verdicts = Vec<Result<(), cairn_map::Refusal>>;
 
 #[cfg(test)]
 mod tests {

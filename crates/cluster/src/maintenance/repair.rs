@@ -1,0 +1,66 @@
+//! Replacing damaged objects from a peer.
+
+use cairn_disk::Priority;
+use cairn_store::Key;
+
+use super::Maintenance;
+use crate::counters::Event;
+use crate::jobs::Blocker;
+use crate::key;
+use crate::policy::Backoff;
+use crate::replica::Voiding;
+
+impl Maintenance {
+    pub(super) async fn keep_repairing(&self) {
+        let (job, damage) =
+            (self.node.disk_job("repair", self.replica.disk, "objects"), &self.replica.damage);
+        loop {
+            damage.reported.notified().await;
+            let mut backoff =
+                Backoff::new(self.node.config.behind_after, self.node.config.quorum_timeout);
+            while self.replica.damaged_count() > 0 {
+                let keys: Vec<Key> = damage.keys.lock().iter().cloned().collect();
+                job.set_left(keys.len());
+                for key in keys {
+                    if self.repair(&key).await {
+                        damage.keys.lock().remove(&key);
+                        job.advance(1);
+                    } else {
+                        job.fail(format_args!("no peer gave an intact copy of {key:?}"));
+                    }
+                }
+                if self.replica.damaged_count() > 0 {
+                    job.wait(Blocker::Peers, self.node.env.runtime.sleep(backoff.next_delay()))
+                        .await;
+                }
+            }
+        }
+    }
+
+    /// Whether nothing remains to be done about `key`.
+    async fn repair(&self, key: &Key) -> bool {
+        let member =
+            self.node.route(key).is_ok_and(|route| route.seat_of(self.replica.disk).is_some());
+        let wanted = member
+            && key::bucket_of(key).is_some_and(|id| self.node.peek_map().bucket(id).is_some());
+        match self.replica.store.stat(key.clone()).await {
+            Ok(Some(stat)) if wanted && stat.is_damaged() => {
+                let fetched = self.replica.fetch(key, stat.version, Priority::Background).await;
+                fetched.inspect(|()| self.node.counters.note(Event::Repair)).is_ok()
+                    || Box::pin(self.void_stray(key)).await
+            }
+            stat => stat.is_ok(),
+        }
+    }
+
+    /// Whether `key` held a failed write that rotted, and now has the value before it again.
+    async fn void_stray(&self, key: &Key) -> bool {
+        match self.replica.void_stray(key).await {
+            Ok(Voiding::Rewrite { above, least }) => {
+                let rewritten = self.coordinator.rewrite_above(key, above, least).await;
+                rewritten.inspect(|()| self.node.counters.note(Event::Void)).is_ok()
+            }
+            outcome => outcome.is_ok(),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Removing what nobody will ask for again: the keys of deleted buckets, abandoned
+//! uploads, parts that outlived their upload, tags that outlived their object, claims whose
+//! coordinator has gone, and salvaged values that have been replaced.
+
+use cairn_map::{BucketId, Map};
+use cairn_store::{Key, Version};
+use futures::future::try_join_all;
+
+use super::Maintenance;
+use crate::counters::Event;
+use crate::jobs::Blocker;
+use crate::key::{self, Kind, Parsed};
+use crate::message::Refusal;
+
+const PAGE_ENTRIES: usize = 256;
+
+impl Maintenance {
+    pub(super) async fn keep_sweeping(&self) {
+        let (runtime, config) = (&self.node.env.runtime, &self.node.config);
+        let job = self.node.disk_job("sweep", self.replica.disk, "passes");
+        loop {
+            let removed = self.node.peek_map().removed_buckets().len();
+            job.attempt(Blocker::Index, self.sweep()).await.ok();
+            // The jitter keeps a partition's replicas from all expiring the same uploads.
+            let jitter = config.sweep_every.mul_f64(runtime.random() as f64 / u64::MAX as f64);
+            let deleted = |map: &Map| map.removed_buckets().len() != removed;
+            runtime.within((config.sweep_every + jitter) / 2, self.node.map_where(deleted)).await;
+        }
+    }
+
+    /// Visits each bucket that has keys on the disk, skipping the objects of those that exist.
+    async fn sweep(&self) -> Result<(), Refusal> {
+        let mut next = Some(key::bucket_start(BucketId(1)));
+        while let Some(start) = next {
+            let page = self.replica.store.scan(start, None, PAGE_ENTRIES).await?;
+            next = page.next;
+            let map = self.node.map();
+            let mut removed = Vec::new();
+            let mut last_upload = None;
+            for (key, stat) in page.entries {
+                let Some(parsed) = Parsed::of(&key) else { continue };
+                if map.removed_buckets().contains(&parsed.bucket) {
+                    removed.push((key, stat.version));
+                } else if parsed.kind == Kind::Object {
+                    next = next.map(|next| next.max(key::beyond(&key[..key::HEAD_BYTES])));
+                } else if parsed.kind == Kind::Salvage {
+                    if stat.object.is_some() {
+                        self.review_salvage(&key, stat.version).await;
+                    }
+                } else if parsed.kind == Kind::Claim {
+                    if stat.object.is_some() {
+                        self.coordinator.settle_claim(key::as_kind(&key, Kind::Object)).await.ok();
+                    }
+                } else if parsed.kind == Kind::Tags {
+                    if stat.object.is_some() {
+                        self.coordinator.remove_tags_if_orphaned(&self.replica.store, &key).await;
+                    }
+                } else if last_upload != parsed.upload() && stat.object.is_some() {
+                    last_upload = parsed.upload();
+                    self.review_upload(&key).await;
+                }
+            }
+            self.drop_removed(&map, removed).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the value kept at `salvage`, once its key has been deleted or has a newer good one.
+    async fn review_salvage(&self, salvage: &Key, kept: Version) {
+        let key = key::as_kind(salvage, Kind::Object);
+        let outdated = match self.replica.store.stat(key.clone()).await {
+            Ok(Some(stat)) => stat.version > kept && !stat.is_damaged(),
+            // This disk may have yet to copy the key, or may have dropped its tombstone.
+            Ok(None) => self.coordinator.stat(&key, false).await == Ok(None),
+            Err(_) => false,
+        };
+        if outdated {
+            self.coordinator.erase(salvage).await.ok();
+        }
+    }
+
+    /// Whatever fails here is tried again by the next sweep.
+    async fn review_upload(&self, key: &Key) {
+        let Some(parsed) = Parsed::of(key) else { return };
+        if parsed.kind == Kind::Part {
+            self.coordinator.remove_parts_if_orphaned(key::upload_of(key)).await;
+        } else if let Some(upload) = parsed.upload()
+            && let Ok(now) = self.node.cluster_time().await
+            && now.has_passed(upload.created_ms(), self.node.config.upload_lifetime)
+            && self.coordinator.abort(key::object_of(key), upload).await.is_ok()
+        {
+            self.node.counters.note(Event::Expiry);
+        }
+    }
+
+    /// Drops `entries`, which are of buckets that `map` has as removed.
+    ///
+    /// A registry that is rebuilt may lack a removal until that is ratified and saved. The bucket
+    /// would then be back without these tombstones, and a member that missed a delete would undo it.
+    async fn drop_removed(&self, map: &Map, entries: Vec<(Key, Version)>) -> Result<(), Refusal> {
+        if !entries.is_empty() {
+            self.guard.secure(map.shape()).await?;
+        }
+        let forget = |(key, version)| self.replica.store.forget(key, version);
+        Ok(try_join_all(entries.into_iter().map(forget)).await.map(drop)?)
+    }
+}

@@ -1,0 +1,61 @@
+//! What a node reports about itself and its disks.
+
+use bytes::Bytes;
+use cairn_map::{DiskId, Epoch, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// The first byte of a report.
+const FORMAT: u8 = 1;
+
+/// Left with the registry about once a second.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// Each of its disks has been opened or found wanting.
+    pub started: bool,
+    /// Those that are not lost, whether they serve or not.
+    pub disks: Vec<DiskReport>,
+    /// What an operator should know, in words.
+    pub problems: Vec<String>,
+    /// The peers that are up, and that it has been unable to reach for some time.
+    pub severed: Vec<NodeId>,
+}
+
+/// The last that a node knows of one disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// Which disk.
+    pub disk: DiskId,
+    /// Which of its openings this is about.
+    pub opened_at: Epoch,
+    /// Whether it answers now.
+    pub serving: bool,
+    /// Whether it stopped serving because a write failed.
+    pub failed: bool,
+    /// If it ever shows a lower one, it is old.
+    pub flush_count: u64,
+    /// What its objects and their index take.
+    pub used_bytes: u64,
+    /// What they may take.
+    pub capacity_bytes: u64,
+    /// How many objects are known to be damaged, and are not yet repaired.
+    pub damaged: u64,
+    /// Whether its last round stopped for lack of room.
+    pub lacks_room: bool,
+}
+
+impl NodeReport {
+    /// `None` if it is of another format.
+    pub fn decode(body: &[u8]) -> Option<Self> {
+        postcard::from_bytes(body.strip_prefix(&[FORMAT])?).ok()
+    }
+
+    /// As the registry keeps it.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![FORMAT]).expect("a report is plain data").into()
+    }
+
+    /// What it says of one disk.
+    pub fn disk(&self, id: DiskId) -> Option<&DiskReport> {
+        self.disks.iter().find(|report| report.disk == id)
+    }
+}

@@ -1,0 +1,119 @@
+//! What nodes ask each other in the course of upkeep.
+
+use std::ops::Range;
+
+use cairn_map::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, registry};
+use cairn_store::{Key, Stat};
+use serde::{Deserialize, Serialize};
+
+use super::{Digest, NodeReport, Root, Selection};
+
+/// The answer has up to 2 KiB for each.
+const FEW_ROOTS: usize = 8;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// Which disks serve. Gives [`Answer::Serving`].
+    Probe,
+    /// Vow to keep to this map, finish what was accepted before, and say where the disk differs
+    /// from these digests of whole partitions. Gives [`Answer::Differing`].
+    Compare { disk: DiskId, under: Landmark, partition_count: u32, roots: Vec<Root> },
+    /// The next entries of a listing that lie in these slices. Gives [`Answer::Entries`].
+    List { disk: DiskId, partition_count: u32, slices: Selection, listing: Listing },
+    /// What the disk has under each of these keys. Gives [`Answer::Stats`].
+    LookUp { disk: DiskId, keys: Vec<Key> },
+    /// Copy soon whatever the disk `from` has that is newer. Gives [`Answer::Done`].
+    Gather { disk: DiskId, from: DiskId },
+    /// Check with the registry that this node has not been turned back. Gives [`Answer::Done`].
+    Confirm,
+    /// Which disks have yet to hand over their keys of these partitions. Gives [`Answer::Paths`].
+    HandingOver(Vec<PartitionId>),
+    /// Gives [`Answer::Report`].
+    Report,
+    /// Scrub every disk now. Gives [`Answer::Done`].
+    Scrub,
+    /// How good this node's map is for rebuilding the registry from. Gives [`Answer::Standing`].
+    Standing,
+    /// Rebuild the registry from this node's map. Gives [`Answer::Refounded`].
+    Refound { without: Vec<String> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Done,
+    Serving(Vec<DiskId>),
+    /// The digest of each slice, for the partitions that differ.
+    Differing(Vec<(PartitionId, Vec<Digest>)>),
+    Entries(Stretch),
+    Stats(Vec<Option<Stat>>),
+    Paths(Vec<String>),
+    Report(NodeReport),
+    /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.
+    Standing {
+        level: bool,
+        ratified: Epoch,
+        epoch: Epoch,
+    },
+    Refounded(Result<(), OperationError>),
+}
+
+impl Question {
+    /// Whether it, or its answer, may be large.
+    pub fn is_bulky(&self) -> bool {
+        match self {
+            // In a large cluster two disks share a partition or two. To compare those on the
+            // connection that the probe made saves a second one to nearly every node.
+            Self::Compare { roots, .. } => roots.len() > FEW_ROOTS,
+            _ => self.is_listing(),
+        }
+    }
+
+    pub fn is_listing(&self) -> bool {
+        matches!(self, Self::List { .. } | Self::LookUp { .. })
+    }
+}
+
+/// What is left of a listing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Listing {
+    /// The keys of about so many of the last writes.
+    Latest(u64),
+    /// Those of these writes; and then the `Newest` of so many, if the disk remembers too few.
+    Remembered(Range<u64>, Option<u64>),
+    /// The newest runs of the index, with about so many entries at most, from a key on.
+    Newest(u64, Key),
+    /// The whole index, from a key on. Only this leaves nothing out.
+    All(Key),
+}
+
+/// Some entries, and the rest of their listing.
+pub(crate) type Stretch = (Vec<(Key, Stat)>, Option<Listing>);
+
+/// Why a command was not carried out.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum OperationError {
+    /// It does not apply, and no part of it was done.
+    #[error(transparent)]
+    Refused(#[from] cairn_map::Refusal),
+    /// It may have been carried out.
+    #[error(transparent)]
+    Registry(#[from] registry::Error),
+    /// A node that had to take part did not.
+    #[error("node {0} does not answer; start it, or say that it is gone for good")]
+    Unanswered(String),
+    /// A disk that can be read may have newer values than the survivors.
+    #[error(
+        "{0} has yet to hand over what it has, so nothing was accepted; try again later, and see \
+         that the partitions have members with room"
+    )]
+    HandingOver(String),
+    /// There is nothing to rebuild.
+    #[error("the registry has every change that the nodes have seen, so it was left as it is")]
+    RegistryIsSound,
+}
+
+impl OperationError {
+    pub(crate) fn unanswered(map: &Map, id: NodeId) -> Self {
+        Self::Unanswered(map.node(id).map_or_else(|| id.0.to_string(), |node| node.name.clone()))
+    }
+}

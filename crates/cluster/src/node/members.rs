@@ -1,0 +1,97 @@
+//! Calling the members of a partition, which coordinators, replicas and upkeep all do.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use cairn_map::{DiskId, Map, Member, Presence, REPLICAS};
+use futures::future::{BoxFuture, Either, select};
+use smallvec::SmallVec;
+
+use super::Node;
+use crate::message::{LeaseId, Op, Opener, Refusal, Reply, Request, Response};
+use crate::policy::Cost;
+use crate::route::{MAX_SEATS, Route, Seat};
+
+impl Node {
+    /// Calls one member, with no time limit.
+    pub(crate) fn ask(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        op: Op,
+    ) -> BoxFuture<'static, Response> {
+        self.call(route.disks[seat].node, Request::Replica(route.target(seat), op))
+    }
+
+    /// Calls one member, and gives up after the usual time.
+    pub(crate) async fn ask_once(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        op: Op,
+    ) -> Result<Reply, Refusal> {
+        let background = matches!(op, Op::Open { opener: Opener::Background, .. });
+        let limit = self.config.call_timeout(background);
+        let answer = pin!(self.env.runtime.within(limit, self.ask(route, seat, op)));
+        if !background {
+            return answer.await.unwrap_or(Err(Refusal::Unreachable));
+        }
+        match select(answer, Box::pin(self.until_unseated(route, seat))).await {
+            Either::Left((Some(response), _)) => response,
+            _ => Err(Refusal::Unreachable),
+        }
+    }
+
+    /// Done when the disk in `seat` is lost or has left the partition. A background call has a long
+    /// time limit, and a disk's repairs would all wait that long behind one that cannot be answered.
+    async fn until_unseated(&self, route: &Route, seat: Seat) {
+        let is_there = |member: &Member| member.disk == route.disks[seat].disk && !member.is_lost();
+        let is_seated = |map: &Map| {
+            map.members(route.partition).is_some_and(|it| it.disks.iter().any(is_there))
+        };
+        self.map_where(|map| !is_seated(map)).await;
+    }
+
+    /// Tells a member that a lease is no longer needed. If it never hears, the lease expires.
+    pub(crate) fn release(self: &Arc<Self>, route: &Route, seat: Seat, lease: LeaseId) {
+        let (node, route) = (self.clone(), route.clone());
+        self.spawn(async move { drop(node.ask_once(&route, seat, Op::Release { lease }).await) });
+    }
+
+    /// The seats in the order in which to ask them: by `rotation`, the unhealthy ones last.
+    pub(crate) fn by_health(
+        &self,
+        route: &Route,
+        rotation: u64,
+        cost: Cost,
+    ) -> SmallVec<[Seat; MAX_SEATS]> {
+        let trusted = |seat: Seat| {
+            let member = &route.disks[seat];
+            let cooldown = self.config.breaker_cooldown;
+            member.presence == Presence::Up
+                && member.votes
+                && self.health.allows_read(member.disk, cost, || self.now(), cooldown)
+        };
+        // A joining disk may have nothing yet, so it keeps its place at the end.
+        let first = (rotation % REPLICAS as u64) as usize;
+        let place = |seat: Seat| match seat < REPLICAS {
+            true => (seat + REPLICAS - first) % REPLICAS,
+            false => seat,
+        };
+        let mut ranked: SmallVec<[_; MAX_SEATS]> =
+            route.seats().map(|seat| (!trusted(seat), place(seat), seat)).collect();
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(_, _, seat)| seat).collect()
+    }
+
+    /// Takes note of what `response` says about the room on `disk`, and gives the rest of it.
+    pub(crate) fn heed_warning(&self, disk: DiskId, response: Response) -> Response {
+        if let Ok(Reply::DoneNearlyFull) | Err(Refusal::Full) = response {
+            self.health.set_nearly_full(disk, true);
+        }
+        match response {
+            Ok(Reply::DoneNearlyFull) => Ok(Reply::Done),
+            response => response,
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Protection from a registry that is lost, or restored from a backup.
+//!
+//! A restored registry can give the map a second history. So each node durably [vows](vows) to keep
+//! to its own, and a change of shape is acted on only once the vows of most nodes have
+//! [ratified](ratify) it. Each node also [archives](archive) the map, so that the registry can be
+//! [rebuilt](rebuild). Refusing the log of another history is part of following it, and is in
+//! `follower/divergence.rs`.
+
+mod archive;
+mod ratifier;
+mod ratify;
+mod rebuild;
+mod vows;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+
+use cairn_map::{Epoch, Map};
+use tokio::sync::Mutex;
+
+pub use self::archive::{Archive, FlushCounts};
+pub use self::rebuild::found;
+use crate::{Node, Upkeep};
+
+/// A node's archive, and how far it is known to go.
+pub struct RestoreGuard {
+    node: Arc<Node>,
+    upkeep: Upkeep,
+    pub(crate) archive: Arc<dyn Archive>,
+    vowed: AtomicU64,
+    /// What the archived map has as ratified.
+    secured: AtomicU64,
+    /// The last node to have joined in the archived map.
+    newest_node: AtomicU32,
+    vowing: Mutex<()>,
+    /// The epoch of the archived map. Held while it is saved.
+    archived: Mutex<Epoch>,
+    /// Whether this node has lately failed to find a majority for a change.
+    lacks_majority: AtomicBool,
+}
+
+impl RestoreGuard {
+    /// Over an archive that holds a vow of `vowed`, and `map`.
+    pub(crate) fn new(
+        node: Arc<Node>,
+        upkeep: Upkeep,
+        archive: Arc<dyn Archive>,
+        vowed: Epoch,
+        map: &Map,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            upkeep,
+            archive,
+            vowed: vowed.0.into(),
+            secured: map.ratified().0.into(),
+            newest_node: vows::newest_node(map).into(),
+            vowing: Mutex::default(),
+            archived: Mutex::default(),
+            lacks_majority: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn vowed(&self) -> Epoch {
+        Epoch(self.vowed.load(SeqCst))
+    }
+
+    pub(crate) fn secured(&self) -> Epoch {
+        Epoch(self.secured.load(SeqCst))
+    }
+}

@@ -1,0 +1,79 @@
+//! What a node remembers of the map through a restart, whatever becomes of the registry.
+//!
+//! Its *vow* is a position in the registry's log: it will never follow a history that lacks it.
+//! That is a few bytes, saved before it vouches for a write that rests on a new epoch. Its copy of
+//! the whole map is what a lost registry is rebuilt from. That may lag, but is saved before anything
+//! is destroyed on the map's word, and before a disk takes keys of a partition that is new to it.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use cairn_map::registry::Snapshot;
+use cairn_map::{Epoch, Landmark, Map};
+
+use crate::RestoreGuard;
+use crate::message::Refusal;
+
+impl RestoreGuard {
+    /// Done when this node will never follow a history that lacks `landmark`.
+    pub(crate) async fn vow(&self, landmark: Landmark) -> Result<(), Refusal> {
+        self.node.catch_up(landmark.epoch).await;
+        let _turn = self.vowing.lock().await;
+        let (position, map) = self.node.follower.head();
+        if !map.has_passed(landmark) {
+            return Err(Refusal::Unreachable);
+        }
+        if self.vowed() < landmark.epoch {
+            self.archive.save_vow(position).await.map_err(unsaved)?;
+            self.vowed.fetch_max(position.epoch.0, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// A vow that counts toward ratifying `shape`.
+    ///
+    /// A registry is rebuilt from the best map of the nodes that somebody remembers. So most nodes
+    /// must remember a new one before its disks hold anything, as its map may be the only good one.
+    pub(crate) async fn endorse(&self, shape: Landmark) -> Result<(), Refusal> {
+        self.vow(shape).await?;
+        if self.newest_node.load(SeqCst) < newest_node(&self.node.peek_map()) {
+            self.archive_through(shape.epoch).await.map_err(unsaved)?;
+        }
+        Ok(())
+    }
+
+    /// Done when the archived map is of `epoch` or later.
+    pub(crate) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
+        let mut archived = self.archived.lock().await;
+        if *archived < epoch {
+            let (position, map) = self.node.follower.head();
+            self.archive.save(Snapshot { position, map: map.encode() }).await?;
+            *archived = position.epoch;
+            self.secured.store(map.ratified().0, SeqCst);
+            self.newest_node.store(newest_node(&map), SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Done when any rebuilt registry will have the changes of shape up to `landmark`, which made
+    /// one: they are ratified, and the archived map says so.
+    pub(crate) async fn secure(&self, landmark: Landmark) -> Result<(), Refusal> {
+        let epoch = landmark.epoch;
+        if self.secured() < epoch {
+            let ratified = self.node.map_where(|map| map.ratified() >= epoch);
+            let map = self.node.env.runtime.within(self.node.config.quorum_timeout, ratified).await;
+            let map = map.ok_or(Refusal::Unreachable)?;
+            self.archive_through(map.epoch()).await.map_err(unsaved)?;
+        }
+        // The registry may have been rebuilt meanwhile, from a history that lacks them.
+        (self.node.peek_map().landmark(epoch) == landmark).then_some(()).ok_or(Refusal::Unreachable)
+    }
+}
+
+pub(super) fn newest_node(map: &Map) -> u32 {
+    map.node_ids().last().map_or(0, |id| id.0)
+}
+
+fn unsaved(error: String) -> Refusal {
+    tracing::debug!("{error}");
+    Refusal::Unreachable
+}

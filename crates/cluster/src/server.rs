@@ -1,0 +1,113 @@
+//! The parts of a node that serve requests, put together: who gets which call.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use arc_swap::ArcSwap;
+use cairn_map::DiskId;
+use cairn_store::Handle;
+use futures::future::BoxFuture;
+
+use crate::maintenance::Maintenance;
+use crate::message::{Answer, Call, Question, Refusal, Reply, Request, Response};
+use crate::node::Service;
+use crate::{Coordinator, Node, Replica, RestoreGuard};
+
+type Answerer = Box<dyn Fn(Question) -> BoxFuture<'static, Result<Answer, Refusal>> + Send + Sync>;
+
+/// A coordinator for any key, and a replica for each of the node's disks.
+///
+/// Every call counts references to it, which must not be on a cache line with what they read.
+#[repr(align(128))]
+pub(crate) struct Server {
+    pub node: Arc<Node>,
+    pub guard: Arc<RestoreGuard>,
+    pub coordinator: Arc<Coordinator>,
+    /// Answers questions about upkeep.
+    pub upkeep: OnceLock<Answerer>,
+    replicas: ArcSwap<BTreeMap<DiskId, Arc<Replica>>>,
+}
+
+impl Server {
+    /// Answers the calls to `node` for as long as it is kept. It has no disks yet.
+    pub fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
+        let coordinator = Coordinator::new(node.clone(), guard.clone());
+        let (upkeep, replicas) = Default::default();
+        let server = Arc::new(Self { node, guard, coordinator, upkeep, replicas });
+        server.node.service.get_or_init(|| Arc::<Self>::downgrade(&server));
+        server
+    }
+
+    /// Starts serving `disk`. This node's map must already show that it has opened.
+    pub fn attach(&self, disk: DiskId, store: Handle) -> Arc<Replica> {
+        let Self { node, guard, coordinator, .. } = self;
+        let replica = Arc::new(Replica::new(node, guard, disk, store));
+        self.change_replicas(|replicas| drop(replicas.insert(disk, replica.clone())));
+        let (node, guard, coordinator) = (node.clone(), guard.clone(), coordinator.clone());
+        self.node.spawn(Maintenance { node, guard, coordinator, replica: replica.clone() }.run());
+        replica
+    }
+
+    /// Stops serving `disk`. Requests that have begun may still reach its store.
+    pub fn detach(&self, disk: DiskId) {
+        if let Some(replica) = self.replica(disk) {
+            replica.detached.notify_one();
+        }
+        self.change_replicas(|replicas| drop(replicas.remove(&disk)));
+    }
+
+    fn change_replicas(&self, change: impl Fn(&mut BTreeMap<DiskId, Arc<Replica>>)) {
+        self.replicas.rcu(|replicas| {
+            let mut replicas = BTreeMap::clone(replicas);
+            change(&mut replicas);
+            replicas
+        });
+    }
+
+    /// One of the disks that this node serves.
+    pub fn replica(&self, disk: DiskId) -> Option<Arc<Replica>> {
+        self.replicas.load().get(&disk).cloned()
+    }
+
+    /// All the disks that this node serves, in order of id.
+    pub fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.replicas.load().values().cloned().collect()
+    }
+}
+
+impl Service for Server {
+    /// Each kind of request gets a box of its own size, so that the common ones stay small.
+    fn dispatch(self: Arc<Self>, Call { from, request }: Call) -> BoxFuture<'static, Response> {
+        match request {
+            Request::Replica(target, op) => Box::pin(async move {
+                self.replica(target.disk).ok_or(Refusal::Unreachable)?.serve(from, target, op).await
+            }),
+            Request::Deltas(after) => {
+                Box::pin(async move { Ok(Reply::Deltas(self.node.follower.deltas_after(after))) })
+            }
+            Request::Propose(head, changes) => Box::pin(async move {
+                self.node.follower.gather(head, changes).await.map_err(|_| Refusal::Unreachable)
+            }),
+            Request::Vow(landmark) => {
+                Box::pin(async move { self.guard.endorse(landmark).await.map(|()| Reply::Done) })
+            }
+            Request::Clock => {
+                Box::pin(async move { Ok(Reply::Clock(self.node.env.runtime.wall_ms())) })
+            }
+            // A node without upkeep makes no reports, and so has none to have forgotten.
+            Request::Upkeep(question)
+                if matches!(*question, Question::Confirm) && self.upkeep.get().is_none() =>
+            {
+                Box::pin(async { Ok(Reply::Done) })
+            }
+            Request::Upkeep(question) => Box::pin(async move {
+                let answer = self.upkeep.get().ok_or(Refusal::Unreachable)?(*question);
+                answer.await.map(|answer| Reply::Upkeep(answer.into()))
+            }),
+        }
+    }
+
+    fn has_flash(&self, disk: DiskId) -> bool {
+        self.replica(disk).is_some_and(|replica| !replica.store.seeks())
+    }
+}
