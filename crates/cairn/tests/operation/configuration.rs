@@ -64,6 +64,7 @@ const MISTAKES: &[(&str, &str, &str)] = &[
     ("\"10m\"", "10", "`cluster.rebuild_after`"),
     ("10m", "0s", "`cluster.rebuild_after`"),
     ("rebuild_after", "first_nodes = 2\nrebuild_after", "`cluster.first_nodes`"),
+    ("rebuild_after", "get_latency_limit = \"2s\"\nrebuild_after", "`cluster.get_latency_limit`"),
     ("us-east-1", "US East", "s3.region"),
 ];
 
