@@ -14,10 +14,10 @@ use super::claim::{Claim, Proposer, Write};
 use super::failed_writes::Sought;
 use super::inquiry::Finding;
 use super::tally::version;
-use crate::message::Source;
-use crate::{Condition, Error, Node, ObjectInfo, key};
+use crate::message::{Content, Source};
+use crate::{Condition, Coordinator, Error, ObjectInfo, key};
 
-impl Node {
+impl Coordinator {
     /// Deletes the object if `condition` holds of it, and gives the tombstone's version.
     pub async fn delete_if(
         self: &Arc<Self>,
@@ -49,7 +49,7 @@ impl Node {
         self: &'a Arc<Self>,
         key: &'a Key,
     ) -> Result<Proposer<'a>, Error> {
-        if self.peek_map().obeys(Rule::FailedPutsFirst) {
+        if self.node.peek_map().obeys(Rule::FailedPutsFirst) {
             self.surface(key, Sought::Puts).await?;
         }
         Proposer::prepare(self, key).await
@@ -67,10 +67,32 @@ impl Node {
         let Finding { route, holding, .. } = finding;
         let mut base = version(&holding).unwrap_or_default();
         // Members may still have tombstones from below the floor, which they report as absence.
-        if found.is_none() && self.peek_map().obeys(Rule::StepFromFloor) {
+        if found.is_none() && self.node.peek_map().obeys(Rule::StepFromFloor) {
             base = base.max(Version { epoch: route.floor.0, ..Version::default() });
         }
         Ok(next_step(base))
+    }
+
+    /// Writes `content` under the `version` that it already has, if that `is_wanted` in place of
+    /// what `key` holds.
+    pub(crate) async fn write_as_claim(
+        self: &Arc<Self>,
+        key: &Key,
+        version: Version,
+        content: Content,
+        size_bytes: u64,
+        is_wanted: impl Fn(Option<Stat>) -> bool,
+    ) -> Result<(), Error> {
+        let proposer = Proposer::prepare(self, key).await?;
+        if !is_wanted(proposer.read_key().await?.holding) {
+            return Ok(());
+        }
+        let (object, body) = match content {
+            Content::Tombstone => (None, Source::Nothing),
+            Content::Object { attributes, metadata, body } => (Some((attributes, metadata)), body),
+        };
+        let write = Some(Write { version, object });
+        proposer.propose(Claim { write, ends: None, body, size_bytes }).await.map(drop)
     }
 
     /// Writes what `key` holds again, one step above `stray`. It must hold `least` or more.

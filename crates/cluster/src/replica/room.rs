@@ -4,26 +4,17 @@
 //! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
 //! leave *headroom*. Rounds may use half of that, and write-backs and small records all of it.
 
-use serde::{Deserialize, Serialize};
+use cairn_store::Key;
 
 use super::{Replica, Visit};
 use crate::Config;
-use crate::message::{Refusal, Reply, Response};
+use crate::message::{Refusal, Reply, Response, Room};
 
 /// The headroom is one part in so many of the capacity, or else so many windows.
 const HEADROOM_SHARE: u64 = 50;
 const HEADROOM_WINDOWS: u64 = 4;
 /// Room is ample while more than one part in so many is free.
 const AMPLE_SHARE: u64 = 8;
-
-/// How much room a disk has left for puts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Room {
-    Ample,
-    Scarce,
-    /// Less than its headroom again. It should be asked before each put.
-    NearlyFull,
-}
 
 impl Replica {
     pub(crate) fn headroom_bytes(&self, config: &Config) -> u64 {
@@ -42,8 +33,24 @@ impl Visit<'_> {
         (store.free_bytes() >= size_bytes + headroom_bytes).then_some(()).ok_or(Refusal::Full)
     }
 
-    pub(super) fn room_for(&self, size_bytes: u64) -> Response {
-        self.require_room(size_bytes).map(|()| Reply::Room(self.room()))
+    /// The same, but an overwrite that is no longer than the value before takes no room for good.
+    /// Nor, therefore, does a commit that is sent again.
+    pub(super) async fn require_room_to_replace(
+        &self,
+        key: &Key,
+        size_bytes: u64,
+    ) -> Result<(), Refusal> {
+        let Err(refusal) = self.require_room(size_bytes) else { return Ok(()) };
+        let before = self.replica.store.stat(key.clone()).await?;
+        before.is_some_and(|stat| stat.size_bytes() >= size_bytes).then_some(()).ok_or(refusal)
+    }
+
+    pub(super) async fn room_for(&self, size_bytes: u64, replaces: Option<Key>) -> Response {
+        match replaces {
+            Some(key) => self.require_room_to_replace(&key, size_bytes).await?,
+            None => self.require_room(size_bytes)?,
+        }
+        Ok(Reply::Room(self.room()))
     }
 
     /// Adds to the answer to a commit that this disk is nearly full, if it is.

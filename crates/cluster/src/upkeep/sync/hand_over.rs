@@ -16,12 +16,12 @@ use cairn_store::{Handle, Key, Span, Stat, Version};
 use futures::future::join_all;
 
 use crate::counters::Event;
+use crate::entry::{counts, holds};
 use crate::key::{self, Kind};
-use crate::message::{Content, LeaseId, Op, Refusal, Reply, Source, length};
-use crate::replica::{counts, holds};
+use crate::message::{Answer, Content, LeaseId, Op, Question, Refusal, Reply, Source, length};
 use crate::route::{Route, Seat};
+use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
-use crate::upkeep::{Answer, Host, Question};
 
 const KEYS_AT_ONCE: usize = 32;
 /// So many members must have a key, unless fewer are left.
@@ -164,6 +164,10 @@ impl<'a> HandOver<'a> {
         let heirs = heirs(&map, id);
         let needed = heirs.len().clamp(1, QUORUM);
         let seats = seats(heirs);
+        if key::is_object(key) && route.doubt.is_none() && route.can_vouch(|it| seats.contains(&it))
+        {
+            self.give_by_claim(&route, &seats, key, *stat).await?;
+        }
         self.give_to(needed, &route, &seats, key, *stat).await?;
         self.verify(&route, &seats, key).await.map(|()| true)
     }
@@ -234,6 +238,40 @@ impl<'a> HandOver<'a> {
         }
     }
 
+    /// If the members lack it, this may be a put that failed. Copied while a conditional write is in
+    /// progress it would undo that, so it takes its turn among them.
+    async fn give_by_claim(
+        &self,
+        route: &Route,
+        seats: &[Seat],
+        key: &Key,
+        ours: Stat,
+    ) -> Result<(), Refusal> {
+        let (node, version) = (&self.host.node, ours.version);
+        let is_wanted = |theirs: Option<Stat>| {
+            theirs
+                .is_none_or(|it| it.version < version && !is_later_conditional(it.version, version))
+        };
+        let theirs = join_all(seats.iter().map(|&seat| self.stat(route, seat, key))).await;
+        if !theirs.into_iter().flatten().all(is_wanted) {
+            return Ok(());
+        }
+        let mut content = Ok(Content::Tombstone);
+        if ours.object.is_some() {
+            let lease = LeaseId(node.env.runtime.random());
+            let streams = seats.iter().map(|&seat| self.stream(route, seat, key, version, lease));
+            content = join_all(streams).await.into_iter().reduce(Result::or).unwrap_or(content);
+        }
+        // What cannot be read or stored is left to the plain way, which knows what to do about it.
+        let Ok(content) = content else { return Ok(()) };
+        let written = self
+            .host
+            .coordinator()
+            .write_as_claim(key, version, content, ours.size_bytes(), is_wanted)
+            .await;
+        written.or(Err(Refusal::Unreachable))
+    }
+
     async fn give(
         &self,
         route: &Route,
@@ -253,7 +291,9 @@ impl<'a> HandOver<'a> {
             _ => key.clone(),
         };
         let content = match ours.object {
-            Some(_) => self.stream(route, seat, key, version).await?,
+            Some(_) => {
+                self.stream(route, seat, key, version, LeaseId(node.env.runtime.random())).await?
+            }
             None => Content::Tombstone,
         };
         node.ask_once(route, seat, Op::HandOver { key: target, version, content }).await?;
@@ -267,12 +307,13 @@ impl<'a> HandOver<'a> {
         seat: Seat,
         key: &Key,
         version: Version,
+        lease: LeaseId,
     ) -> Result<Content, Refusal> {
         let node = &self.host.node;
         let reader = self.store.open(key.clone()).await?;
         let reader = reader.filter(|it| it.stat().version == version).ok_or(Refusal::Missing)?;
         let object = reader.stat().object.ok_or(Refusal::Missing)?;
-        let (lease, size_bytes) = (LeaseId(node.env.runtime.random()), object.size_bytes);
+        let size_bytes = object.size_bytes;
         let read =
             |range, metadata| reader.read(Span { range, metadata, priority: Priority::Bulk });
         let metadata = read(0..0, true).await?.metadata.unwrap_or_default();

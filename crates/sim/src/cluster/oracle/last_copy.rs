@@ -120,6 +120,7 @@ impl Destruction<'_> {
                 None => !self.uncovers_a_value(map) || self.was_handed_over(&maps),
             }
             || self.is_void_below_the_floor(map)
+            || self.was_passed_over()
             || self.was_slipped_under_the_node()
     }
 
@@ -192,6 +193,14 @@ impl Destruction<'_> {
                     .lapse(Write { version, began, told: began })
                     .is_some_and(|it| it.0 <= self.at)
         }
+    }
+
+    /// Whether it failed on its way to a second drive, and a conditional write of a later epoch has
+    /// replaced the value beneath it. It sorts higher than that write, but must never take effect.
+    fn was_passed_over(&self) -> bool {
+        let own = self.entry.version;
+        let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
+        highest.is_some_and(|it| it < own && it.step > 0 && it.born > own.born)
     }
 
     /// Whether a later tombstone had replaced it on two drives. They may have dropped that since.
