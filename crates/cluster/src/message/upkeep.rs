@@ -26,6 +26,9 @@ pub(crate) enum Question {
     Verify { disk: DiskId, key: Key, offset: u64 },
     /// Copy soon whatever the disk `from` has that is newer. Gives [`Answer::Done`].
     Gather { disk: DiskId, from: DiskId },
+    /// Copy now whatever the other members that are up have of these partitions. Gives
+    /// [`Answer::Done`] if nothing was missed.
+    Merge { disk: DiskId, partitions: Vec<PartitionId> },
     /// Check with the registry that this node has not been turned back. Gives [`Answer::Done`].
     Confirm,
     /// Which disks have yet to hand over their keys of these partitions. Gives [`Answer::Paths`].

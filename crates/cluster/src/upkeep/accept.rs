@@ -1,8 +1,9 @@
 //! Taking what is left of a partition for the truth, once all of it has been gathered.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cairn_map::{Change, Map, PartitionId};
+use cairn_map::{Change, Map, PartitionId, Presence};
 use futures::future::join_all;
 
 use super::Host;
@@ -11,7 +12,7 @@ use crate::message::{Answer, Question, Refusal};
 
 impl Host {
     /// Ends the doubt in `partitions`. First every disk within reach must have handed over what it
-    /// has of them.
+    /// has of them, and their members must have merged what they have.
     pub(super) async fn accept(&self, partitions: Vec<PartitionId>) -> Result<(), OperationError> {
         if partitions.is_empty() {
             return Ok(());
@@ -19,23 +20,48 @@ impl Host {
         let began = self.follower().refresh().await?.epoch();
         let deadline = self.node.now() + self.upkeep.work_timeout();
         let mut backoff = self.upkeep.backoff();
-        while let Some(disk) = self.any_handing_over(&partitions).await {
+        let merged_under = loop {
+            let map = self.follower().refresh().await?;
+            let busy = match self.any_handing_over(&partitions).await {
+                None => self.any_unmerged(&map, &partitions).await,
+                busy => busy,
+            };
+            let Some(disk) = busy else { break map.epoch() };
             if self.node.now() >= deadline {
                 return Err(OperationError::HandingOver(disk));
             }
             self.sleep(backoff.next_delay()).await;
-        }
+        };
         let changes = partitions.iter().map(|&partition| Change::AcceptSurvivor { partition });
         let changes = changes.collect();
         // A doubt that was cast meanwhile is of losses that the operator has not seen.
         let is_the_same = move |map: &Map| {
-            let mut doubts = partitions.iter().filter_map(|&id| map.partition(id)?.doubt);
-            doubts.all(|doubt| doubt <= began).then_some(()).ok_or(cairn_map::Refusal::Overtaken)
+            let mut all = partitions.iter().filter_map(|&id| map.partition(id));
+            let is_merged = |disk| map.seated(disk).opened_at <= merged_under;
+            let is_same = all.all(|it| it.doubt <= Some(began) && it.disks().all(is_merged));
+            is_same.then_some(()).ok_or(cairn_map::Refusal::Overtaken)
         };
         Ok(self.follower().propose_together(changes, is_the_same).await??)
     }
 
-    /// Names one such disk. A node that does not answer is out of reach.
+    /// Has each member that is up copy what the others have, and names one that could not. A disk
+    /// may have come back, or been handed a key, since its peers' last rounds.
+    async fn any_unmerged(&self, map: &Map, partitions: &[PartitionId]) -> Option<String> {
+        let mut by_disk = BTreeMap::<_, Vec<_>>::new();
+        for &id in partitions {
+            let disks = map.partition(id).into_iter().flat_map(|it| it.disks());
+            for disk in disks.filter(|&disk| map.seated(disk).presence == Presence::Up) {
+                by_disk.entry(disk).or_default().push(id);
+            }
+        }
+        let answers = join_all(by_disk.into_iter().map(|(disk, partitions)| async move {
+            let answer = self.ask(map.seated(disk).node, Question::Merge { disk, partitions });
+            answer.await.is_none().then(|| disk.to_string())
+        }));
+        answers.await.into_iter().flatten().next()
+    }
+
+    /// Names a disk that has yet to hand over. A node that does not answer is out of reach.
     pub(super) async fn any_handing_over(&self, partitions: &[PartitionId]) -> Option<String> {
         let map = self.node.map();
         let answers = join_all(map.nodes().map(|node| async move {

@@ -37,6 +37,10 @@ impl Host {
                 serving(disk)?.strays.expect_at(from);
                 Ok(Answer::Done)
             }
+            Question::Merge { disk, partitions } => {
+                let merged = self.merge(&*serving(disk)?, partitions).await;
+                merged.map(|()| Answer::Done).ok_or(Refusal::Unreachable)
+            }
             Question::Confirm => {
                 self.confirm_last_report().await.map(|()| Answer::Done).ok_or(Refusal::Unreachable)
             }

@@ -23,6 +23,10 @@ impl Map {
         counts.into_iter().for_each(|(seat, count)| self.disk_mut(seat).partitions.reserve(count));
         for (id, seats) in numbered() {
             seats.into_iter().for_each(|seat| self.disk_mut(seat).partitions.insert(id));
+            // The disks may have been written to in a history that the registry has lost.
+            if self.rebuilt_at > Epoch(0) {
+                seats.into_iter().for_each(|seat| self.disk_mut(seat).unsynced.insert(id));
+            }
         }
         Ok(())
     }

@@ -332,3 +332,27 @@ fn a_lost_disk_that_was_redundant_hands_over_again_when_it_has_the_last_copy() {
         Ok(())
     });
 }
+
+#[test]
+fn a_member_that_comes_back_with_more_is_heard_by_the_others_before_survivors_are_accepted() {
+    holds(async |stage| {
+        let old = [A, B, C].map(|node| stage.snapshot(node));
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        stage.let_reports_pass().await;
+        let new = stage.snapshot(A);
+        stage.let_reports_pass().await;
+        for (node, image) in [A, B, C].into_iter().zip(old) {
+            stage.roll_back(node, 0, image);
+            stage.machine(node).start();
+        }
+        until_in_doubt(&stage).await?;
+        sleep(ms(3000)).await;
+        stage.roll_back(A, 0, new);
+        stage.machine(A).start();
+        until("it is open", || !stage.machine(A).replicas().is_empty()).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        let _unasked = stage.cut(READER, [A]);
+        assert_eq!(current(&stage).await, value);
+        Ok(())
+    });
+}

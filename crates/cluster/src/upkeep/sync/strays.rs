@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::{DiskId, Map, PartitionId};
+use cairn_map::{DiskId, Map, PartitionId, Presence};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -71,6 +71,19 @@ impl Host {
         let partitions = joined.filter(|(_, it)| !it.is_joined_by(disk.id())).map(|(id, _)| id);
         let wanted = |peer| wanted(peer) && !map.seated(peer).is_gone();
         self.gather(job, disk, map, partitions.collect(), wanted).await.map(drop)
+    }
+
+    /// Copies all that the members which are up have of `partitions`, or fails.
+    pub(in crate::upkeep) async fn merge(
+        &self,
+        disk: &ServingDisk,
+        partitions: Vec<PartitionId>,
+    ) -> Option<()> {
+        let job = self.node.disk_job("anti-entropy", disk.id(), "peers");
+        let (map, wanted) =
+            (self.follower().refresh().await.ok()?, BTreeSet::from_iter(partitions));
+        let is_up = |peer| map.seated(peer).presence == Presence::Up;
+        (self.gather(&job, disk, &map, wanted.clone(), is_up).await? == wanted).then_some(())
     }
 
     /// Gives those of `partitions` in which nothing was missed.

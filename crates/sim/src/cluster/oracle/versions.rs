@@ -2,7 +2,8 @@
 //!
 //! That holds across crashes, rounds and rebuilds, unless the drive itself has lost writes.
 //! An entry may vanish only as a tombstone below the floor, or because the disk has left the
-//! partition, and what comes after must still be newer.
+//! partition, and what comes after must still be newer, unless the floor has fallen since, because
+//! every member that had settled it was lost or rolled back.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -33,12 +34,9 @@ impl Versions {
     /// Must see every map, or it would miss a disk that leaves a partition and joins it again.
     fn review(&mut self, map: &Map) {
         for (&id, marks) in &mut self.disks {
-            let Some(disk) = map.disk(id).filter(|disk| !disk.leftover.is_empty()) else {
-                continue;
-            };
-            let left =
-                |key: &Key| key::partition(map, key).is_some_and(|it| disk.leftover.contains(it));
-            marks.highest.retain(|key, _| !left(key));
+            let Some(disk) = map.disk(id) else { continue };
+            let has_left = |it| disk.leftover.contains(it) || !disk.partitions.contains(it);
+            marks.highest.retain(|key, _| !key::partition(map, key).is_some_and(has_left));
         }
     }
 
@@ -74,9 +72,11 @@ impl Versions {
                 };
                 let (now, before) =
                     (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
-                let dropped =
-                    || now.is_none() && before.is_some_and(|it| world.was_below_floor(&key, it));
-                if now < before && !dropped() && !disk.is_lost() {
+                let was_dropped = |it: Version| {
+                    (now.is_none() || partition.floor.0 <= it.born)
+                        && world.was_below_floor(&key, it)
+                };
+                if now < before && !before.is_some_and(was_dropped) && !disk.is_lost() {
                     executor::fail(format!(
                         "{key:?} went back on {}, from {before:?} to {now:?}",
                         disk.id
