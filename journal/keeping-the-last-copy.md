@@ -83,3 +83,7 @@ the vote from members that are behind would have made a partition unavailable wh
 rests on no single machine, and if the third member is away, the machine that it does rest on first reads its last report from the registry. Readers that
 arrive together share one reading. What is left needs the member that is behind to be cut off from the registry too, and never to have heard of its own
 record: then both live in one consistent past, and only a lease, and so a clock, could tell them. That case is reasoned, and has not been staged.
+
+My first version of that check still gave two or three old values in each of the audit's runs with a real virtual machine. A read had its vote before the node
+found itself out, and its check came just after, when the disk had been closed and so was no longer compared. The check now names the disk, which must have served
+without a break since the vote.

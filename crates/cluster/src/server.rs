@@ -96,7 +96,7 @@ impl Service for Server {
             }
             // A node without upkeep makes no reports, and so has none to have forgotten.
             Request::Upkeep(question)
-                if matches!(*question, Question::Confirm) && self.upkeep.get().is_none() =>
+                if matches!(*question, Question::Confirm { .. }) && self.upkeep.get().is_none() =>
             {
                 Box::pin(async { Ok(Reply::Done) })
             }

@@ -7,31 +7,38 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cairn_map::{Members, NodeId, REPLICAS, Rule};
+use cairn_map::{DiskId, Epoch, Members, NodeId, REPLICAS, Rule};
 use futures::future::try_join_all;
 
 use crate::Node;
 use crate::message::{Question, Refusal, Request};
 use crate::route::Seat;
 
-/// The nodes of those voters that `answered`, and for which no other that did can make up.
-pub(super) fn sole_witnesses(
-    members: &Members,
-    answered: impl Fn(Seat) -> bool,
-) -> BTreeSet<NodeId> {
+/// Disks, each with its node.
+pub(super) type Witnesses = BTreeSet<(DiskId, NodeId)>;
+
+/// Those voters that `answered`, and for which no other that did can make up.
+pub(super) fn sole_witnesses(members: &Members, answered: impl Fn(Seat) -> bool) -> Witnesses {
     let voters = || (0..REPLICAS).filter(|&seat| answered(seat) && members.disks[seat].votes);
     let is_alone =
         |&seat: &Seat| voters().all(|other| other == seat || members.disks[other].behind);
-    voters().filter(is_alone).map(|seat| members.disks[seat].node).collect()
+    voters()
+        .filter(is_alone)
+        .map(|seat| (members.disks[seat].disk, members.disks[seat].node))
+        .collect()
 }
 
-/// Fails unless each of `nodes` finds now that it has not been turned back.
-pub(super) async fn confirm(node: &Arc<Node>, nodes: BTreeSet<NodeId>) -> Result<(), Refusal> {
+/// Fails unless each of `witnesses` finds now that it was not turned back when it answered in `since`.
+pub(super) async fn confirm(
+    node: &Arc<Node>,
+    witnesses: Witnesses,
+    since: Epoch,
+) -> Result<(), Refusal> {
     if !node.peek_map().obeys(Rule::SoleWitnessesConfirm) {
         return Ok(());
     }
-    let ask = |id| node.call(id, Request::Upkeep(Question::Confirm.into()));
-    let answers = try_join_all(nodes.into_iter().map(ask));
+    let ask = |(disk, id)| node.call(id, Request::Upkeep(Question::Confirm { disk, since }.into()));
+    let answers = try_join_all(witnesses.into_iter().map(ask));
     let answers = node.env.runtime.within(node.config.quorum_timeout / 4, answers).await;
     answers.ok_or(Refusal::Unreachable)?.map(drop)
 }

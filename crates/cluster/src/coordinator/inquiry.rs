@@ -123,7 +123,7 @@ impl<'a> Inquiry<'a> {
                 if self.tally.corroborated_least(&self.calls.route).is_none() {
                     let Calls { node, route, .. } = &self.calls;
                     let witnesses = sole_witnesses(route, |seat| self.tally.has_answered(seat));
-                    Box::pin(confirm(node, witnesses)).await?;
+                    Box::pin(confirm(node, witnesses, route.epoch)).await?;
                 }
                 if let Some(stat) = holding.filter(|stat| self.needs_every_seat(stat)) {
                     self.await_the_rest(stat).await?;

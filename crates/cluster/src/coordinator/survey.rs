@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Map, Member, NodeId, PartitionId, Presence, REPLICAS};
+use cairn_map::{Disk, DiskId, Map, Member, PartitionId, Presence, REPLICAS};
 use cairn_store::Key;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::confirm::{confirm, sole_witnesses};
+use super::confirm::{Witnesses, confirm, sole_witnesses};
 use super::tally::{Holding, Tally};
 use crate::entry::counts;
 use crate::message::{Op, Page, Refusal, Reply, Request, Scan, Target};
@@ -186,12 +186,12 @@ impl Pass {
                 None | Some(None) => return Err(verdict.refusal()),
             }
         }
-        confirm(node, self.sole_witnesses()).await?;
+        confirm(node, self.sole_witnesses(), map.epoch()).await?;
         Ok(self)
     }
 
-    /// The nodes on whose word alone it rests that some partition has no more keys.
-    fn sole_witnesses(&self) -> BTreeSet<NodeId> {
+    /// The disks on whose word alone it rests that some partition has no more keys.
+    fn sole_witnesses(&self) -> Witnesses {
         let has_page = |member: &Member| self.pages.contains_key(&member.disk);
         let partitions =
             self.disks().into_iter().flat_map(|disk| self.map.seated(disk).behind.iter());

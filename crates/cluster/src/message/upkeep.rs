@@ -24,8 +24,9 @@ pub(crate) enum Question {
     LookUp { disk: DiskId, keys: Vec<Key> },
     /// Copy soon whatever the disk `from` has that is newer. Gives [`Answer::Done`].
     Gather { disk: DiskId, from: DiskId },
-    /// Check with the registry that this node has not been turned back. Gives [`Answer::Done`].
-    Confirm,
+    /// Check with the registry that this node has not been turned back, and that `disk` has served
+    /// without a break since that epoch. Gives [`Answer::Done`].
+    Confirm { disk: DiskId, since: Epoch },
     /// Which disks have yet to hand over their keys of these partitions. Gives [`Answer::Paths`].
     HandingOver(Vec<PartitionId>),
     /// Gives [`Answer::Report`].

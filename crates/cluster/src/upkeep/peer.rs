@@ -34,8 +34,12 @@ impl Host {
                 serving(disk)?.strays.expect_at(from);
                 Ok(Answer::Done)
             }
-            Question::Confirm => {
-                self.confirm_last_report().await.map(|()| Answer::Done).ok_or(Refusal::Unreachable)
+            Question::Confirm { disk, since } => {
+                self.confirm_last_report().await.ok_or(Refusal::Unreachable)?;
+                // A disk that an earlier check has closed was no part of this one.
+                (serving(disk)?.opened_at <= since)
+                    .then_some(Answer::Done)
+                    .ok_or(Refusal::Unreachable)
             }
             Question::HandingOver(partitions) => {
                 self.handing_over(&partitions).await.map(Answer::Paths)

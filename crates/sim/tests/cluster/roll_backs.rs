@@ -145,3 +145,22 @@ fn a_node_that_may_have_been_turned_back_is_not_believed_on_its_own() {
         );
     }
 }
+
+#[test]
+fn a_vote_from_before_a_node_found_itself_out_is_not_confirmed_afterwards() {
+    holds(async |stage| {
+        let rounds = [A, C].map(|node| stage.hold_rounds(node));
+        stage.put_without(C).await?;
+        let _away = stage.cut(READER, [B]);
+        let (unreported, confirmation) =
+            (turn_a_back(&stage).await, stage.hold(READER, [A], "Confirm"));
+        let get = stage.client(READER).hanging_up_after(ms(4000)).get("absent");
+        stage.until_caught(&confirmation, 1).await?;
+        drop(unreported);
+        until("it is on record", || stage.disk(A).rolled_back.contains(PARTITION)).await?;
+        confirmation.release();
+        assert!(get.await.is_err());
+        drop(rounds);
+        Ok(())
+    });
+}

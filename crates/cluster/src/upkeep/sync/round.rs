@@ -274,16 +274,14 @@ impl Rounds<'_> {
     /// Passes over the partitions that would rest on the word of one peer, if its node cannot show
     /// that it has not been turned back. Nothing else would ever make up for what it has lost.
     async fn confirm_sole_sources(&self, map: &Map, errands: &mut Vec<Errand>) {
-        let sole_node = |errand: &Errand| match errand.sources[..] {
-            [source] => Some(map.seated(source).node),
-            _ => None,
-        };
-        let nodes: BTreeSet<_> = errands.iter().filter_map(sole_node).collect();
-        let asked = nodes
-            .into_iter()
-            .map(|node| async move { self.host.ask(node, Question::Confirm).await.map(|_| node) });
+        let sole_source = |errand: &Errand| (errand.sources.len() == 1).then(|| errand.sources[0]);
+        let sources: BTreeSet<_> = errands.iter().filter_map(sole_source).collect();
+        let asked = sources.into_iter().map(|disk| async move {
+            let question = Question::Confirm { disk, since: map.epoch() };
+            self.host.ask(map.seated(disk).node, question).await.map(|_| disk)
+        });
         let confirmed: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
-        errands.retain(|errand| sole_node(errand).is_none_or(|node| confirmed.contains(&node)));
+        errands.retain(|errand| sole_source(errand).is_none_or(|disk| confirmed.contains(&disk)));
     }
 
     /// Passes over the partitions of which a lost disk within reach has yet to hand over what it has,
