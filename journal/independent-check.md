@@ -356,7 +356,7 @@ the audit as it now is. The load on the machine was 35 to 200 on 32 cores.
 
 ### What is promised, and what was seen
 
-There are 42 new or changed scenarios. "Before" is 8f6f3dc. "After" is the whole audit on 8443e02, unless another commit is named.
+There are 41 new scenarios. "Before" is 8f6f3dc. "After" is the whole audit on 8443e02, unless another commit is named.
 
 | Promise | Before | After |
 |---|---|---|
@@ -364,7 +364,7 @@ There are 42 new or changed scenarios. "Before" is 8f6f3dc. "After" is the whole
 | Everything in a backup of all disks comes back: also with the nodes' folders, from before a drain, or of different ages | every key gone, in all four | held |
 | A joining disk's last copies are kept | 400 of 400 gone | held |
 | Disks that were declared lost and return are heard | 30 and 65 of 600 gone; a third scenario, with `replace`, held | held |
-| Random disasters during moves lose nothing that any disk has | 81 of 2,331 gone | held, with five seeds |
+| Random disasters during moves lose nothing that any disk has | 81 of 2,331 gone | held, with six seeds on several commits |
 | After a power cut that destroys two disks, the survivor serves | errors for good | held |
 | Doubt stays in its partition, which can be accepted alone | errors in the others too | held |
 | One flipped bit in a last commit costs nothing | the disk was thrown out | held |
@@ -388,7 +388,7 @@ run four times, on four commits up to a065bf4, and passed each time: in about th
    (9a33c8f, ea7371e), and the scenarios then held unchanged.
 10. **Open: a reverted machine answers before it finds out.** A QEMU guest was put back by 11 s or more, with the third disk behind and the second cut off. It
     noticed when it next reached the registry, 2 to 3 s later, and until then served old values for 12 to 41 keys. That is outside the three limits. After e35a928
-    it was 2 and 3 keys. The two that I traced were asked of the reverted node itself, at once, and answered after 3 s.
+    it was 0 to 3 keys, in four runs of which three failed. The two that I traced were asked of the reverted node itself, at once, and answered after 3 s.
 11. **Open: disks of 256 MiB no longer fill to 85%.** Puts are refused at 83%, and from then on so is every overwrite. No answer is wrong. The scenario held on
     bcd9af1; I suspect 8f7d3fa, and did not bisect. It has not been changed.
 
