@@ -22,6 +22,8 @@ pub(crate) enum Question {
     List { disk: DiskId, partition_count: u32, slices: Selection, listing: Listing },
     /// What the disk has under each of these keys. Gives [`Answer::Stats`].
     LookUp { disk: DiskId, keys: Vec<Key> },
+    /// Read a stretch of this object, to find rot. Gives [`Answer::Verified`].
+    Verify { disk: DiskId, key: Key, offset: u64 },
     /// Copy soon whatever the disk `from` has that is newer. Gives [`Answer::Done`].
     Gather { disk: DiskId, from: DiskId },
     /// Check with the registry that this node has not been turned back, and that `disk` has served
@@ -47,6 +49,8 @@ pub(crate) enum Answer {
     Differing(Vec<(PartitionId, Vec<Digest>)>),
     Entries(Stretch),
     Stats(Vec<Option<Stat>>),
+    /// Where the next stretch begins, if there is more.
+    Verified(Option<u64>),
     Paths(Vec<String>),
     Report(NodeReport),
     /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.

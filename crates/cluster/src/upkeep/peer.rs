@@ -30,6 +30,9 @@ impl Host {
             Question::LookUp { disk, keys } => {
                 serving(disk)?.look_up(&keys).await.map(Answer::Stats)
             }
+            Question::Verify { disk, key, offset } => {
+                serving(disk)?.verify(key, offset).await.map(Answer::Verified)
+            }
             Question::Gather { disk, from } => {
                 serving(disk)?.strays.expect_at(from);
                 Ok(Answer::Done)
