@@ -118,6 +118,21 @@ fn a_disk_with_no_intact_superblock_is_damaged() {
     assert_eq!(scratch.refusal(), OpenError::Damaged("superblock"));
 }
 
+/// Blank invites formatting, and all that lies between the superblocks may be intact.
+#[test]
+fn a_disk_whose_start_was_wiped_is_not_blank_while_any_superblock_is_left_however_rotten() {
+    for left in &SUPERBLOCK_COPIES[2..] {
+        let scratch = Scratch::formatted();
+        let file = scratch.file();
+        file.write_all_at(&vec![0; 2 << 20], 0).unwrap();
+        for offset in SUPERBLOCK_COPIES.iter().filter(|&offset| offset != left) {
+            file.write_all_at(&[0; SECTOR_BYTES as usize], *offset).unwrap();
+        }
+        file.write_all_at(b"rot", left + 100).unwrap();
+        assert_eq!(scratch.refusal(), OpenError::Damaged("superblock"), "at {left}");
+    }
+}
+
 #[test]
 fn a_disk_that_was_cut_short_says_so() {
     let scratch = Scratch::formatted();

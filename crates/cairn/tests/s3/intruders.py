@@ -11,7 +11,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 from operations import ANY_KEY, CREATION, OPERATIONS, OWNER, READ, RIGHTS, WRITE
 from operations import Scene, perform, successes
-from support import CLUSTER, ENDPOINTS, MIB, BucketTest, client
+from support import CLUSTER, ENDPOINTS, MIB, BucketTest, client, etag
 from wire import Answer, Request, Signed
 
 ADMIN_SOURCES = Path(__file__).parents[2] / "src/admin"
@@ -221,6 +221,23 @@ class Rights(Test):
                     held.sendall(body)
                     self.assertEqual(Answer(held, method).status, 403)
         self.assert_holds("key", b"value")
+
+    def test_a_list_of_parts_that_is_held_back_does_not_outlast_its_right(self):
+        self.put("key")
+        upload, _ = self.upload_one_part("key", b"new")
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{etag(b'new')}</ETag></Part>"
+        body = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+        target = f"/{self.bucket}/key?uploadId={upload['UploadId']}"
+        for take_away in Key.revoke, lambda key: key.grant(READ, self.bucket):
+            key, headers = Key(WRITE, self.bucket), {"Expect": "100-continue"}
+            with Signed("POST", target, body, headers, **key.identity).begin(0) as held:
+                self.assertEqual(held.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
+                take_away(key)
+                held.sendall(body)
+                self.assertEqual(Answer(held, "POST").status, 403)
+        self.assert_holds("key", b"value")
+        self.assertEqual(Signed("POST", target, body).send().status, 200)
+        self.assert_holds("key", b"new")
 
     def test_a_presigned_url_has_no_more_rights_than_its_key_and_none_if_any_character_changes(self):
         self.put("key")

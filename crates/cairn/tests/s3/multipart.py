@@ -108,6 +108,13 @@ class Multipart(BucketTest):
         self.assertEqual(self.keys(), [])
         self.s3.delete_bucket(Bucket=self.bucket)
 
+    def test_an_aborted_upload_is_not_taken_for_another_that_had_the_same_bytes(self):
+        aborted, completed = self.begin(), self.begin()
+        parts = self.send(aborted, [b"same"])
+        self.complete(completed, self.send(completed, [b"same"]))
+        self.second.abort_multipart_upload(**aborted)
+        self.assert_fails("NoSuchUpload", self.complete, aborted, parts)
+
     def test_parts_and_uploads_are_listed_in_pages(self):
         uploads = [
             self.begin(key, ChecksumAlgorithm="CRC32") for key in ("a", "a", "a", "b/1", "b/2", "c")

@@ -1,11 +1,12 @@
 //! Conditional writes.
 
 use bytes::Bytes;
+use cairn_store::Version;
 use futures::future::join_all;
 
 use super::stage::{Stage, WINDOW, body};
 use super::world::{Fate, HOP};
-use crate::{Condition, Error, ObjectInfo};
+use crate::{Condition, Error, ObjectInfo, key};
 
 const ABSENT: &Condition<'_> = &|found| found.is_none();
 const PRESENT: &Condition<'_> = &|found| found.is_some();
@@ -68,6 +69,45 @@ async fn of_many_who_create_a_key_at_once_one_wins_and_the_rest_are_told_so() {
     assert_eq!(lost.count(), 49);
     let winner = outcomes.iter().position(Result::is_ok).unwrap();
     assert_eq!(stage.get("k").await.as_ref(), Ok(&values[winner]));
+}
+
+/// The queue only saves work. Without it, writers outbid each other and find each other's claims.
+#[tokio::test(start_paused = true)]
+async fn with_no_queue_to_wait_in_only_the_writer_whose_value_stays_is_told_that_it_won() {
+    let (mut outbid, mut wins) = (0, 0);
+    for gap in (0..20).map(|hops| hops * HOP) {
+        let stage = Stage::new().await;
+        // Slow commits leave time to outbid a claim before it lands, and to find the next unfinished.
+        let slow = Fate::Delayed(20 * HOP);
+        let obstacles = [1, 2, 3].map(|it| [(it, "Lock", Fate::Refused), (it, "Commit", slow)]);
+        stage.obstruct(obstacles.as_flattened());
+        let create = async |nth: u32| {
+            tokio::time::sleep(nth * gap).await;
+            let value = body(nth.into(), 10);
+            stage.put_if(4, &value, ABSENT).await.map(|_| value)
+        };
+        for winner in join_all((0..4).map(create)).await.into_iter().flatten() {
+            assert_eq!(stage.get("k").await, Ok(winner), "{gap:?} apart");
+            wins += 1;
+        }
+        outbid += stage.count("outbid_claims");
+    }
+    assert!(outbid > 0 && wins > 0, "{outbid} were outbid, and {wins} won");
+}
+
+/// The reader knows that every member has the put, whose version differs only in its step.
+#[tokio::test(start_paused = true)]
+async fn a_conditional_write_is_not_shown_while_a_member_lacks_it_and_is_not_on_record() {
+    let stage = Stage::new().await;
+    let put = stage.put("k", &body(1, 10)).await.unwrap().version;
+    // This is what a conditional delete leaves if its coordinator dies in mid-commit.
+    let key = key::object(&stage.bucket, "k").unwrap();
+    for disk in [1, 2] {
+        stage.store(disk).delete(key.clone(), Version { step: 1, ..put }).await.unwrap();
+    }
+    stage.down(&[3]);
+    assert_eq!(stage.get("k").await, Err(Error::NoSuchKey));
+    assert!(stage.is_behind(3));
 }
 
 #[tokio::test(start_paused = true)]

@@ -56,6 +56,20 @@ fn a_failed_put_that_is_still_on_its_way_does_not_undo_a_later_put() {
     });
 }
 
+/// Both writers are outbid by the same counter, and would go on to the same one above it.
+#[test]
+fn nor_does_it_when_the_key_is_ahead_of_every_clock() {
+    holds_thanks_to(Rule::Reservations, async |stage| {
+        put_the_writer_ahead(&stage);
+        stage.put().await?;
+        stage.machine(WRITER).life().expect("it runs").runtime.set_wall_error_ms(0);
+        let late = fail_a_put(&stage, [A, B, C]).await;
+        let later = stage.client(READER).put(KEY, 300).await.expect("all are well");
+        late.release();
+        expect_for_good(&stage, Some(later)).await
+    });
+}
+
 #[test]
 fn nor_does_it_after_the_voters_have_restarted() {
     holds(async |stage| {

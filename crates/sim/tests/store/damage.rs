@@ -50,6 +50,24 @@ fn a_version_can_be_on_record_without_its_bytes() {
 }
 
 #[test]
+fn a_part_that_has_rotted_or_has_no_bytes_is_not_linked_into_an_object() {
+    let (disk, bytes) = (Fixture::new(32), body(0, 3_000));
+    disk.put("intact", 1, &body(1, 10)).unwrap();
+    disk.put("rotten", 1, &bytes).unwrap();
+    disk.tick();
+    disk.flip(only(disk.find(&bytes[2_000..2_020])));
+    assert_eq!(disk.get("rotten"), Err(Error::Damaged(version(1))));
+    disk.wait(disk.store.put_lost(header("lost", 1), 99)).unwrap();
+
+    for damaged in ["lost", "rotten"] {
+        let parts = ["intact", damaged].map(|name| (key(name), version(1)));
+        let linked = disk.wait(disk.store.link(header("whole", 1), parts.into()));
+        assert_eq!(linked, Err(Error::MissingPart(1)), "{damaged}");
+    }
+    assert_eq!(disk.stat("whole"), Ok(None));
+}
+
+#[test]
 fn scrub_and_gc_each_find_a_bad_sector_and_lose_only_what_lay_in_it() {
     for scrub in [true, false] {
         let disk = Fixture::new(32);

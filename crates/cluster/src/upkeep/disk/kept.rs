@@ -72,3 +72,21 @@ impl Pending {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cairn_map::ClusterId;
+
+    use super::*;
+
+    /// Otherwise the survivors of a new half could be accepted without what the lost disk has.
+    #[test]
+    fn every_piece_of_a_pending_partition_is_pending_after_splits() {
+        let map = Map::new(ClusterId(1), (2, 3));
+        let pending =
+            Pending::These { began: map.epoch(), count: 4, partitions: [PartitionId(1)].into() };
+        let included: Vec<_> =
+            (0..16).filter(|&id| pending.includes(&map, PartitionId(id))).collect();
+        assert_eq!(included, [1, 5, 9, 13]);
+    }
+}
