@@ -86,12 +86,13 @@ pub const SLOW_QUEUE_BYTES: u64 = 1 << 20;
 // The elevator of a hard disk.
 
 /// The longest from one commit's turn until the next has written its bytes, in percent of the
-/// latency limit of a put. The rest is for a seek, the flush, and first bytes that cut in.
-pub const TURN_PERCENT: u32 = 55;
+/// latency limit of a put. The rest is for a seek, the flush, and first bytes that cut in, on the
+/// slowest of three disks. Shorter turns cost seeks, which gets pay for.
+pub const TURN_PERCENT: u32 = 40;
 /// A turn may come so many percent later if a large get would otherwise pay for it.
-pub const TURN_DELAY_PERCENT: u32 = 15;
+pub const TURN_DELAY_PERCENT: u32 = 10;
 /// Large writes wait while this much is queued for the next turn, or small puts would be late.
-pub const TURN_BYTES: u64 = 2560 << 10;
+pub const TURN_BYTES: u64 = 1280 << 10;
 /// A longer run of reads would hold up a first byte for more than three seeks' time.
 pub const RUN_BYTES: u64 = 2700 << 10;
 /// Background writes let background reads pass until there is this much to write in one run.

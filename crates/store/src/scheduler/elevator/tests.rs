@@ -8,7 +8,7 @@ const SECTOR: u64 = 4096;
 /// Every seek takes the same here, so that a test can count what fits into a turn.
 const SEEK: Duration = Duration::from_millis(7);
 const FLUSH: Duration = Duration::from_millis(8);
-const TURN_INTERVAL: Duration = Duration::from_millis(55);
+const TURN_INTERVAL: Duration = Duration::from_millis(40);
 const NANOS_PER_BYTE: u64 = 5;
 
 /// An elevator over a hard disk whose every byte is the number of its sector.
@@ -150,12 +150,12 @@ fn a_lower_latency_limit_brings_the_next_turn_forward() {
     let mut elevator =
         Elevator::new(&Config { latency_limits, rotational: true, ..Config::default() });
     assert!(elevator.take_turn());
-    assert_eq!(elevator.next_turn_at, Duration::from_millis(22));
+    assert_eq!(elevator.next_turn_at, Duration::from_millis(16));
 }
 
 #[test]
 fn a_commit_goes_ahead_of_a_run_that_would_make_it_late_and_of_no_other() {
-    for (long, runs_between) in [(true, 1), (false, 7)] {
+    for (long, runs_between) in [(true, 1), (false, 5)] {
         let mut bench = Bench::seeking();
         assert!(bench.elevator.admit_flush());
         for nth in 1..20 {
