@@ -29,8 +29,9 @@ pub(crate) enum Question {
     /// Copy now whatever the other members that are up have of these partitions. Gives
     /// [`Answer::Done`] if nothing was missed.
     Merge { disk: DiskId, partitions: Vec<PartitionId> },
-    /// Check with the registry that this node has not been turned back. Gives [`Answer::Done`].
-    Confirm,
+    /// Check with the registry that this node has not been turned back, and that `disk` has served
+    /// without a break since that epoch. Gives [`Answer::Done`].
+    Confirm { disk: DiskId, since: Epoch },
     /// Which disks have yet to hand over their keys of these partitions. Gives [`Answer::Paths`].
     HandingOver(Vec<PartitionId>),
     /// Gives [`Answer::Report`].

@@ -41,8 +41,12 @@ impl Host {
                 let merged = self.merge(&*serving(disk)?, partitions).await;
                 merged.map(|()| Answer::Done).ok_or(Refusal::Unreachable)
             }
-            Question::Confirm => {
-                self.confirm_last_report().await.map(|()| Answer::Done).ok_or(Refusal::Unreachable)
+            Question::Confirm { disk, since } => {
+                self.confirm_last_report().await.ok_or(Refusal::Unreachable)?;
+                // A disk that an earlier check has closed was no part of this one.
+                (serving(disk)?.opened_at <= since)
+                    .then_some(Answer::Done)
+                    .ok_or(Refusal::Unreachable)
             }
             Question::HandingOver(partitions) => {
                 self.handing_over(&partitions).await.map(Answer::Paths)
