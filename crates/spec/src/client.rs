@@ -8,80 +8,9 @@ use std::sync::Arc;
 use cairn_map::Rule;
 
 use crate::disk::{Holding, Record, Straggler};
-use crate::register::Operation;
+use crate::progress::{Attempt, Client, Phase};
 use crate::view::View;
-use crate::{Action, Allow, Disk, Disks, Value, World};
-
-/// What a client asks for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, clap::ValueEnum)]
-pub enum Request {
-    /// Reads the key.
-    Get,
-    /// Writes a value that nobody else does.
-    Put,
-    /// Writes a tombstone.
-    Delete,
-}
-
-impl Request {
-    pub(crate) fn operation(self, client: usize) -> Operation {
-        Operation { writes: self.writes(client), expects: None }
-    }
-
-    pub(crate) fn writes(self, client: usize) -> Option<Value> {
-        match self {
-            Self::Get => None,
-            Self::Put => Some(Value::Of(client as u8)),
-            Self::Delete => Some(Value::Absent),
-        }
-    }
-}
-
-#[derive(Debug, Clone, PartialEq)]
-pub(crate) enum Client {
-    Waiting(Request),
-    Busy(Attempt),
-    Done,
-}
-
-/// A request's progress within one epoch.
-#[derive(Debug, Clone, PartialEq)]
-pub(crate) struct Attempt {
-    pub request: Request,
-    pub view: Arc<View>,
-    pub phase: Phase,
-    /// The newest answer so far, and then what is being written.
-    pub record: Holding,
-    /// The highest counter that a voter had reserved.
-    pub highest: u8,
-    /// Those that have answered, and then those that the commit has reached.
-    pub heard: Disks,
-    /// Those that have said that `record`, or something newer, is durable.
-    pub holders: Disks,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Phase {
-    Asking,
-    /// The model has no clock, so every write takes this second round. A good first guess makes
-    /// each disk take both steps at once, which is one of the orders that are tried.
-    Reserving,
-    Committing,
-    WritingBack,
-}
-
-impl Phase {
-    fn writes(self) -> bool {
-        !matches!(self, Self::Asking | Self::Reserving)
-    }
-}
-
-impl Attempt {
-    fn new(request: Request, view: Arc<View>, phase: Phase, record: Holding) -> Self {
-        let (heard, holders) = Default::default();
-        Self { request, view, phase, record, highest: 0, heard, holders }
-    }
-}
+use crate::{Action, Allow, Disk, Disks, Request, Value, World};
 
 /// What a get that has settled on `holding` returns; `None` is an error.
 pub(crate) fn answer(view: &View, holding: Holding) -> Option<Value> {

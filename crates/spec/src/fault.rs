@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use cairn_map::{Change, Epoch, Loss, Presence, Rule};
 
-use crate::client::Client;
 use crate::disk::{Holding, Replica};
+use crate::progress::Client;
 use crate::view::View;
 use crate::{Action, Allow, Disk, Fault, World};
 

@@ -16,9 +16,8 @@ use cairn_map::Epoch;
 use foldhash::quality::{FixedState, FoldHasher};
 use smallvec::SmallVec;
 
-use crate::client::{Attempt, Client};
 use crate::disk::{DISKS, Holding, Record};
-use crate::repair::Round;
+use crate::progress::{Attempt, Client, Round};
 use crate::view::View;
 use crate::world::Past;
 use crate::{Allow, Disk, Disks, World};

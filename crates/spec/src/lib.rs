@@ -13,12 +13,14 @@
 //! | How conditional writes are checked | `conditional/` |
 
 mod action;
+mod bounds;
 mod checks;
 mod client;
 pub mod conditional;
 mod disk;
 mod fault;
 mod fingerprint;
+mod progress;
 mod register;
 mod repair;
 mod search;
@@ -27,9 +29,9 @@ mod view;
 mod world;
 
 pub use action::{Action, Allow, Fault};
+pub use bounds::Bounds;
 pub use checks::{Limit, Violation};
-pub use client::Request;
 pub use disk::{Disk, Disks};
-pub use register::Value;
-pub use search::{Bounds, Counterexample, Outcome};
+pub use register::{Request, Value};
+pub use search::{Counterexample, Outcome};
 pub use world::World;

@@ -124,13 +124,37 @@ impl Register {
     }
 }
 
+/// What a client asks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, clap::ValueEnum)]
+pub enum Request {
+    /// Reads the key.
+    Get,
+    /// Writes a value that nobody else does.
+    Put,
+    /// Writes a tombstone.
+    Delete,
+}
+
+impl Request {
+    pub(crate) fn operation(self, client: usize) -> Operation {
+        Operation { writes: self.writes(client), expects: None }
+    }
+
+    pub(crate) fn writes(self, client: usize) -> Option<Value> {
+        match self {
+            Self::Get => None,
+            Self::Put => Some(Value::Of(client as u8)),
+            Self::Delete => Some(Value::Absent),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use stateright::semantics::register::{self, RegisterOp, RegisterRet};
     use stateright::semantics::{ConsistencyTester, LinearizabilityTester};
 
     use super::*;
-    use crate::Request;
 
     type Tester = LinearizabilityTester<usize, register::Register<Value>>;
 

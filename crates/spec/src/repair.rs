@@ -1,25 +1,10 @@
 //! What the cluster does by itself: sync rounds, and the controller's rebuilds.
 
-use std::sync::Arc;
-
 use cairn_map::{Change, DiskId, Grade, Presence, Rule, Synced};
 use smallvec::SmallVec;
 
-use crate::disk::Holding;
-use crate::view::View;
+use crate::progress::Round;
 use crate::{Action, Disk, Disks, World};
-
-/// One disk's round, from reading the map until its record arrives there.
-#[derive(Debug, Clone, PartialEq)]
-pub(crate) struct Round {
-    pub began: Arc<View>,
-    pub grade: Grade,
-    pub sources: Disks,
-    /// Once none are left, the record is on its way, whatever becomes of the disk.
-    pub uncopied: Disks,
-    /// What the disk held after its last copy, and so when it raised its stamp.
-    pub stamped: Holding,
-}
 
 impl World {
     /// In such an order that taking the first that applies, again and again, heals the cluster.

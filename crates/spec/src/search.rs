@@ -1,26 +1,12 @@
-//! The bounds of a search, and running one.
+//! Running a search.
 
 use std::fmt;
 
-use cairn_map::Rule;
 use stateright::{Checker, CheckerBuilder, Model, Property};
 
-use crate::{Action, Allow, Disk, Request, Violation, World};
+use crate::{Action, Bounds, Disk, Violation, World};
 
 const PROMISES: &str = "the promises hold";
-
-/// How much may happen in one run. Within that, every order is tried.
-#[derive(Debug, Clone)]
-pub struct Bounds {
-    /// Each is made at most once, at any time, by a client of its own.
-    pub requests: Vec<Request>,
-    /// Each allows one fault.
-    pub faults: Vec<Allow>,
-    /// How many rounds may be under way together. There is no bound on how many are run.
-    pub rounds_at_once: usize,
-    /// A rule to do without.
-    pub omitted: Option<Rule>,
-}
 
 /// What a search found.
 #[derive(Debug)]
@@ -48,16 +34,6 @@ impl fmt::Display for Counterexample {
 }
 
 impl Bounds {
-    /// With every rule, and one round at a time.
-    pub fn new(requests: &[Request], faults: &[Allow]) -> Self {
-        Self {
-            requests: requests.to_vec(),
-            faults: faults.to_vec(),
-            rounds_at_once: 1,
-            omitted: None,
-        }
-    }
-
     /// Searches every state, depth first, as that needs memory only for their hashes.
     pub fn search(&self, threads: usize) -> Outcome {
         let outcome = self.run(threads, CheckerBuilder::spawn_dfs);

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use cairn_map::{Change, ClusterId, Epoch, Map, NodeId, Rule};
 use smallvec::SmallVec;
 
-use crate::client::Client;
 use crate::disk::{DISKS, Holding, Record, Replica, above};
+use crate::progress::{Client, Round};
 use crate::register::{MAX_CLIENTS, Register};
-use crate::repair::Round;
 use crate::view::View;
 use crate::{Action, Allow, Bounds, Disk, Disks, Value};
 

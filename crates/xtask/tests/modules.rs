@@ -5,19 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// The crates that do not comply yet. One that does must be taken off the list.
-const NOT_YET: &[&str] = &["spec"];
-
 #[test]
 fn no_two_top_level_modules_import_each_other() {
     for folder in children(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..")) {
         let (name, pairs) = (stem(&folder), mutual_imports(&folder.join("src")));
-        if NOT_YET.contains(&&*name) {
-            println!("{name}: {pairs:?}");
-            assert!(!pairs.is_empty(), "{name} complies now; take it off the list");
-        } else {
-            assert!(pairs.is_empty(), "these modules of {name} import each other: {pairs:?}");
-        }
+        assert!(pairs.is_empty(), "these modules of {name} import each other: {pairs:?}");
     }
 }
 
