@@ -29,7 +29,7 @@ for module in ("conditions", "failed_writes", "forks", "last_copies", "machines"
     importlib.import_module(module)  # It adds its scenarios.
 
 # Counters that show which rare paths a run reached. They restart with their node, so they are too low.
-REACHED = ["disk_moved_bytes", "repairs", "write_backs", "resumed_streams", "fetched_parts", "epoch_restarts", "s3_shed_requests"]
+REACHED = ["disk_moved_bytes", "repairs", "read_repairs", "resumed_streams", "fetched_parts", "epoch_restarts", "s3_shed_requests"]
 
 
 def parse_arguments():

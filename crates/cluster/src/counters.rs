@@ -27,7 +27,7 @@ macro_rules! events {
 events! {
     Hedge "hedges" "Reads that asked a further replica because one was slow",
     Occupied "redirected_reads" "Reads that looked for another replica because a hard disk had a queue",
-    WriteBack "write_backs" "Reads that first copied their answer to a quorum",
+    ReadRepair "read_repairs" "Reads that first copied their answer to a quorum",
     Resume "resumed_streams" "Bodies that went on from another replica",
     Restart "epoch_restarts" "Requests that started over in a newer epoch",
     LowGuess "second_reservations" "Writes that took a second round trip to reserve their version",
@@ -42,7 +42,7 @@ events! {
     PartFetch "fetched_parts" "Parts fetched from a peer in order to link them",
     Repair "repairs" "Damaged objects replaced from a peer",
     Scrub "scrubs" "Scrubs that have read a whole disk",
-    Void "voided_strays" "Failed puts whose only copy rotted, replaced by the value before",
+    Void "voided_partial_writes" "Failed puts whose only copy rotted, replaced by the value before",
     Overload "overloads" "Requests refused for lack of memory or a full disk queue",
     HeldRefusal "held_refusals" "Requests that were shed only after a delay, to save processor time",
     ThrottledCopy "throttled_copies" "Background copies that waited because clients were queueing",

@@ -1,8 +1,8 @@
 //! Replicas, the coordinator that makes three of them one register, and their upkeep.
 //!
 //! A put goes `coordinator/put` → `coordinator/commit` → `replica/write`, and a get
-//! `coordinator/get` → `coordinator/inquiry` → `replica/read`. `docs/replication.md` says why each
-//! step is there.
+//! `coordinator/get` → `coordinator/quorum_read` → `replica/read`. `docs/replication.md` says why
+//! each step is there.
 //!
 //! Each layer uses only those below it:
 //!
@@ -46,7 +46,7 @@ pub use body::Body;
 pub use config::Config;
 pub use coordinator::{Coordinator, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
-pub use follower::{Estranged, ProposeError};
+pub use follower::{IdentityLost, ProposeError};
 pub use jobs::{JobState, JobStatus};
 pub use message::{Call, DiskReport, NodeReport, OperationError, Step};
 pub use node::{ClusterTime, Node};

@@ -59,18 +59,18 @@ impl Route {
     }
 
     /// Whether flushes by the chosen disks make a write durable.
-    pub fn can_hold(&self, chosen: impl Fn(Seat) -> bool) -> bool {
+    pub fn is_write_quorum(&self, chosen: impl Fn(Seat) -> bool) -> bool {
         self.is_quorum(|member| self.chose(member, &chosen))
     }
 
     /// Whether the chosen disks between them know of every acknowledged write.
-    pub fn can_vouch(&self, chosen: impl Fn(Seat) -> bool) -> bool {
+    pub fn is_read_quorum(&self, chosen: impl Fn(Seat) -> bool) -> bool {
         self.is_quorum(|member| member.votes && self.chose(member, &chosen))
     }
 
     /// Whether they do so even if one of their machines has been turned back.
     pub fn can_corroborate(&self, chosen: impl Fn(Seat) -> bool) -> bool {
-        self.can_vouch(&chosen) && self.is_corroborated(|member| self.chose(member, &chosen))
+        self.is_read_quorum(&chosen) && self.is_corroborated(|member| self.chose(member, &chosen))
     }
 
     fn chose(&self, member: &Member, chosen: impl Fn(Seat) -> bool) -> bool {

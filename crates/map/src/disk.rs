@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Epoch, NodeId, PartitionId, PartitionSet, Say};
+use crate::{DiskId, Epoch, NodeId, PartitionId, PartitionSet, VoterRole};
 
 /// One process, with its disks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Node {
     /// Every disk of its that is in the map, lost ones too.
     pub disks: Vec<DiskId>,
     /// Its part in ratifying changes.
-    pub say: Say,
+    pub voter_role: VoterRole,
 }
 
 /// Whether a disk can be counted on to answer.

@@ -5,7 +5,7 @@
 //! paused, stale or confused, so nothing that matters for safety is left to the proposer's timing.
 //!
 //! - [`Members`] answers what a put or a get needs to know: who votes, and what a quorum is.
-//! - [`Map::grade`] says what a sync round has proved.
+//! - [`Map::grade`] says what a round of anti-entropy has proved.
 //! - [`Map::troubles`] says why the cluster is not whole.
 //! - [`placement`] says which partitions should move.
 
@@ -44,7 +44,7 @@ pub use members::{Member, Members};
 pub use partition::{Move, Partition, REPLICAS};
 pub use partition_set::PartitionSet;
 pub use partitioner::Partitioner;
-pub use ratification::Say;
+pub use ratification::VoterRole;
 pub use rule::Rule;
 pub use tenant::{Bucket, BucketAccess, Right};
 pub use trouble::Trouble;

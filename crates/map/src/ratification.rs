@@ -11,7 +11,7 @@ use crate::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, Refusal, Rule};
 
 /// A node's part in ratifying.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Say {
+pub enum VoterRole {
     /// It has never opened a disk, so its own joining may be unratified.
     Newcomer,
     /// It has opened a disk.
@@ -39,13 +39,14 @@ impl Map {
     /// Whether the vows of the chosen nodes ratify this map. They must be most of all nodes, and
     /// most of the established ones, or a history could win by enrolling nodes of its own.
     pub fn is_majority(&self, chosen: impl Fn(NodeId) -> bool) -> bool {
-        let carries = |says: &[Say]| {
-            let voters = self.nodes().filter(|node| says.contains(&node.say));
+        let carries = |roles: &[VoterRole]| {
+            let voters = self.nodes().filter(|node| roles.contains(&node.voter_role));
             let (all, ayes) = voters
                 .fold((0, 0), |(all, ayes), node| (all + 1, ayes + usize::from(chosen(node.id))));
             all == 0 || ayes > all / 2
         };
-        carries(&[Say::Established]) && carries(&[Say::Established, Say::Newcomer])
+        carries(&[VoterRole::Established])
+            && carries(&[VoterRole::Established, VoterRole::Newcomer])
     }
 
     /// Whether `disk` won or kept its seat by an end of a move that is not yet ratified. Another

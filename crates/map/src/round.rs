@@ -1,4 +1,4 @@
-//! What a sync round proves.
+//! What a round of anti-entropy proves.
 //!
 //! A round belongs to one disk, which copies from its peers whatever is newer. What that is worth
 //! depends on who the peers were.

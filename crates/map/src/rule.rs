@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Rule {
     /// A get whose replicas disagree writes the newer version to a quorum before it answers.
-    WriteBack,
+    ReadRepair,
     /// A replica refuses requests from an earlier epoch of the partition.
     Fencing,
     /// A replica reports only versions that are durable.
@@ -33,7 +33,7 @@ pub enum Rule {
     HandOver,
     /// A member whose word a read rests on alone first checks that it has not been turned back.
     SoleWitnessesConfirm,
-    /// A replica vouches for a write only once its node cannot forget the map that it rests on.
+    /// A replica acknowledges a write only once its node cannot forget the map that it rests on.
     Vows,
     /// The end of a move changes who makes a quorum only once it is ratified.
     Probation,
@@ -57,14 +57,14 @@ pub enum Rule {
     FailedPutsFirst,
     /// A commit that is sent again in a new epoch is first reserved again.
     RenewedReservations,
-    /// A stray is made void by way of a claim, so that no conditional write is passed over.
+    /// A partial write is made void by way of a claim, so that no conditional write is passed over.
     ClaimedVoids,
 }
 
 impl Rule {
     /// Every rule.
     pub const ALL: [Self; 27] = [
-        Self::WriteBack,
+        Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
         Self::JointQuorums,

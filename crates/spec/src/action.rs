@@ -14,7 +14,7 @@ pub enum Action {
     BeginStale(usize),
     /// A commit reaches a disk, which has yet to flush it.
     Deliver(usize, Disk),
-    /// A commit or a write-back reaches a disk, which flushes it and says so.
+    /// A commit or a read repair reaches a disk, which flushes it and says so.
     Store(usize, Disk),
     /// A coordinator catches up with the map.
     Refresh(usize),

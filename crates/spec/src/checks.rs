@@ -111,7 +111,7 @@ impl World {
     }
 
     fn readings(&self, view: &View) -> impl Iterator<Item = (Disks, Option<Value>)> {
-        let quorums = self.willing(view).subsets().filter(|&disks| view.can_vouch(disks));
+        let quorums = self.willing(view).subsets().filter(|&disks| view.is_read_quorum(disks));
         let newest = |disks: Disks| disks.iter().filter_map(|disk| self.report(disk, view)).max();
         quorums.map(move |disks| (disks, answer(view, newest(disks))))
     }

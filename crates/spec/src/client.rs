@@ -129,9 +129,9 @@ impl World {
             let willing = self.willing(view);
             let (heard, holders) = (heard.union(willing), holders.union(willing));
             let hopeful = match phase {
-                Phase::Asking | Phase::Reserving => view.can_vouch(heard),
+                Phase::Asking | Phase::Reserving => view.is_read_quorum(heard),
                 Phase::Committing => view.is_committed(holders),
-                Phase::WritingBack => self.may_show(view, *record, holders),
+                Phase::ReadRepairing => self.may_show(view, *record, holders),
             };
             if !hopeful && view.epoch < self.current.epoch {
                 self.refresh(client);
@@ -148,7 +148,7 @@ impl World {
     fn advance(&mut self, client: usize, attempt: Attempt) -> Option<()> {
         let Attempt { request, ref view, phase, record, highest, heard, holders } = attempt;
         self.clients[client] = match phase {
-            Phase::Asking if view.can_vouch(heard) => {
+            Phase::Asking if view.is_read_quorum(heard) => {
                 let next = match request.writes(client) {
                     Some(value) => {
                         let counter = record.map_or(0, |record| record.counter).max(highest) + 1;
@@ -159,14 +159,14 @@ impl World {
                         let phase = if reserves { Phase::Reserving } else { Phase::Committing };
                         Attempt::new(request, view.clone(), phase, Some(record))
                     }
-                    None => Attempt { phase: Phase::WritingBack, heard: holders, ..attempt },
+                    None => Attempt { phase: Phase::ReadRepairing, heard: holders, ..attempt },
                 };
                 return self.advance(client, next);
             }
-            Phase::Reserving if view.can_vouch(heard) => {
+            Phase::Reserving if view.is_read_quorum(heard) => {
                 Client::Busy(Attempt::new(request, view.clone(), Phase::Committing, record))
             }
-            Phase::WritingBack if self.may_show(view, record, holders) => {
+            Phase::ReadRepairing if self.may_show(view, record, holders) => {
                 let value = answer(view, record);
                 self.past.acknowledged = self.past.acknowledged.max(value.and(record));
                 self.end(client, &attempt, value)
@@ -194,9 +194,9 @@ impl World {
     fn may_show(&self, view: &View, record: Holding, holders: Disks) -> bool {
         let is_young = record.is_some_and(|record| record.epoch >= view.floor);
         match is_young && self.obeys(Rule::ReadsNeedEverySeat) {
-            _ if !self.obeys(Rule::WriteBack) => true,
+            _ if !self.obeys(Rule::ReadRepair) => true,
             true => view.is_committed(holders),
-            false => view.can_hold(holders),
+            false => view.is_write_quorum(holders),
         }
     }
 

@@ -16,7 +16,7 @@ struct Options {
     /// The faults to allow, such as destroy,destroy,any. Each costs some twenty times as much
     #[arg(long, value_delimiter = ',', requires = "requests")]
     faults: Vec<Allow>,
-    /// How many sync rounds may be under way together
+    /// How many anti-entropy rounds may be under way together
     #[arg(long, default_value_t = 1, requires = "requests")]
     rounds_at_once: usize,
     /// How many threads to use [default: all cores]

@@ -38,7 +38,7 @@ pub(crate) enum Phase {
     /// each disk take both steps at once, which is one of the orders that are tried.
     Reserving,
     Committing,
-    WritingBack,
+    ReadRepairing,
 }
 
 impl Phase {

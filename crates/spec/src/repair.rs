@@ -1,4 +1,4 @@
-//! What the cluster does by itself: sync rounds, and the controller's rebuilds.
+//! What the cluster does by itself: anti-entropy rounds, and the controller's rebuilds.
 
 use cairn_map::{Change, DiskId, Grade, Presence, Rule, Synced};
 use smallvec::SmallVec;

@@ -46,18 +46,18 @@ impl View {
     }
 
     /// Whether flushes by `disks` make a write durable.
-    pub fn can_hold(&self, disks: Disks) -> bool {
+    pub fn is_write_quorum(&self, disks: Disks) -> bool {
         self.is_quorum(|member| among(disks, member))
     }
 
     /// Whether the answers of `disks` make a quorum of votes.
-    pub fn can_vouch(&self, disks: Disks) -> bool {
+    pub fn is_read_quorum(&self, disks: Disks) -> bool {
         self.is_quorum(|member| member.votes && among(disks, member))
     }
 
     /// Whether a write may be acknowledged that only `disks` have flushed.
     pub fn is_committed(&self, disks: Disks) -> bool {
-        self.can_hold(disks) && self.disks.iter().all(|it| it.excused || among(disks, it))
+        self.is_write_quorum(disks) && self.disks.iter().all(|it| it.excused || among(disks, it))
     }
 
     /// Its members and the disk that is joining, unless they are lost.

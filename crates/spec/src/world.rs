@@ -199,7 +199,7 @@ impl World {
     /// Forgets whatever could no longer have any effect, so that fewer states differ.
     fn tidy(&mut self) {
         self.retry_hopeless_attempts();
-        self.stale = self.stale.take().filter(|view| view.can_vouch(self.willing(view)));
+        self.stale = self.stale.take().filter(|view| view.is_read_quorum(self.willing(view)));
         self.archive = self.archive.take().filter(|_| self.leave_for(Allow::Refound).is_some());
         if self.leave_for(Allow::RollBack).or(self.leave_for(Allow::LoseFlushes)).is_none() {
             self.replicas.iter_mut().for_each(|replica| replica.stamped = None);

@@ -27,7 +27,7 @@ fn the_promises_hold_in_every_state_of_the_quick_suite() {
 /// Bounds within which `rule` matters. A new rule does not compile until it has some.
 fn bounds_for(rule: Rule) -> Option<Bounds> {
     Some(match rule {
-        Rule::WriteBack => Bounds::new(&[Put, Get], &[]),
+        Rule::ReadRepair => Bounds::new(&[Put, Get], &[]),
         Rule::Fencing => Bounds::new(&[Put], &[Move]),
         Rule::DurableVersions => Bounds::new(&[Put, Get], &[Crash, Crash]),
         Rule::JointQuorums => Bounds::new(&[Put], &[Move, MarkBehind]),

@@ -6,7 +6,7 @@ use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Right}
 use serde::de::IgnoredAny;
 
 use super::api::{ALL_BUCKETS, Command, Done, Target};
-use crate::daemon::{Daemon, Errand};
+use crate::daemon::{AdminCall, Daemon};
 use crate::secrets;
 
 pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
@@ -23,13 +23,15 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             daemon
                 .send::<IgnoredAny>(
                     node(&map, &target.node)?,
-                    Errand::AddDisks(target.disk.clone()),
+                    AdminCall::AddDisks(target.disk.clone()),
                 )
                 .await?;
             format!("Added {target}. Partitions now move there.")
         }
         Command::Replace { node: name, disk } => {
-            daemon.send::<IgnoredAny>(node(&map, name)?, Errand::ReplaceDisk(disk.clone())).await?;
+            daemon
+                .send::<IgnoredAny>(node(&map, name)?, AdminCall::ReplaceDisk(disk.clone()))
+                .await?;
             format!("Replaced {} on {name}. It is now being filled.", disk.display())
         }
         Command::Drain(target) => {

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use super::api::VERIFY_PATH;
 use super::status::NODES_AT_ONCE;
 use super::{Answer, Shared, commands, unavailable};
-use crate::daemon::{Daemon, Errand, Verification, Vitals};
+use crate::daemon::{AdminCall, Daemon, Verification, Vitals};
 
 const PICTURE_CELLS: usize = 256;
 
@@ -29,7 +29,7 @@ async fn vitals(State(daemon): Shared) -> Answer<Json<BTreeMap<String, Vitals>>>
     let map = daemon.host().map_err(unavailable)?.node().map();
     let ask = |node: cairn_map::Node| {
         let daemon = &daemon;
-        async move { Some((node.name.clone(), daemon.send(&node, Errand::Vitals).await.ok()?)) }
+        async move { Some((node.name.clone(), daemon.send(&node, AdminCall::Vitals).await.ok()?)) }
     };
     let asked: Vec<_> = map.nodes().cloned().map(ask).collect();
     let answers: Vec<_> = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect().await;
@@ -42,7 +42,7 @@ async fn extents(
 ) -> Answer<Json<BTreeMap<String, Vec<Fill>>>> {
     let map = daemon.host().map_err(unavailable)?.node().map();
     let node = commands::node(&map, &name).map_err(unavailable)?;
-    daemon.send(node, Errand::Picture(PICTURE_CELLS)).await.map(Json).map_err(unavailable)
+    daemon.send(node, AdminCall::Picture(PICTURE_CELLS)).await.map(Json).map_err(unavailable)
 }
 
 async fn note_verification(State(daemon): Shared, Json(verification): Json<Verification>) {

@@ -12,7 +12,7 @@ use super::api::{
     ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeJobs, NodeStatus, Replica,
     Status,
 };
-use crate::daemon::{Daemon, Errand, LocalDisk};
+use crate::daemon::{AdminCall, Daemon, LocalDisk};
 
 pub(super) const NODES_AT_ONCE: usize = 128;
 
@@ -48,7 +48,7 @@ pub async fn jobs(daemon: &Daemon) -> Result<Vec<NodeJobs>> {
     let mut nodes: Vec<_> = map.nodes().cloned().collect();
     nodes.sort_by_key(|node| shortest_first(&node.name));
     let ask = |node: cairn_map::Node| async move {
-        NodeJobs { jobs: daemon.send(&node, Errand::Jobs).await.ok(), node: node.name }
+        NodeJobs { jobs: daemon.send(&node, AdminCall::Jobs).await.ok(), node: node.name }
     };
     Ok(stream::iter(nodes).map(ask).buffered(NODES_AT_ONCE).collect().await)
 }
@@ -89,7 +89,7 @@ fn key_statuses(map: &Map) -> Vec<KeyStatus> {
 }
 
 async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> NodeStatus {
-    let answer = daemon.send::<Vec<LocalDisk>>(node, Errand::Look).await;
+    let answer = daemon.send::<Vec<LocalDisk>>(node, AdminCall::Disks).await;
     let answers = answer.is_ok();
     let mut local = answer.unwrap_or_default();
     let mut disks = Vec::new();
@@ -159,7 +159,7 @@ pub async fn locate(daemon: &Daemon, bucket: &str, name: &str) -> Result<Locatio
     let members = members.context("no partitions are placed yet")?;
     let replicas = members.disks.iter().map(async |member| {
         let (node, disk) = (map.node(member.node)?, map.disk(member.disk)?);
-        let stat = daemon.send::<Option<Stat>>(node, Errand::Stat(disk.id, key.clone())).await;
+        let stat = daemon.send::<Option<Stat>>(node, AdminCall::Stat(disk.id, key.clone())).await;
         let version = stat.as_ref().ok().and_then(|stat| Some(stat.as_ref()?.version));
         let holds = match stat.map(|stat| stat.map(|stat| stat.object)) {
             Err(error) => format!("unknown: {error:#}"),

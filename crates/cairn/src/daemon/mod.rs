@@ -1,7 +1,7 @@
 //! The state of a node's process, which its ports share.
 
+mod admin_call;
 mod disks;
-mod errand;
 mod metrics;
 mod transport;
 mod vitals;
@@ -17,9 +17,9 @@ use cairn_net::{Client, Message};
 use cairn_s3::Limits;
 use futures::FutureExt;
 
+pub use self::admin_call::AdminCall;
 use self::disks::Devices;
 pub use self::disks::LocalDisk;
-pub use self::errand::Errand;
 pub use self::metrics::{CONTENT_TYPE, Metrics};
 use self::transport::Network;
 use self::vitals::ConsoleFeed;
@@ -111,8 +111,8 @@ impl Daemon {
         self: &Arc<Self>,
         request: Message,
     ) -> Option<impl Future<Output = Option<Message>> + use<>> {
-        let task = match Errand::from_message(&request) {
-            Some(errand) => tokio::spawn(self.clone().run_errand(errand)),
+        let task = match AdminCall::from_message(&request) {
+            Some(admin_call) => tokio::spawn(self.clone().answer_admin_call(admin_call)),
             None => {
                 let (node, call) =
                     (self.host.get()?.node(), Call::decode(transport::frame(request))?);

@@ -106,7 +106,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         daemon.network.follow(host.node());
         tokio::select! {
             () = host.until_enrolled() => anyhow::Ok(host),
-            estranged = host.estrangement() => Err(estranged.into()),
+            identity_lost = host.until_identity_is_lost() => Err(identity_lost.into()),
         }
     };
     let host = tokio::select! {
@@ -139,7 +139,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     daemon.readiness.get_or_init(|| Readiness::watch(host, max_clock_error));
     tokio::select! {
         () = s3.serve(Listener { socket, tls }, stop) => {}
-        estranged = host.estrangement() => return Err(estranged.into()),
+        identity_lost = host.until_identity_is_lost() => return Err(identity_lost.into()),
     }
     tokio::time::timeout(STOP_TIMEOUT, host.stop())
         .await

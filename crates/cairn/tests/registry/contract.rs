@@ -243,6 +243,6 @@ async fn reports_are_replaced_and_stamped([a, b]: Clients) {
     a.report(nodes[0], Some(body(nodes[0]))).await.unwrap();
     a.report(nodes[1], None).await.unwrap();
     let after = b.reports(None).await.unwrap();
-    assert_ne!(after[0].stamp, before[0].stamp);
+    assert_ne!(after[0].revision, before[0].revision);
     assert_eq!(after[1..], before[2..]);
 }

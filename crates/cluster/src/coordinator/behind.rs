@@ -10,7 +10,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::calls::{Calls, News};
+use super::calls::{CallEvent, Calls};
 use crate::counters::Event;
 use crate::message::{Refusal, Response};
 use crate::policy::{Cost, StragglerDeadlines};
@@ -20,7 +20,7 @@ use crate::{Coordinator, Instant};
 /// The records that are being written. When a node dies, thousands of writes want the same few at
 /// the same moment.
 #[derive(Default)]
-pub(super) struct Absentees(Mutex<BTreeSet<(DiskId, PartitionId)>>);
+pub(super) struct PendingRecords(Mutex<BTreeSet<(DiskId, PartitionId)>>);
 
 /// The seats that a version has yet to reach, each with its refusal if it has given one.
 pub(super) type Lacking = SmallVec<[(Seat, Option<Refusal>); MAX_SEATS]>;
@@ -80,7 +80,7 @@ impl<'a> StragglerWait<'a> {
         let alarm = if self.is_recording { record } else { healthy };
         let change = pin!(node.map_where(|map| map.epoch() > latest.map_epoch()));
         Ok(match select(pin!(calls.next(alarm)), change).await {
-            Either::Left((news, _)) => answer(news),
+            Either::Left((event, _)) => answer(event),
             Either::Right(_) => None,
         })
     }
@@ -104,17 +104,17 @@ fn is_suspect(calls: &Calls, seat: Seat) -> bool {
     calls.is_tripped(seat) || calls.breaker(seat, Cost::Stream).is_tripped()
 }
 
-fn answer(news: News) -> Option<(Seat, Response)> {
-    match news {
-        News::Answer(seat, response) => Some((seat, response)),
-        News::Late | News::Alarm => None,
+fn answer(event: CallEvent) -> Option<(Seat, Response)> {
+    match event {
+        CallEvent::Answer(seat, response) => Some((seat, response)),
+        CallEvent::Late | CallEvent::Alarm => None,
     }
 }
 
 impl Coordinator {
     /// Starts recording that `disk` is behind. The caller watches the map for the outcome.
     fn record_behind(self: &Arc<Self>, disk: DiskId, partition: PartitionId) {
-        if !self.absentees.0.lock().insert((disk, partition)) {
+        if !self.pending_records.0.lock().insert((disk, partition)) {
             return;
         }
         let coordinator = self.clone();
@@ -124,7 +124,7 @@ impl Coordinator {
             {
                 tracing::debug!(%disk, %error, "not recorded as behind");
             }
-            coordinator.absentees.0.lock().remove(&(disk, partition));
+            coordinator.pending_records.0.lock().remove(&(disk, partition));
         });
     }
 }

@@ -38,7 +38,7 @@ impl Purpose {
 }
 
 /// What happened next.
-pub(super) enum News {
+pub(super) enum CallEvent {
     Answer(Seat, Response),
     /// A read has taken so long that another member should be asked. It may still be answered.
     Late,
@@ -55,7 +55,8 @@ struct Flight {
     due: Option<Instant>,
 }
 
-/// Runs in its request's own task and on one timer, and tells [`crate::policy::DiskHealth`] what it sees.
+/// Runs in its request's own task and on one timer, and tells [`crate::policy::DiskHealth`] what it
+/// sees.
 pub(super) struct Calls {
     pub node: Arc<Node>,
     pub route: Route,
@@ -131,11 +132,11 @@ impl Calls {
     }
 
     /// An answer that is there already.
-    pub async fn ready(&mut self) -> Option<News> {
+    pub async fn ready(&mut self) -> Option<CallEvent> {
         poll_fn(|context| Poll::Ready(self.poll_answer(context))).await
     }
 
-    pub async fn next(&mut self, alarm: Instant) -> News {
+    pub async fn next(&mut self, alarm: Instant) -> CallEvent {
         poll_fn(|context| match self.poll_answer(context) {
             Some(answer) => Poll::Ready(answer),
             None => self.poll_time(alarm, context),
@@ -143,7 +144,7 @@ impl Calls {
         .await
     }
 
-    fn poll_answer(&mut self, context: &mut Context<'_>) -> Option<News> {
+    fn poll_answer(&mut self, context: &mut Context<'_>) -> Option<CallEvent> {
         // All are polled, so that each has left even if the request ends on the first answer.
         let mut done = None;
         for (index, flight) in self.flights.iter_mut().enumerate() {
@@ -155,7 +156,7 @@ impl Calls {
         let response = Pin::new(&mut answer).take_output()?;
         let response = self.node.heed_warning(self.route.disks[seat].disk, response);
         self.note_health(seat, purpose, &response, sent);
-        Some(News::Answer(seat, response))
+        Some(CallEvent::Answer(seat, response))
     }
 
     fn note_health(&self, seat: Seat, purpose: Purpose, response: &Response, sent: Instant) {
@@ -174,7 +175,7 @@ impl Calls {
         }
     }
 
-    fn poll_time(&mut self, alarm: Instant, context: &mut Context<'_>) -> Poll<News> {
+    fn poll_time(&mut self, alarm: Instant, context: &mut Context<'_>) -> Poll<CallEvent> {
         loop {
             let wanted = self.flights.iter().filter_map(|flight| flight.due).fold(alarm, Ord::min);
             // A timer that is set too early is left to ring: that is cheaper than setting another.
@@ -188,13 +189,13 @@ impl Calls {
             let now = self.node.now().max(*rings);
             self.timer = None;
             if now >= alarm {
-                return Poll::Ready(News::Alarm);
+                return Poll::Ready(CallEvent::Alarm);
             }
             if now >= wanted {
                 for flight in &mut self.flights {
                     flight.due.take_if(|due| *due <= now);
                 }
-                return Poll::Ready(News::Late);
+                return Poll::Ready(CallEvent::Late);
             }
         }
     }

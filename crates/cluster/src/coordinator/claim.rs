@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use super::attempts::Attempts;
 use super::commit::Resend;
 use super::failed_writes::Sought;
-use super::inquiry::{Finding, Goal};
 use super::lock::Lock;
+use super::quorum_read::{Finding, Goal};
 use crate::counters::Event;
 use crate::key::{self, Kind};
 use crate::message::{Content, Refusal, Reservation, Source};
@@ -120,15 +120,15 @@ impl<'a> Proposer<'a> {
 
     /// What the key holds, with no regard to doubt.
     pub async fn read_key(&self) -> Result<Finding, Error> {
-        self.coordinator.inquire(self.key, Goal::Stat).await
+        self.coordinator.read_quorum(self.key, Goal::Stat).await
     }
 
     /// Has `claim` chosen and carried out, and gives the version that it wrote. After an error it
     /// may have happened, or may yet.
     pub async fn propose(mut self, claim: Claim) -> Result<Option<Version>, Error> {
         let id = self.coordinator.node.env.runtime.random();
-        // Whoever commits it may stamp it later than this, but not earlier.
-        let version = claim.write.as_ref().map(|write| self.stamped(write.version));
+        // Whoever commits it may date it later than this, but not earlier.
+        let version = claim.write.as_ref().map(|write| self.with_birth_epoch(write.version));
         let mut claim = claim;
         while !self.carry_out(id, &claim).await? {
             self.coordinator.node.counters.note(Event::Outbid);
@@ -175,7 +175,7 @@ impl<'a> Proposer<'a> {
     async fn read_claim(&mut self) -> Result<Option<Stored>, Error> {
         let (coordinator, claim_key) = (self.coordinator, &self.claim_key);
         let (info, metadata) = loop {
-            let Some(stat) = coordinator.inquire(claim_key, Goal::Stat).await?.holding else {
+            let Some(stat) = coordinator.read_quorum(claim_key, Goal::Stat).await?.holding else {
                 return Ok(None);
             };
             let Some(info) = ObjectInfo::of(&stat) else { return Ok(None) };
@@ -246,7 +246,7 @@ impl<'a> Proposer<'a> {
             body,
         });
         let resend = if obeys(Rule::FreshBallots) { Resend::OnlyIn(epoch) } else { Resend::Freely };
-        let version = self.stamped(version);
+        let version = self.with_birth_epoch(version);
         match self.coordinator.commit(self.key, version, &content, claim.size_bytes, resend).await {
             Err(_) if self.coordinator.node.route(self.key)?.epoch != epoch => Ok(false),
             committed => committed.map(|()| true),
@@ -287,8 +287,8 @@ impl<'a> Proposer<'a> {
         Ok(())
     }
 
-    fn stamped(&self, version: Version) -> Version {
-        let is_stamped = self.coordinator.node.peek_map().obeys(Rule::BornEpochs);
-        Version { born: if is_stamped { self.ballot.epoch } else { version.epoch }, ..version }
+    fn with_birth_epoch(&self, version: Version) -> Version {
+        let has_birth_epoch = self.coordinator.node.peek_map().obeys(Rule::BornEpochs);
+        Version { born: if has_birth_epoch { self.ballot.epoch } else { version.epoch }, ..version }
     }
 }

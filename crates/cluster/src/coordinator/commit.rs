@@ -7,7 +7,7 @@ use cairn_store::{Key, Version};
 
 use super::attempts::{Access, Attempts};
 use super::behind::{Lacking, StragglerWait};
-use super::calls::{Calls, News, Purpose};
+use super::calls::{CallEvent, Calls, Purpose};
 use super::reserve::Author;
 use crate::counters::Event;
 use crate::entry::holds;
@@ -135,27 +135,27 @@ impl Commit<'_> {
 
     async fn await_quorum(&mut self) -> Result<(), Refusal> {
         let mut rescued = [false; MAX_SEATS];
-        while !self.calls.route.can_hold(|seat| self.progress[seat] == Progress::Flushed) {
+        while !self.calls.route.is_write_quorum(|seat| self.progress[seat] == Progress::Flushed) {
             // A member that missed the body is worth a copy only if the quorum may need it.
             let hopeful = |seat| match self.progress[seat] {
                 Progress::Refused(_) => false,
                 progress => progress == Progress::Flushed || !self.calls.is_tripped(seat),
             };
-            if !self.calls.route.can_hold(hopeful) {
+            if !self.calls.route.is_write_quorum(hopeful) {
                 self.rescue(&mut rescued);
             }
             let possible = |seat: Seat| match self.progress[seat] {
                 Progress::Refused(refusal) => refusal == Refusal::Missing && !rescued[seat],
                 _ => true,
             };
-            if self.calls.is_idle() || !self.calls.route.can_hold(possible) {
+            if self.calls.is_idle() || !self.calls.route.is_write_quorum(possible) {
                 return Err(self.verdict.refusal());
             }
             match self.calls.next(self.deadline).await {
                 // The other two could still make a quorum in this epoch, but one may be silent.
-                News::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(seat, response) => self.record(seat, response),
-                News::Late | News::Alarm => return Err(Refusal::Unreachable),
+                CallEvent::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                CallEvent::Answer(seat, response) => self.record(seat, response),
+                CallEvent::Late | CallEvent::Alarm => return Err(Refusal::Unreachable),
             }
         }
         Ok(())

@@ -52,7 +52,7 @@ impl Coordinator {
     pub(super) fn knows_committed(&self, route: &Route, key: &[u8], version: Version) -> bool {
         version.born < route.floor.0
             || self.committed.contains(key, version)
-            || ![Rule::WriteBack, Rule::ReadsNeedEverySeat]
+            || ![Rule::ReadRepair, Rule::ReadsNeedEverySeat]
                 .iter()
                 .all(|&it| self.node.peek_map().obeys(it))
     }

@@ -12,7 +12,7 @@ use cairn_store::{Attributes, Key, Stat, Version};
 
 use super::claim::{Claim, Proposer, Write};
 use super::failed_writes::Sought;
-use super::inquiry::Finding;
+use super::quorum_read::Finding;
 use super::tally::version;
 use crate::message::{Content, Source};
 use crate::{Condition, Coordinator, Error, ObjectInfo, key};
@@ -95,16 +95,16 @@ impl Coordinator {
         proposer.propose(Claim { write, ends: None, body, size_bytes }).await.map(drop)
     }
 
-    /// Writes what `key` holds again, one step above `stray`. It must hold `least` or more.
+    /// Writes what `key` holds again, one step above `partial`. It must hold `least` or more.
     pub(crate) async fn rewrite_above(
         self: &Arc<Self>,
         key: &Key,
-        stray: Version,
+        partial: Version,
         least: Option<Version>,
     ) -> Result<(), Error> {
         let proposer = Proposer::prepare(self, key).await?;
         let holding = proposer.read_key().await?.holding;
-        if !(least..Some(stray)).contains(&version(&holding)) {
+        if !(least..Some(partial)).contains(&version(&holding)) {
             return Err(Error::Conflict);
         }
         let (mut object, mut body, mut size_bytes) = (None, Source::Nothing, 0);
@@ -112,7 +112,7 @@ impl Coordinator {
             object = Some((found.attributes, self.metadata_at(key, held).await?));
             (body, size_bytes) = (Source::Shared((key.clone(), version).into()), found.size_bytes);
         }
-        let write = Some(Write { version: next_step(stray), object });
+        let write = Some(Write { version: next_step(partial), object });
         proposer.propose(Claim { write, ends: None, body, size_bytes }).await.map(drop)
     }
 }

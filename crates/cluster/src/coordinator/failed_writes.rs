@@ -11,7 +11,7 @@ use cairn_map::{Change, Epoch};
 use cairn_store::{Key, Stat, Version};
 
 use super::attempts::{Access, Attempts};
-use super::calls::{Calls, News, Purpose};
+use super::calls::{CallEvent, Calls, Purpose};
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Unfinished};
 use crate::policy::Backoff;
@@ -91,16 +91,18 @@ impl Search<'_> {
                 return Err(verdict.refusal());
             }
             match calls.next(alarm).await {
-                News::Answer(seat, Ok(Reply::Unfinished(answer))) => {
+                CallEvent::Answer(seat, Ok(Reply::Unfinished(answer))) => {
                     answers[seat] = Some(*answer);
                     self.first[seat].get_or_insert(*answer);
-                    if route.can_vouch(|seat| answers[seat].is_some()) {
+                    if route.is_read_quorum(|seat| answers[seat].is_some()) {
                         self.began_in.get_or_insert(route.epoch);
                     }
                 }
-                News::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(_, other) => verdict.note(other.err().unwrap_or(Refusal::Missing)),
-                News::Late | News::Alarm => return Err(Refusal::Unreachable),
+                CallEvent::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                CallEvent::Answer(_, other) => {
+                    verdict.note(other.err().unwrap_or(Refusal::Missing))
+                }
+                CallEvent::Late | CallEvent::Alarm => return Err(Refusal::Unreachable),
             }
         }
         match self.newest(&answers) {
@@ -112,7 +114,9 @@ impl Search<'_> {
     fn is_conclusive(&self, route: &Route, answers: &Answers) -> bool {
         let newest = self.newest(answers).map(|(_, stat)| stat.version).unwrap_or_default();
         let is_covered = |bound: fn(Unfinished) -> Option<Version>| {
-            route.can_vouch(|seat| self.first[seat].and_then(bound).is_some_and(|it| it <= newest))
+            route.is_read_quorum(|seat| {
+                self.first[seat].and_then(bound).is_some_and(|it| it <= newest)
+            })
         };
         let all_answered = route.seats().all(|seat| answers[seat].is_some());
         let is_fenced = self.began_in.is_some_and(|epoch| epoch < route.epoch);
@@ -151,15 +155,17 @@ impl Search<'_> {
         let deadline = self.coordinator.node.now()
             + self.coordinator.node.config.copy_timeout(newest.size_bytes());
         let mut verdict = Verdict::default();
-        while !route.can_hold(|seat| holds[seat]) {
+        while !route.is_write_quorum(|seat| holds[seat]) {
             if calls.is_idle() {
                 return Err(verdict.refusal());
             }
             match calls.next(deadline).await {
-                News::Answer(seat, Ok(Reply::Stat(stat))) => holds[seat] = has(stat),
-                News::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(_, other) => verdict.note(other.err().unwrap_or(Refusal::Missing)),
-                News::Late | News::Alarm => return Err(Refusal::Unreachable),
+                CallEvent::Answer(seat, Ok(Reply::Stat(stat))) => holds[seat] = has(stat),
+                CallEvent::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                CallEvent::Answer(_, other) => {
+                    verdict.note(other.err().unwrap_or(Refusal::Missing))
+                }
+                CallEvent::Late | CallEvent::Alarm => return Err(Refusal::Unreachable),
             }
         }
         Ok(())

@@ -9,7 +9,7 @@ use cairn_map::Bucket;
 use cairn_store::{Key, Stat};
 
 use super::attempts::{Access, Attempts};
-use super::inquiry::{Finding, Goal, Inquiry};
+use super::quorum_read::{Finding, Goal, QuorumRead};
 use super::tally::version;
 use crate::message::Refusal;
 use crate::{Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key};
@@ -45,7 +45,7 @@ impl Coordinator {
 
     /// The value before, if the key's own has no good copy and that one was kept.
     async fn open_salvage(self: &Arc<Self>, key: &Key, read: Read) -> Option<Object> {
-        match self.inquire(key, Goal::Stat).await {
+        match self.read_quorum(key, Goal::Stat).await {
             Ok(finding) if finding.holding.is_some_and(|stat| stat.is_damaged()) => {}
             Err(Error::Damaged) => {}
             _ => return None,
@@ -75,7 +75,7 @@ impl Coordinator {
             Some((entry.stat.version, entry.contents(&range, true)?))
         });
         let goal = Goal::Contents { range: read.range, cached: cached.as_ref().map(|(v, _)| *v) };
-        let finding = self.inquire(&key, goal).await?;
+        let finding = self.read_quorum(&key, goal).await?;
         if let Some((outdated, _)) =
             cached.as_ref().filter(|(v, _)| Some(*v) != version(&finding.holding))
         {
@@ -112,7 +112,7 @@ impl Coordinator {
         key: &Key,
         possibly_stale: bool,
     ) -> Result<Option<ObjectInfo>, Error> {
-        self.inquire(key, Goal::Stat).await?.certain(possibly_stale)
+        self.read_quorum(key, Goal::Stat).await?.certain(possibly_stale)
     }
 
     pub(super) async fn metadata(self: &Arc<Self>, key: Key) -> Result<Option<Bytes>, Error> {
@@ -137,7 +137,7 @@ impl Coordinator {
     }
 
     /// Starts over whenever the epoch changes, so that all the answers are from one.
-    pub(super) async fn inquire(
+    pub(super) async fn read_quorum(
         self: &Arc<Self>,
         key: &Key,
         mut goal: Goal,
@@ -149,9 +149,10 @@ impl Coordinator {
             let route = attempts.route(key, access).await?;
             let slot = self.node.admission.reads.join(self.node.now());
             let outcome = {
-                let mut inquiry = Inquiry::new(self, route, key, goal, attempts.retries.deadline);
-                inquiry.avoids_write_back = lacks_room;
-                inquiry.run().await
+                let mut quorum_read =
+                    QuorumRead::new(self, route, key, goal, attempts.retries.deadline);
+                quorum_read.avoids_read_repair = lacks_room;
+                quorum_read.run().await
             };
             match outcome {
                 Ok(finding) => {
@@ -164,7 +165,7 @@ impl Coordinator {
                         None => return Ok(finding),
                     }
                 }
-                // A write-back found no room. The members may yet allow an older version.
+                // A read repair found no room. The members may yet allow an older version.
                 Err(Refusal::Full) => {
                     drop(slot);
                     lacks_room = true;

@@ -12,7 +12,7 @@ use cairn_store::Key;
 use futures::StreamExt;
 
 use super::attempts::{Access, Attempts};
-use super::survey::Survey;
+use super::quorum_scan::QuorumScan;
 use crate::key::{self, HEAD_BYTES, Kind, Parsed};
 use crate::message::{Folding, Scan};
 use crate::{Coordinator, Error, ListQuery, Listing, ObjectInfo};
@@ -134,49 +134,53 @@ impl Coordinator {
     ) -> Result<Vec<Item>, Error> {
         let (mut items, mut batch) = (Vec::new(), limit.min(MAX_BATCH));
         while items.len() < limit && !scope.range.is_empty() {
-            let survey = self.survey(&scope, batch).await?;
-            if survey.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
+            let quorum_scan = self.quorum_scan(&scope, batch).await?;
+            if quorum_scan.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
                 return Err(Error::PossiblyStale);
             }
-            scope.range.start = self.resolve(&scope, &survey, &mut items, limit).await?;
+            scope.range.start = self.resolve(&scope, &quorum_scan, &mut items, limit).await?;
             // A round that falls short has met tombstones, and there may be many.
             batch = (batch * 2).min(MAX_BATCH);
         }
         Ok(items)
     }
 
-    async fn survey(self: &Arc<Self>, scope: &Scope, limit: usize) -> Result<Survey, Error> {
+    async fn quorum_scan(
+        self: &Arc<Self>,
+        scope: &Scope,
+        limit: usize,
+    ) -> Result<QuorumScan, Error> {
         let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
         loop {
             attempts.route(&scope.anchor, Access::Read).await?;
             let scan = Scan { range: scope.range.clone(), limit, folding: scope.folding.clone() };
             let group = scope.grouped.then_some(&scope.anchor[..]);
-            match Survey::take(&self.node, group, scan, attempts.retries.deadline).await {
-                Ok(survey) => return Ok(survey),
+            match QuorumScan::take(&self.node, group, scan, attempts.retries.deadline).await {
+                Ok(quorum_scan) => return Ok(quorum_scan),
                 Err(refusal) => attempts.retries.recover(refusal).await?,
             }
         }
     }
 
-    /// Adds what `survey` shows to `items`, and says where the next round starts.
+    /// Adds what `quorum_scan` shows to `items`, and says where the next round starts.
     ///
     /// A disk skips the rest of a common prefix after its first object there. So of each prefix
-    /// only the keys up to the first object on any disk, its *witness*, are fully surveyed.
+    /// only the keys up to the first object on any disk, its *witness*, are fully scanned.
     async fn resolve(
         self: &Arc<Self>,
         scope: &Scope,
-        survey: &Survey,
+        quorum_scan: &QuorumScan,
         items: &mut Vec<Item>,
         limit: usize,
     ) -> Result<Key, Error> {
         let mut candidates = Vec::new();
         let mut surveyed_from = scope.range.start.clone();
-        for (key, seen_alive) in survey.sightings() {
+        for (key, seen_alive) in quorum_scan.sightings() {
             if key >= surveyed_from {
                 let witnessed = scope.common_prefix(&key).filter(|_| seen_alive).map(key::beyond);
                 let is_witness = witnessed.is_some();
                 surveyed_from = witnessed.unwrap_or(surveyed_from);
-                candidates.push((survey.settle(self, &key), key, is_witness));
+                candidates.push((quorum_scan.settle(self, &key), key, is_witness));
             }
         }
         let mut resolved = futures::stream::iter(candidates)
@@ -205,6 +209,6 @@ impl Coordinator {
                 (None, _) => {}
             }
         }
-        Ok(survey.horizon().unwrap_or_else(|| scope.range.end.clone()).max(shown_to))
+        Ok(quorum_scan.horizon().unwrap_or_else(|| scope.range.end.clone()).max(shown_to))
     }
 }

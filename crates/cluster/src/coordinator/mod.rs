@@ -14,17 +14,17 @@ mod completion;
 mod conditional;
 mod confirm;
 mod failed_writes;
-mod feed;
 mod get;
-mod inquiry;
 mod list;
 mod lock;
 mod multipart;
 mod probe;
 mod put;
+mod put_stream;
+mod quorum_read;
+mod quorum_scan;
 mod reserve;
 mod room;
-mod survey;
 mod tags;
 mod tally;
 
@@ -41,14 +41,14 @@ use crate::{Node, RestoreGuard};
 pub struct Coordinator {
     pub(crate) node: Arc<Node>,
     guard: Arc<RestoreGuard>,
-    absentees: behind::Absentees,
+    pending_records: behind::PendingRecords,
     committed: committed::Committed,
 }
 
 impl Coordinator {
     pub(crate) fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
         let committed = committed::Committed::new(node.config.cache_bytes);
-        Arc::new(Self { node, guard, absentees: Default::default(), committed })
+        Arc::new(Self { node, guard, pending_records: Default::default(), committed })
     }
 
     /// The node that it runs on.

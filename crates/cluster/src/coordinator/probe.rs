@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::attempts::Attempts;
-use super::inquiry::{Goal, Inquiry};
+use super::quorum_read::{Goal, QuorumRead};
 use crate::message::Refusal;
 use crate::{Coordinator, key};
 
@@ -30,7 +30,9 @@ impl Coordinator {
     async fn reaches(self: &Arc<Self>, key: Key, limit: Duration) -> bool {
         let mut attempts = Attempts::new(self, limit);
         while let Ok(route) = self.node.route(&key) {
-            match Inquiry::new(self, route, &key, Goal::Stat, attempts.retries.deadline).run().await
+            match QuorumRead::new(self, route, &key, Goal::Stat, attempts.retries.deadline)
+                .run()
+                .await
             {
                 // Turning clients away from a busy node would only overload the next.
                 Ok(_) | Err(Refusal::Busy) => return true,

@@ -7,13 +7,14 @@ use bytes::{Bytes, BytesMut};
 use cairn_map::Bucket;
 use cairn_store::{Attributes, BLOCK_BYTES, Block, Key, Version};
 
-use super::feed::Feed;
+use super::put_stream::PutStream;
 use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, Source};
 use crate::policy::Share;
 use crate::{Condition, Coordinator, Error, Instant, ObjectInfo};
 
-/// What a put is charged at most: a window here, and one more for its copies on their way to the disks.
+/// What a put is charged at most: a window here, and one more for its copies on their way to the
+/// disks.
 const WINDOWS_HELD: u64 = 2;
 
 /// An object on its way in. Nothing of it is visible before [`commit`](Self::commit), and dropping
@@ -27,11 +28,11 @@ pub struct Put {
     cut_bytes: u64,
     /// The start of a block whose bytes come in several pieces.
     partial: BytesMut,
-    /// Blocks not yet given to `feed`.
+    /// Blocks not yet given to `put_stream`.
     window: Vec<Block>,
     window_began: Instant,
     /// An object of one window needs none: it travels with its commit.
-    feed: Option<Box<Feed>>,
+    put_stream: Option<Box<PutStream>>,
     /// For the bytes that have come. Those that are only declared cost nothing.
     share: Option<Share>,
     /// That of the object whose tags it keeps.
@@ -102,7 +103,7 @@ impl Put {
             partial: BytesMut::new(),
             window: Vec::new(),
             window_began: coordinator.node.now(),
-            feed: None,
+            put_stream: None,
             share: None,
             tags_id: None,
         }
@@ -133,10 +134,10 @@ impl Put {
                 self.send(key).await?;
             }
         }
-        match &mut self.feed {
+        match &mut self.put_stream {
             // A client may be too slow to fill a window within a lease.
-            Some(feed) if feed.needs_renewal() => self.send(key).await,
-            Some(feed) => Box::pin(feed.catch_up()).await,
+            Some(put_stream) if put_stream.needs_renewal() => self.send(key).await,
+            Some(put_stream) => Box::pin(put_stream.catch_up()).await,
             None => Ok(()),
         }
     }
@@ -169,16 +170,16 @@ impl Put {
 
     async fn send(&mut self, key: &Key) -> Result<(), Error> {
         let filled_in = self.coordinator.node.now() - self.window_began;
-        let feed = match &mut self.feed {
-            Some(feed) => feed,
+        let put_stream = match &mut self.put_stream {
+            Some(put_stream) => put_stream,
             unset => {
                 Box::pin(self.coordinator.require_room(key, self.size_bytes)).await?;
                 unset.insert(Box::new(
-                    Box::pin(Feed::new(&self.coordinator, key, self.size_bytes)).await?,
+                    Box::pin(PutStream::new(&self.coordinator, key, self.size_bytes)).await?,
                 ))
             }
         };
-        Box::pin(feed.push(std::mem::take(&mut self.window), filled_in)).await?;
+        Box::pin(put_stream.push(std::mem::take(&mut self.window), filled_in)).await?;
         self.window_began = self.coordinator.node.now();
         Ok(())
     }
@@ -189,8 +190,8 @@ impl Put {
         if self.cut_bytes != self.size_bytes {
             return Err(Error::WrongLength);
         }
-        let body = match &mut self.feed {
-            Some(feed) => Source::Streamed(Box::pin(feed.finish()).await?),
+        let body = match &mut self.put_stream {
+            Some(put_stream) => Source::Streamed(Box::pin(put_stream.finish()).await?),
             None => {
                 self.coordinator.require_room(&key, self.size_bytes).await?;
                 Source::Inline(std::mem::take(&mut self.window))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use cairn_map::Epoch;
 use cairn_store::{Key, Version};
 
-use super::inquiry::Goal;
+use super::quorum_read::Goal;
 use super::tally::version;
 use crate::counters::Event;
 use crate::message::Reservation;
@@ -74,7 +74,7 @@ impl Coordinator {
         reservation: Reservation,
     ) -> Result<Reserved, Error> {
         loop {
-            let bound = self.inquire(key, Goal::Bound(reservation)).await?;
+            let bound = self.read_quorum(key, Goal::Bound(reservation)).await?;
             let (epoch, highest) = (bound.route.epoch, version(&bound.holding).unwrap_or_default());
             let written = Epoch(highest.epoch);
             if written <= epoch {

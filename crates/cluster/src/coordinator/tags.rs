@@ -102,8 +102,8 @@ impl Coordinator {
     }
 }
 
-/// Whether it may have been copied onto itself, or written again above a stray. It then has another
-/// version than it was put with, and its own tags are the latest that have its id.
+/// Whether it may have been copied onto itself, or written again above a partial write. It then has
+/// another version than it was put with, and its own tags are the latest that have its id.
 fn may_inherit(object: &ObjectInfo) -> bool {
     object.version.step > 0
 }

@@ -50,7 +50,7 @@ impl Tally {
 
     /// The oldest report that some quorum of voters does not exceed; `None` without a quorum.
     pub fn least(&self, route: &Route) -> Option<Holding> {
-        self.least_by(|chosen| route.can_vouch(chosen))
+        self.least_by(|chosen| route.is_read_quorum(chosen))
     }
 
     /// The same, of the quorums that rest on no single machine.
@@ -69,7 +69,7 @@ impl Tally {
 
     /// Whether a quorum durably has `holding` or something newer.
     pub fn is_held(&self, route: &Route, holding: &Holding) -> bool {
-        route.can_hold(|seat| self.has(seat, holding))
+        route.is_write_quorum(|seat| self.has(seat, holding))
     }
 
     /// The seats that are neither known to have that, nor on record as behind.

@@ -12,7 +12,7 @@ use super::{Follower, Log};
 /// Why a node may no longer run under its id.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message documents it")]
-pub enum Estranged {
+pub enum IdentityLost {
     #[error(
         "the registry was rebuilt without this node's joining; start it again, and it joins anew"
     )]
@@ -43,27 +43,32 @@ impl Follower {
     }
 
     /// Done when this node can follow the map no further.
-    pub async fn estrangement(&self) -> Estranged {
-        self.current.until(|_| self.log.lock().estranged.is_some()).await;
-        self.log.lock().estranged.clone().expect("it is never taken back")
+    pub async fn until_identity_is_lost(&self) -> IdentityLost {
+        self.current.until(|_| self.log.lock().identity_lost.is_some()).await;
+        self.log.lock().identity_lost.clone().expect("it is never taken back")
     }
 
     /// Has this node's process end.
-    pub fn estrange(&self, why: Estranged) {
-        self.log.lock().estranged = Some(why);
+    pub fn give_up_identity(&self, why: IdentityLost) {
+        self.log.lock().identity_lost = Some(why);
         self.current.wake();
     }
 
     /// Why this node must not take `next` for its map, if it must not. A node that an operator has
     /// had forgotten may go on, but is in no later map.
-    pub(super) fn objection(&self, log: &Log, next: &Map, is_rebuilt: bool) -> Option<Estranged> {
+    pub(super) fn objection(
+        &self,
+        log: &Log,
+        next: &Map,
+        is_rebuilt: bool,
+    ) -> Option<IdentityLost> {
         let map = self.peek();
         let (now, then) = (map.node(log.own_id?), next.node(log.own_id?));
         if is_rebuilt && now.map(|node| &node.name) != then.map(|node| &node.name) {
-            return Some(Estranged::Forgotten);
+            return Some(IdentityLost::Forgotten);
         }
         let (before, address) = (&now?.address, &then?.address);
         (log.has_own_address && before != address)
-            .then(|| Estranged::Replaced { address: address.clone() })
+            .then(|| IdentityLost::Replaced { address: address.clone() })
     }
 }

@@ -20,7 +20,7 @@ use self::current::Current;
 use self::divergence::descends;
 use crate::Env;
 use crate::policy::Backoff;
-pub use identity::Estranged;
+pub use identity::IdentityLost;
 pub use propose::ProposeError;
 
 /// How many deltas are kept for peers that missed them and cannot reach the registry.
@@ -55,7 +55,7 @@ struct Log {
     own_id: Option<NodeId>,
     /// Whether the map has had this node at its own address.
     has_own_address: bool,
-    estranged: Option<Estranged>,
+    identity_lost: Option<IdentityLost>,
 }
 
 impl Follower {
@@ -77,7 +77,7 @@ impl Follower {
                 recent: VecDeque::new(),
                 own_id: None,
                 has_own_address: false,
-                estranged: None,
+                identity_lost: None,
             }),
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
@@ -189,7 +189,7 @@ impl Follower {
             return false;
         }
         if let Some(why) = self.objection(&log, &map, head.lineage != log.head.lineage) {
-            log.estranged = Some(why);
+            log.identity_lost = Some(why);
             self.current.wake();
             return true;
         }

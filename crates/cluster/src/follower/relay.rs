@@ -28,8 +28,8 @@ const BUSY_PERIODS: u32 = 3;
 /// node's changes queue behind the call, so one that is dead must not be waited for long.
 const TIMEOUT_PERIODS: [u32; 2] = [20, 100];
 const MIN_TIMEOUT: Duration = Duration::from_millis(50);
-/// While the log is busy, a controller that fails to relay is given so many periods. It is most likely just
-/// slow, and would lose every race itself if a thousand nodes went back to appending.
+/// While the log is busy, a controller that fails to relay is given so many periods. It is most
+/// likely just slow, and would lose every race itself if a thousand nodes went back to appending.
 const FORBEARANCE_PERIODS: u32 = 1000;
 
 /// What this node knows of the competition for the registry.

@@ -47,15 +47,15 @@ impl Maintenance {
             Ok(Some(stat)) if wanted && stat.is_damaged() => {
                 let fetched = self.replica.fetch(key, stat.version, Priority::Background).await;
                 fetched.inspect(|()| self.node.counters.note(Event::Repair)).is_ok()
-                    || Box::pin(self.void_stray(key)).await
+                    || Box::pin(self.void_partial_write(key)).await
             }
             stat => stat.is_ok(),
         }
     }
 
     /// Whether `key` held a failed write that rotted, and now has the value before it again.
-    async fn void_stray(&self, key: &Key) -> bool {
-        match self.replica.void_stray(key).await {
+    async fn void_partial_write(&self, key: &Key) -> bool {
+        match self.replica.void_partial_write(key).await {
             Ok(Voiding::Rewrite { above, least }) => {
                 let rewritten = self.coordinator.rewrite_above(key, above, least).await;
                 rewritten.inspect(|()| self.node.counters.note(Event::Void)).is_ok()

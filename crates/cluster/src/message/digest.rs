@@ -1,4 +1,4 @@
-//! The digests that two disks compare in anti-entropy. `upkeep/sync/digests.rs` keeps them.
+//! The digests that two disks compare in anti-entropy. `upkeep/anti_entropy/digests.rs` keeps them.
 
 use cairn_map::{Epoch, PartitionId};
 use cairn_store::{Stat, Version};

@@ -113,12 +113,12 @@ impl Node {
     pub(crate) async fn catch_up(self: &Arc<Self>, epoch: Epoch) -> bool {
         let arrival = pin!(self.map_where(|map| map.epoch() >= epoch));
         // The change is nearly always on its way already; ask only when it is overdue.
-        let inquiry = pin!(async {
+        let asking = pin!(async {
             let overdue = (self.config.behind_after / 4).max(self.follower.period() * 10);
             self.env.runtime.sleep(overdue).await;
             futures::join!(self.refresh(), self.ask_around()).1
         });
-        let either = futures::future::select(arrival, inquiry);
+        let either = futures::future::select(arrival, asking);
         self.env.runtime.within(self.config.quorum_timeout / 2, either).await.is_some()
     }
 

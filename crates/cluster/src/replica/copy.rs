@@ -1,4 +1,4 @@
-//! Copying one key from a peer: for write-backs, links, repairs and rounds alike.
+//! Copying one key from a peer: for read repairs, links, repairs and rounds alike.
 //!
 //! A copy keeps its version, and the store keeps the higher of two, so a copy never replaces newer
 //! data. What remains to guard against is a slow copy that arrives after the key was deleted and
@@ -11,7 +11,7 @@ use cairn_disk::Priority;
 use cairn_map::DiskId;
 use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 
-use super::{Replica, Visit};
+use super::{Handler, Replica};
 use crate::entry::holds;
 use crate::message::{Op, Refusal, Reply, Response};
 use crate::policy::Cost;
@@ -23,7 +23,7 @@ const MAX_EPOCHS: usize = 8;
 
 pub(super) type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
 
-impl Visit<'_> {
+impl Handler<'_> {
     pub(super) async fn pull(&self, key: Key, version: Version, from: DiskId) -> Response {
         let _turn = self.replica.copies.wait_for(&key).await;
         let mut stat = self.stat(&key).await?;
@@ -66,7 +66,7 @@ impl Replica {
         for _ in 0..MAX_EPOCHS {
             let route = self.node.route(key)?;
             let source = route.seat_of(from).ok_or(Refusal::Unreachable)?;
-            let visit = self.visit(&route)?;
+            let handler = self.handler(&route)?;
             let range = if staged.is_some() { ByteRange::Nothing } else { ByteRange::ALL };
             let open = Op::Open { key: key.clone(), range, opener: priority.into() };
             let (stat, contents) = match self.node.ask_once(&route, source, open).await {
@@ -92,7 +92,7 @@ impl Replica {
                 }
             }
             let submit = |_: &Route| staged.take().map(|(_, submit)| submit(&self.store));
-            match visit.admit(key, submit).await {
+            match handler.admit(key, submit).await {
                 Ok(written) => return Ok(written.ok_or(Refusal::Missing)?.await.map(drop)?),
                 Err(Refusal::Stale(_)) => {}
                 Err(refusal) => return Err(refusal),

@@ -11,7 +11,7 @@ use cairn_store::Key;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::Visit;
+use super::Handler;
 use crate::Instant;
 use crate::message::{LeaseId, Refusal, Reply, Response};
 
@@ -73,7 +73,7 @@ impl Locks {
     }
 }
 
-impl Visit<'_> {
+impl Handler<'_> {
     /// Answers soon in any case, so that the caller can tell a long queue from a silent node.
     pub(super) async fn lock(&self, key: Key, lease: LeaseId) -> Response {
         let (node, locks) = (self.node, &self.replica.locks);

@@ -3,7 +3,7 @@
 //! If it may have been acknowledged, the key must read as an error from now on, and never as the
 //! value before. But a put that reached one disk and then failed can rot there too, and that must
 //! not cost the acknowledged value that the other two still have. So the members are asked which
-//! it is: a *loss* is passed on to them, and a *stray* is made void.
+//! it is: a *loss* is passed on to them, and a *partial write* is made void.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use crate::message::{Op, Refusal, Reply};
 use crate::route::{Route, Seat};
 use crate::{Body, key};
 
-/// What is left to do about a stray.
+/// What is left to do about a partial write.
 pub(crate) enum Voiding {
     Done,
     /// A coordinator must write the key's value again, as a conditional write. The other members have
@@ -40,12 +40,12 @@ struct Census {
     /// The damaged entry in question.
     damaged: Stat,
     /// Nobody else has it, and it cannot have been acknowledged.
-    stray: bool,
+    is_partial: bool,
 }
 
 impl Census {
-    /// The newest entry that any other member has, and where. A stray replaced whatever its holder
-    /// had before, so only the others can say what the key's value is.
+    /// The newest entry that any other member has, and where. A partial write replaced whatever its
+    /// holder had before, so only the others can say what the key's value is.
     fn newest_elsewhere(&self) -> Option<(DiskId, Stat)> {
         let others = self.answers.iter().filter(|(seat, _)| *seat != self.holder);
         others
@@ -63,16 +63,16 @@ impl Replica {
         from: DiskId,
     ) -> Result<(), Refusal> {
         let mut census = self.census(key, from).await?;
-        if census.stray {
-            // The round counts on `from` for every acknowledged write, and the stray may have
+        if census.is_partial {
+            // The round counts on `from` for every acknowledged write, and the partial write may have
             // replaced one. The member that still has it need not be among the round's sources.
             let Some((source, _)) = census.newest_elsewhere() else { return Ok(()) };
             match self.copy(key, source, Priority::Background).await {
                 Err(Refusal::Damaged) => census = self.census(key, source).await?,
                 copied => return copied,
             }
-            // The first stray is gone, or this could not be one. The next round looks again.
-            if census.stray {
+            // The first partial write is gone, or this could not be one. The next round looks again.
+            if census.is_partial {
                 return Err(Refusal::Damaged);
             }
         }
@@ -96,23 +96,28 @@ impl Replica {
         let header = Header { key: key.clone(), version, attributes, metadata: Bytes::new() };
         self.salvage(&route, key, version).await?;
         let put_lost = |_: &Route| self.store.put_lost(header, object.size_bytes);
-        self.visit(&route)?.admit(key, put_lost).await?.await?;
+        self.handler(&route)?.admit(key, put_lost).await?.await?;
         tracing::error!(path = "loss-copied", "no replica has a good copy of {key:?}");
         self.report_damage(key.clone());
         Ok(())
     }
 
-    /// If what this disk has of `key` is a stray, replaces it with the value that the others have.
+    /// If what this disk has of `key` is a partial write, replaces it with the value that the
+    /// others have.
     ///
-    /// No version ever goes back, so that value is written one step above the stray. Nothing can
-    /// come between the two, nor can the stray's own commit still arrive somewhere, once the
-    /// stray's epoch is sealed. Only a conditional write could, so an object is rewritten as one.
-    pub(crate) async fn void_stray(self: &Arc<Self>, key: &Key) -> Result<Voiding, Refusal> {
+    /// No version ever goes back, so that value is written one step above the partial write.
+    /// Nothing can come between the two, nor can the partial write's own commit still arrive
+    /// somewhere, once the partial write's epoch is sealed. Only a conditional write could, so an
+    /// object is rewritten as one.
+    pub(crate) async fn void_partial_write(
+        self: &Arc<Self>,
+        key: &Key,
+    ) -> Result<Voiding, Refusal> {
         let census = self.census(key, self.disk).await?;
         let held = census.newest_elsewhere();
-        let Census { route, answers, damaged, stray, .. } = census;
+        let Census { route, answers, damaged, is_partial, .. } = census;
         // A disk that is only given up may come back with a good copy.
-        if !stray || answers.len() < route.seats().count() {
+        if !is_partial || answers.len() < route.seats().count() {
             return Err(Refusal::Damaged);
         }
         if route.seal.0 <= damaged.version.born {
@@ -135,7 +140,7 @@ impl Replica {
             }
             None => Self::stage_tombstone(key.clone(), version),
         };
-        self.visit(&route)?.admit(key, |_| submit(&self.store)).await?.await?;
+        self.handler(&route)?.admit(key, |_| submit(&self.store)).await?.await?;
         self.node.counters.note(Event::Void);
         self.spread(&route, key, version, self.disk).await;
         Ok(Voiding::Done)
@@ -173,9 +178,9 @@ impl Replica {
         if !is_current || witnesses != before {
             return Err(Refusal::Stale(map.epoch()));
         }
-        let stray = alone
+        let is_partial = alone
             && (witnesses.len() > REPLICAS / 2 || witnesses.iter().any(|&(_, unmarked)| unmarked));
-        Ok(Census { route, answers, holder, damaged, stray })
+        Ok(Census { route, answers, holder, damaged, is_partial })
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Replica {
     locks: locks::Locks,
     readers: Leases<Arc<read::Opened>>,
     uploads: Leases<write::Incoming>,
-    /// Many gets of one key may all ask for its write-back.
+    /// Many gets of one key may all ask for its read repair.
     copies: Turns,
     pub(crate) damage: damage::Damage,
     /// Told when the node stops serving it.
@@ -95,7 +95,7 @@ impl Replica {
 
     /// Answers one request.
     pub(crate) async fn serve(self: &Arc<Self>, from: NodeId, target: Target, op: Op) -> Response {
-        let response = Visit { node: &self.node, replica: self, from, target }.serve(op).await;
+        let response = Handler { node: &self.node, replica: self, from, target }.serve(op).await;
         match response {
             Err(Refusal::Busy) => self.node.counters.note(Event::Overload),
             Err(Refusal::Sealed) => self.node.counters.note(Event::Sealed),
@@ -105,9 +105,9 @@ impl Replica {
     }
 
     /// For what this node does to its own replica, under `route`.
-    fn visit(self: &Arc<Self>, route: &Route) -> Result<Visit<'_>, Refusal> {
+    fn handler(self: &Arc<Self>, route: &Route) -> Result<Handler<'_>, Refusal> {
         let seat = route.seat_of(self.disk).ok_or(Refusal::Unreachable)?;
-        Ok(Visit {
+        Ok(Handler {
             node: &self.node,
             replica: self,
             from: self.node.id,
@@ -135,14 +135,14 @@ impl Replica {
 
 /// One request, at the replica that it is for.
 #[derive(Clone, Copy)]
-struct Visit<'a> {
+struct Handler<'a> {
     node: &'a Arc<Node>,
     replica: &'a Arc<Replica>,
     from: NodeId,
     target: Target,
 }
 
-impl Visit<'_> {
+impl Handler<'_> {
     async fn serve(&self, op: Op) -> Response {
         let (replica, began) = (self.replica, self.node.now());
         let writes = matches!(op, Op::Append { .. } | Op::Commit { .. });
@@ -154,7 +154,7 @@ impl Visit<'_> {
         let reply = match op {
             Op::Stat { key } => Reply::Stat(self.vote(&key).await?),
             Op::Reserve { key, reservation } => {
-                self.vouching(Box::pin(self.reserve(key, reservation))).await?
+                self.acknowledge(Box::pin(self.reserve(key, reservation))).await?
             }
             Op::Unfinished { key } => Box::pin(self.unfinished(key)).await?,
             Op::Lock { key, lease } => Box::pin(self.lock(key, lease)).await?,
@@ -178,13 +178,14 @@ impl Visit<'_> {
                 replica.uploads.release(lease);
                 Reply::Done
             }
-            Op::Commit { key, version, content } => self
-                .with_warning(self.vouching(Box::pin(self.commit(key, version, content))).await?),
+            Op::Commit { key, version, content } => self.with_warning(
+                self.acknowledge(Box::pin(self.commit(key, version, content))).await?,
+            ),
             Op::Pull { key, version, from } => {
-                self.vouching(Box::pin(self.pull(key, version, from))).await?
+                self.acknowledge(Box::pin(self.pull(key, version, from))).await?
             }
             Op::HandOver { key, version, content } => {
-                self.vouching(Box::pin(self.take_over(key, version, content))).await?
+                self.acknowledge(Box::pin(self.take_over(key, version, content))).await?
             }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
@@ -259,7 +260,7 @@ impl Visit<'_> {
 
     /// Has `write` answered only when this node cannot forget the map that it rests on. Any later
     /// quorum then has a member that refuses to go on from an older backup of the registry.
-    async fn vouching(&self, write: BoxFuture<'_, Response>) -> Response {
+    async fn acknowledge(&self, write: BoxFuture<'_, Response>) -> Response {
         let (node, guard, basis) = (self.node, &self.replica.guard, self.target.basis);
         let reply = if guard.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
             let (response, vowed) = futures::join!(write, Box::pin(guard.vow(basis)));

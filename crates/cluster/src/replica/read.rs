@@ -10,7 +10,7 @@ use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
-use super::Visit;
+use super::Handler;
 use crate::ByteRange;
 use crate::message::{
     Contents, LeaseId, Opener, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
@@ -28,7 +28,7 @@ pub(super) struct Opened {
     surplus: Mutex<Option<(Window, Share)>>,
 }
 
-impl Visit<'_> {
+impl Handler<'_> {
     pub(super) async fn open(&self, key: Key, range: ByteRange, opener: Opener) -> Response {
         let (sight, max_wait, home) = match opener {
             Opener::Get { max_wait, home } => (self.prompt_sight(), max_wait, home),

@@ -10,7 +10,7 @@ use cairn_map::Rule;
 use cairn_store::{Key, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Visit;
+use super::Handler;
 use crate::key::{self, Kind, Parsed};
 use crate::message::{Reply, Reservation, Response};
 use crate::route::Route;
@@ -37,7 +37,7 @@ impl Reservations {
     }
 }
 
-impl Visit<'_> {
+impl Handler<'_> {
     pub(super) async fn reserve(&self, key: Key, reservation: Reservation) -> Response {
         let epoch = self.target.epoch.0;
         let (counter, write) = match reservation {

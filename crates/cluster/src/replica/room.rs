@@ -2,11 +2,11 @@
 //!
 //! A disk must be able to copy what it has missed: a get may have to write a value back to it, and
 //! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
-//! leave *headroom*. Rounds may use half of that, and write-backs and small records all of it.
+//! leave *headroom*. Rounds may use half of that, and read repairs and small records all of it.
 
 use cairn_store::Key;
 
-use super::{Replica, Visit};
+use super::{Handler, Replica};
 use crate::Config;
 use crate::message::{Refusal, Reply, Response, Room};
 
@@ -22,7 +22,7 @@ impl Replica {
     }
 }
 
-impl Visit<'_> {
+impl Handler<'_> {
     /// Refuses a body of `size_bytes` that would use the headroom.
     pub(super) fn require_room(&self, size_bytes: u64) -> Result<(), Refusal> {
         let store = &self.replica.store;

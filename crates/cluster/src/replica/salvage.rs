@@ -16,7 +16,8 @@ use crate::message::Refusal;
 use crate::route::Route;
 
 impl Replica {
-    /// Sets aside what this disk has of `key`, if that is a good value or a tombstone, and older than `lost`.
+    /// Sets aside what this disk has of `key`, if that is a good value or a tombstone, and older
+    /// than `lost`.
     pub(super) async fn salvage(
         self: &Arc<Self>,
         route: &Route,
@@ -29,16 +30,18 @@ impl Replica {
             return Ok(());
         }
         let (store, salvage) = (&self.store, key::as_kind(key, Kind::Salvage));
-        let visit = self.visit(route)?;
+        let handler = self.handler(route)?;
         let kept = match object {
             Some(ObjectStat { attributes, .. }) => {
                 let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
                 let metadata = reader.read(span).await?.metadata.unwrap_or_default();
                 let header = Header { key: salvage.clone(), version, attributes, metadata };
-                visit.admit(&salvage, |_| store.link(header, vec![(key.clone(), version)])).await?
+                handler
+                    .admit(&salvage, |_| store.link(header, vec![(key.clone(), version)]))
+                    .await?
             }
             // Or a member that missed the delete would offer the value that was deleted.
-            None => visit.admit(&salvage, |_| store.delete(salvage.clone(), version)).await?,
+            None => handler.admit(&salvage, |_| store.delete(salvage.clone(), version)).await?,
         };
         kept.await?;
         tracing::warn!(path = "salvaged", "kept the value of {key:?} before its loss");

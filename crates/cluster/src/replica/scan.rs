@@ -1,6 +1,6 @@
 //! One disk's share of a listing.
 
-use super::Visit;
+use super::Handler;
 use crate::key;
 use crate::message::{Page, Refusal, Reply, Response, Scan};
 
@@ -10,7 +10,7 @@ const MAX_ENTRIES: usize = 2048;
 /// How many entries to take from the index at a time when most may be skipped.
 const FOLDED_BATCH: usize = 64;
 
-impl Visit<'_> {
+impl Handler<'_> {
     /// A scan spans partitions, so it is fenced by the whole map: it starts in the caller's epoch
     /// or later and says in which it ended, and the caller checks that nothing changed between.
     pub(super) async fn scan(&self, scan: Scan) -> Response {

@@ -12,7 +12,7 @@ use cairn_map::{Epoch, Map, PartitionId};
 use cairn_store::{Key, Version};
 use parking_lot::Mutex;
 
-use super::Visit;
+use super::Handler;
 use crate::key;
 use crate::message::{Reply, Response, Unfinished};
 use crate::route::Route;
@@ -93,7 +93,7 @@ fn fenced_in(map: &Map, key: &[u8], epoch: Epoch) -> Option<PartitionId> {
     key::partition(map, key).filter(|&id| map.members(id).is_some_and(|it| it.epoch > epoch))
 }
 
-impl Visit<'_> {
+impl Handler<'_> {
     /// The table is read before the index, so that a write which finishes meanwhile shows in one.
     pub(super) async fn unfinished(&self, key: Key) -> Response {
         let look = |route: &Route| {

@@ -10,7 +10,7 @@ use cairn_store::{
 use futures::StreamExt;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use super::{Replica, Visit};
+use super::{Handler, Replica};
 use crate::counters::Event;
 use crate::entry::holds;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
@@ -63,7 +63,7 @@ impl Stream {
     }
 }
 
-impl Visit<'_> {
+impl Handler<'_> {
     /// Appends make nothing visible, so they are not fenced and outlast changes of epoch.
     pub(super) async fn append(
         &self,

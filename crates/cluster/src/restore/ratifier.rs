@@ -9,7 +9,8 @@ use futures::future::{Either, select};
 use crate::RestoreGuard;
 use crate::jobs::Blocker;
 
-/// A canvass is followed by a rest of this long for each node, which bounds the calls that it makes.
+/// A call for vows is followed by a rest of this long for each node, which bounds the calls that it
+/// makes.
 const REST_PER_NODE: Duration = Duration::from_micros(200);
 
 const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or disks or buckets \
@@ -49,7 +50,7 @@ impl RestoreGuard {
     }
 
     /// How long to leave it to others. They are so spread out that one or two step in, and the first
-    /// of them the later the more a canvass costs.
+    /// of them the later the more a call for vows costs.
     fn deference(&self, nodes: u32) -> Duration {
         let spread = nodes * (1 + nodes / 20);
         self.upkeep.retry_after * (4 + self.node.env.runtime.random() as u32 % spread.max(1))

@@ -27,12 +27,12 @@ impl RestoreGuard {
         if !map.awaits_ratification() {
             return true;
         }
-        let carried = self.canvass(&map, timeout).await;
+        let carried = self.collect_vows(&map, timeout).await;
         let ratify = Change::Ratify { through: map.shape().epoch };
         carried && self.node.follower.propose_each(vec![ratify]).await.is_ok()
     }
 
-    async fn canvass(&self, map: &Map, timeout: Duration) -> bool {
+    async fn collect_vows(&self, map: &Map, timeout: Duration) -> bool {
         let landmark = map.shape();
         let mut nodes: Vec<_> = map.node_ids().collect();
         nodes.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));

@@ -1,7 +1,7 @@
 //! What a node remembers of the map through a restart, whatever becomes of the registry.
 //!
 //! Its *vow* is a position in the registry's log: it will never follow a history that lacks it.
-//! That is a few bytes, saved before it vouches for a write that rests on a new epoch. Its copy of
+//! That is a few bytes, saved before it acknowledges a write that rests on a new epoch. Its copy of
 //! the whole map is what a lost registry is rebuilt from. That may lag, but is saved before anything
 //! is destroyed on the map's word, and before a disk takes keys of a partition that is new to it.
 

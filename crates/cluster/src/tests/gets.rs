@@ -75,7 +75,7 @@ async fn a_lagging_replica_is_outvoted_without_a_copy() {
     stage.obstruct(&[(stage.reader_of("k").await, "Commit", Fate::Refused)]);
     stage.put("k", &body(2, 10)).await.unwrap();
     assert_eq!(stage.get("k").await, Ok(body(2, 10)));
-    assert_eq!(stage.count("write_backs"), 0);
+    assert_eq!(stage.count("read_repairs"), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -233,12 +233,12 @@ async fn with_every_copy_rotten_a_get_fails_until_the_key_is_put_again() {
 #[tokio::test(start_paused = true)]
 async fn a_failed_put_whose_only_copy_rots_does_not_cost_the_value_before_it() {
     for before in [Ok(body(1, 3 * WINDOW)), Err(Error::NoSuchKey)] {
-        let (stage, stray) = (Stage::new().await, body(2, 1000));
+        let (stage, partial) = (Stage::new().await, body(2, 1000));
         if let Ok(bytes) = &before {
             stage.put("k", bytes).await.unwrap();
         }
-        strand(&stage, &stray).await;
-        stage.rot(1, &stray[100..116]);
+        strand(&stage, &partial).await;
+        stage.rot(1, &partial[100..116]);
         stage.down(&[3]);
         assert_eq!(stage.get("k").await, Err(Error::Unavailable));
 

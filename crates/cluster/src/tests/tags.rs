@@ -93,12 +93,12 @@ async fn tags_that_come_late_do_not_bring_a_deleted_object_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_value_that_is_restored_above_a_stray_keeps_its_tags() {
-    let (stage, stray) = (Stage::new().await, body(2, 1000));
+async fn a_value_that_is_restored_above_a_partial_write_keeps_its_tags() {
+    let (stage, partial) = (Stage::new().await, body(2, 1000));
     stage.put("k", &body(1, 10)).await.unwrap();
     stage.set_tags("kept").await.unwrap();
-    super::gets::strand(&stage, &stray).await;
-    stage.rot(1, &stray[100..116]);
+    super::gets::strand(&stage, &partial).await;
+    stage.rot(1, &partial[100..116]);
     stage.down(&[3]);
     assert_eq!(stage.get("k").await, Err(Error::Unavailable));
     stage.obstruct(&[]);

@@ -54,10 +54,10 @@ impl Host {
         partitions: &[PartitionId],
     ) -> Result<Vec<String>, Refusal> {
         let map = self.follower().refresh().await.map_err(|_| Refusal::Unreachable)?;
-        let paths: Vec<_> = self.bays.read(|bays| {
-            let busy = bays
+        let paths: Vec<_> = self.slots.read(|slots| {
+            let busy = slots
                 .iter()
-                .filter(|(_, bay)| partitions.iter().any(|&id| bay.is_handing_over(&map, id)));
+                .filter(|(_, slot)| partitions.iter().any(|&id| slot.is_handing_over(&map, id)));
             busy.map(|(path, _)| path.clone()).collect()
         });
         paths.iter().for_each(|path| self.examine_again(path));

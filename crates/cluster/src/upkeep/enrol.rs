@@ -13,7 +13,7 @@ use cairn_map::{Change, Disk, DiskId, Epoch, Map, Node, Refusal, registry};
 use cairn_store::Handle;
 
 use super::{Host, read_label};
-use crate::follower::{Estranged, Follower, ProposeError};
+use crate::follower::{Follower, IdentityLost, ProposeError};
 use crate::message::{Answer, Question, Reply, Request};
 
 /// How a node describes itself.
@@ -34,7 +34,7 @@ pub(super) enum Unenrolled {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
-    Estranged(Estranged),
+    IdentityLost(IdentityLost),
     #[error(
         "{name} was last at {address}, and its {disk} is not here or is an old copy; bring the \
          disk, or if it is gone for good run `cairn admin give-up {name}`"
@@ -86,7 +86,7 @@ impl Host {
         let env = &self.node.env;
         let last_report = async || {
             let reports = env.registry.reports(Some(known.id)).await;
-            reports.map(|reports| reports.first().map(|report| report.stamp))
+            reports.map(|reports| reports.first().map(|report| report.revision))
         };
         let before = last_report().await?;
         self.sleep(self.upkeep.silent_after).await;
@@ -100,9 +100,9 @@ impl Host {
         };
         if serves || last_report().await? != before {
             let (name, address) = (known.name.clone(), known.address.clone());
-            let duplicate = Estranged::Duplicate { name, address };
-            self.follower().estrange(duplicate.clone());
-            return Err(Unenrolled::Estranged(duplicate));
+            let duplicate = IdentityLost::Duplicate { name, address };
+            self.follower().give_up_identity(duplicate.clone());
+            return Err(Unenrolled::IdentityLost(duplicate));
         }
         Ok(())
     }

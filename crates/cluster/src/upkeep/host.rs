@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::DiskSpec;
-use super::disk::{Bay, ServingDisk};
+use super::disk::{ServingDisk, Slot};
 use super::enrol::Enrolment;
 use super::latch::Latch;
 use super::reach::Reach;
-use crate::follower::{Estranged, Follower, ProposeError};
+use crate::follower::{Follower, IdentityLost, ProposeError};
 use crate::jobs::Blocker;
 use crate::server::Server;
 use crate::{
@@ -27,8 +27,8 @@ use crate::{
 
 /// Memory for the bodies that rounds are copying to this node's disks, in KiB.
 const COPY_KIB: usize = 64 * 1024;
-/// See [`Host::lull`].
-const LULL_PER_NODE: Duration = Duration::from_millis(1);
+/// See [`Host::debounce`].
+const DEBOUNCE_PER_NODE: Duration = Duration::from_millis(1);
 
 /// What a node is made of.
 pub struct Setup {
@@ -71,7 +71,7 @@ pub struct Host {
     pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<()>)>,
     pub(super) phase: Latch<Phase>,
     /// By path.
-    pub(super) bays: Latch<BTreeMap<String, Bay>>,
+    pub(super) slots: Latch<BTreeMap<String, Slot>>,
     pub(super) serving: Mutex<BTreeMap<DiskId, Arc<ServingDisk>>>,
     /// The last that is known of each of this node's disks, earlier runs included.
     pub(super) ledger: Mutex<BTreeMap<DiskId, DiskReport>>,
@@ -135,7 +135,7 @@ impl Host {
             confirmations_begun: AtomicU64::new(0),
             latest_confirmation: tokio::sync::Mutex::default(),
             phase: Latch::default(),
-            bays: Latch::default(),
+            slots: Latch::default(),
             serving: Mutex::default(),
             ledger: Mutex::default(),
             shortfall: Mutex::default(),
@@ -199,15 +199,15 @@ impl Host {
     }
 
     /// Done if this process must end, so that the node can start again.
-    pub async fn estrangement(&self) -> Estranged {
-        self.follower().estrangement().await
+    pub async fn until_identity_is_lost(&self) -> IdentityLost {
+        self.follower().until_identity_is_lost().await
     }
 
     /// Closes the disks and tells the map, so that they come back with their votes.
     pub async fn stop(&self) {
         self.phase.update(|phase| *phase = Phase::Stopping.max(*phase));
         let runtime = &self.node.env.runtime;
-        let closed = self.bays.until(|bays| bays.values().all(|bay| !bay.kept));
+        let closed = self.slots.until(|slots| slots.values().all(|slot| !slot.has_task));
         if runtime.within(self.upkeep.work_timeout(), closed).await.is_none() {
             tracing::warn!("a disk or the registry is too slow; the next start may need a round");
         }
@@ -237,7 +237,7 @@ impl Host {
 
     pub(super) fn has_started(&self) -> bool {
         self.phase.read(|phase| *phase == Phase::Running)
-            && self.bays.read(|bays| bays.values().all(Bay::is_decided))
+            && self.slots.read(|slots| slots.values().all(Slot::is_decided))
     }
 
     pub(super) fn id(&self) -> NodeId {
@@ -254,8 +254,8 @@ impl Host {
 
     /// How long to let changes to the map pile up before looking at them. They come more often in
     /// a larger cluster, and this keeps what they cost each node the same.
-    pub(super) fn lull(&self) -> Duration {
-        LULL_PER_NODE * self.node.peek_map().node_count() as u32
+    pub(super) fn debounce(&self) -> Duration {
+        DEBOUNCE_PER_NODE * self.node.peek_map().node_count() as u32
     }
 
     /// A random share of `period`.

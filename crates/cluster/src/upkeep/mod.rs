@@ -1,10 +1,11 @@
-//! Everything that a node does unasked: opening its disks, syncing them, and taking its turn as
+//! Everything that a node does unasked: opening its disks, anti-entropy, and taking its turn as
 //! the controller. `docs/healing.md` tells the whole story.
 //!
 //! None of this is trusted for safety. It does the work and proposes what it found; the map's
 //! preconditions decide whether that still counts.
 
 mod accept;
+mod anti_entropy;
 mod controller;
 mod disk;
 mod enrol;
@@ -15,7 +16,6 @@ mod peer;
 mod reach;
 mod readiness;
 mod report;
-mod sync;
 
 pub use disk::{DiskSpec, DiskState, Format, read_label};
 pub use host::{Host, Setup, StartError};

@@ -34,7 +34,7 @@ impl Host {
                 serving(disk)?.verify(key, offset).await.map(Answer::Verified)
             }
             Question::Gather { disk, from } => {
-                serving(disk)?.strays.expect_at(from);
+                serving(disk)?.partial_writes.expect_at(from);
                 Ok(Answer::Done)
             }
             Question::Confirm { disk, since } => {

@@ -222,8 +222,9 @@ impl Host {
             // A failure needs no handling: the next report is due soon, and says more.
             let sent = job.attempt(Blocker::Registry, self.send_report()).await;
             let had_started = sent.ok().is_none_or(|report| report.started);
-            let started =
-                self.bays.until(|bays| !had_started && bays.values().all(|bay| bay.is_decided()));
+            let started = self
+                .slots
+                .until(|slots| !had_started && slots.values().all(|slot| slot.is_decided()));
             let due = self.report_due.notified();
             let (started, due) = (pin!(started), pin!(due));
             let timeout = self.upkeep.report_every * 5 / 4;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Applied, require};
 use crate::{
-    Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Partition, Presence, Refusal, Rule, Say,
+    Disk, DiskId, Epoch, Loss, Map, Node, NodeId, Partition, Presence, Refusal, Rule, VoterRole,
 };
 
 impl Map {
@@ -16,7 +16,7 @@ impl Map {
             zone: zone.into(),
             address: address.into(),
             disks: known.map(|node| node.disks.clone()).unwrap_or_default(),
-            say: known.map_or(Say::Newcomer, |node| node.say),
+            voter_role: known.map_or(VoterRole::Newcomer, |node| node.voter_role),
         };
         require(known != Some(&node), Refusal::AlreadySo)?;
         self.last_node = self.last_node.max(node.id);
@@ -38,8 +38,8 @@ impl Map {
         let id = self.last_disk;
         let owner = Arc::make_mut(owner);
         owner.disks.push(id);
-        if owner.say == Say::WrittenOff {
-            owner.say = Say::Newcomer;
+        if owner.voter_role == VoterRole::WrittenOff {
+            owner.voter_role = VoterRole::Newcomer;
         }
         self.disks.insert(Disk::new(id, node, path.into(), capacity_bytes));
         Ok(())
@@ -110,7 +110,7 @@ impl Map {
     ) -> Applied {
         require(stamp > self.live_disk(id)?.stamp, Refusal::Overtaken)?;
         let now = self.epoch;
-        self.set_say(self.seated(id).node, Say::Established);
+        self.set_voter_role(self.seated(id).node, VoterRole::Established);
         let disk = self.disk_mut(id);
         // A disk that never opened never received a write, so it has none to have lost.
         let intact = disk.opened_at == Epoch(0) || (closed.is_some() && closed == disk.stopped);
@@ -145,18 +145,18 @@ impl Map {
         self.disk_mut(id).presence = Presence::Lost(loss);
         if !was_lost {
             self.disk_mut(id).fenced_at = now;
-            partitions.iter().for_each(|partition| self.mourn(partition, id));
+            partitions.iter().for_each(|partition| self.note_lost_member(partition, id));
         }
         let node = self.seated(id).node;
         if loss == Loss::Declared && self.disks_of(node).all(Disk::is_lost) {
-            self.set_say(node, Say::WrittenOff);
+            self.set_voter_role(node, VoterRole::WrittenOff);
         }
         Ok(())
     }
 
-    fn set_say(&mut self, node: NodeId, say: Say) {
-        if let Some(node) = self.nodes.get_mut(&node).filter(|node| node.say != say) {
-            Arc::make_mut(node).say = say;
+    fn set_voter_role(&mut self, node: NodeId, voter_role: VoterRole) {
+        if let Some(node) = self.nodes.get_mut(&node).filter(|node| node.voter_role != voter_role) {
+            Arc::make_mut(node).voter_role = voter_role;
         }
     }
 }

@@ -101,7 +101,7 @@ impl Map {
                 let settled = entry.settled.into_iter().min().unwrap_or_default();
                 if settled > entry.floor {
                     entry.floor = settled;
-                    // A write-back of what one of the tombstones deleted may still be on its way.
+                    // A read repair of what one of the tombstones deleted may still be on its way.
                     entry.fenced_at = now;
                 }
             }

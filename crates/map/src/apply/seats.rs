@@ -105,7 +105,7 @@ impl Map {
     }
 
     /// Draws the consequences, for one of its partitions, of `lost` having just been lost.
-    pub(super) fn mourn(&mut self, id: PartitionId, lost: DiskId) {
+    pub(super) fn note_lost_member(&mut self, id: PartitionId, lost: DiskId) {
         if let Some(moving) = self.placed(id).moving
             && moving.from != lost
         {

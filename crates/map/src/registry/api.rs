@@ -82,7 +82,7 @@ pub struct Report {
     pub node: NodeId,
     /// Different after each report, even of the same bytes. A reader tells that a node is alive by
     /// seeing it change, so no two clocks are ever compared.
-    pub stamp: u64,
+    pub revision: u64,
     /// Opaque to the registry; a few kilobytes at most.
     pub body: Bytes,
 }

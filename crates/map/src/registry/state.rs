@@ -16,7 +16,7 @@ use crate::NodeId;
 pub struct State {
     log: Option<Log>,
     reports: BTreeMap<NodeId, Report>,
-    last_stamp: u64,
+    last_revision: u64,
     #[serde(skip)]
     lease: Option<Lease>,
 }
@@ -126,9 +126,11 @@ impl State {
 
     /// See [`Registry::report`](super::Registry::report).
     pub fn report(&mut self, node: NodeId, body: Option<Bytes>) {
-        self.last_stamp += 1;
+        self.last_revision += 1;
         match body {
-            Some(body) => self.reports.insert(node, Report { node, stamp: self.last_stamp, body }),
+            Some(body) => {
+                self.reports.insert(node, Report { node, revision: self.last_revision, body })
+            }
             None => self.reports.remove(&node),
         };
     }

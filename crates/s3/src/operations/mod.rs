@@ -31,7 +31,8 @@ use crate::metrics::Metrics;
 
 type Answer<T> = S3Result<S3Response<T>>;
 
-/// What the frontend and `s3s` call. The guard has already refused any input that these do not look at.
+/// What the frontend and `s3s` call. The guard has already refused any input that these do not look
+/// at.
 #[derive(Clone)]
 pub struct Operations {
     pub coordinator: Arc<Coordinator>,

@@ -228,8 +228,8 @@ impl Machine {
                 Ok(host) => {
                     network.listen(id, process, host.node().clone());
                     *started.lock() = Some(host.clone());
-                    let estranged = host.estrangement().await;
-                    tracing::info!(path = "estranged", "{estranged}");
+                    let identity_lost = host.until_identity_is_lost().await;
+                    tracing::info!(path = "identity_lost", "{identity_lost}");
                     executor::spawn(machine.relaunch(process));
                 }
                 Err(error) => executor::fail(format!("{id} does not start: {error}")),

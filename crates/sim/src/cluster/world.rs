@@ -212,7 +212,8 @@ impl World {
         done
     }
 
-    /// Cuts a machine's power if it runs, and puts `image` on one of its drives. The default image is blank.
+    /// Cuts a machine's power if it runs, and puts `image` on one of its drives. The default image
+    /// is blank.
     pub fn roll_back(&self, node: NodeId, slot: usize, image: Image) {
         let machine = self.machine(node);
         if machine.life().is_some() {

@@ -240,7 +240,7 @@ fn making_a_rotten_failed_put_void_does_not_undo_a_conditional_write() {
         commits.release();
         write.await.ok();
         spreading.release();
-        until("the put is void", || trace::counted("voided_strays") > 0).await?;
+        until("the put is void", || trace::counted("voided_partial_writes") > 0).await?;
         stage.probe().await;
         Ok(())
     };

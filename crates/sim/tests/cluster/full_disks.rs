@@ -132,7 +132,7 @@ fn the_others_do_not_take_what_a_full_disk_that_is_away_could_never_copy() {
 }
 
 #[test]
-fn one_full_disk_refuses_no_put_and_keeps_room_for_the_write_backs_of_gets() {
+fn one_full_disk_refuses_no_put_and_keeps_room_for_the_read_repairs_of_gets() {
     holds(async |stage| {
         fill(&stage, C, 70_000).await;
         let names: Vec<_> = (0..100).map(|number| format!("filler-{number}")).collect();

@@ -132,7 +132,7 @@ fn of_two_nodes_that_got_one_id_in_two_histories_one_joins_anew() {
         assert!(stage.map().disks().all(|disk| !disk.is_lost()));
         Ok(())
     });
-    assert!(counters.get("estranged") > 0);
+    assert!(counters.get("identity_lost") > 0);
 }
 
 #[test]

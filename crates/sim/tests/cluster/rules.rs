@@ -12,7 +12,7 @@ use crate::stage::*;
 
 #[test]
 fn a_value_that_one_get_has_shown_is_shown_by_the_next() {
-    holds_thanks_to(Rule::WriteBack, async |stage| {
+    holds_thanks_to(Rule::ReadRepair, async |stage| {
         let _commits = stage.hold(WRITER, [B, C], "Commit");
         drop(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 100));
         sleep(ms(200)).await;

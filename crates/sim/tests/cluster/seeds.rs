@@ -88,7 +88,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "sealed_commits",
         "short-index-pass",
         "tags read",
-        "write_backs",
+        "read_repairs",
     ];
     for path in rare_paths {
         assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
@@ -141,8 +141,8 @@ fn printing_the_trace_does_not_change_it() {
 /// The other rules take random runs longer than a test may, and have scenes instead.
 #[test]
 fn random_runs_notice_a_rule_that_is_left_out() {
-    use Rule::{DurableVersions, JointQuorums, OldDisks, UnsyncedDoNotVote, WriteBack};
-    for rule in [WriteBack, DurableVersions, JointQuorums, UnsyncedDoNotVote, OldDisks] {
+    use Rule::{DurableVersions, JointQuorums, OldDisks, ReadRepair, UnsyncedDoNotVote};
+    for rule in [ReadRepair, DurableVersions, JointQuorums, UnsyncedDoNotVote, OldDisks] {
         let only_broken_promises = |run| match simulate_without(Some(rule), run) {
             Err(violation) if breaks_a_promise(&violation) => Err(violation),
             _ => Ok(Counters::default()),

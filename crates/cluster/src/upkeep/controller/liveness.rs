@@ -28,7 +28,7 @@ pub(super) struct Liveness {
 }
 
 struct Heard {
-    stamp: u64,
+    revision: u64,
     report: NodeReport,
 }
 
@@ -37,15 +37,15 @@ impl Liveness {
         let elapsed = self.last_poll.replace(now).map_or(Duration::ZERO, |last| now - last);
         self.listened += elapsed.min(upkeep.report_every * 2);
         let earlier = std::mem::take(&mut self.nodes);
-        for Report { node, stamp, body } in reports {
+        for Report { node, revision, body } in reports {
             let Some(report) = NodeReport::decode(&body) else { continue };
             // A report that was there when this controller began may be of any age.
-            if earlier.get(&node).is_some_and(|heard| heard.stamp != stamp) {
+            if earlier.get(&node).is_some_and(|heard| heard.revision != revision) {
                 for disk in report.disks.iter().filter(|disk| disk.serving) {
                     self.serving.insert(disk.disk, (disk.opened_at, self.listened));
                 }
             }
-            self.nodes.insert(node, Heard { stamp, report });
+            self.nodes.insert(node, Heard { revision, report });
         }
     }
 

@@ -100,7 +100,7 @@ impl<'a> Controller<'a> {
                 self.job.fail(error);
                 self.planned = None;
             }
-            self.host.sleep(upkeep.retry_after.max(self.host.lull() / 2)).await;
+            self.host.sleep(upkeep.retry_after.max(self.host.debounce() / 2)).await;
             node.env.runtime.within(reports_due - node.now(), node.follower.after(epoch)).await;
         }
     }

@@ -5,18 +5,22 @@ use std::collections::BTreeSet;
 use cairn_map::{DiskId, Epoch, Map, PartitionId};
 use cairn_store::{Error, Handle, Key};
 
-use super::admit::{Admission, Setback};
-use crate::upkeep::sync::{HandOver, PAGE_ENTRIES};
+use super::open::{DiskOpener, OpenFailure};
+use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES};
 
-impl Admission<'_> {
+impl DiskOpener<'_> {
     /// Gives the members whatever they lack of the keys in `store`, which is that of the lost `disk`.
     /// False if its index cannot be read to the end.
-    pub(super) async fn hand_over(&self, disk: DiskId, store: &Handle) -> Result<bool, Setback> {
+    pub(super) async fn hand_over(
+        &self,
+        disk: DiskId,
+        store: &Handle,
+    ) -> Result<bool, OpenFailure> {
         let host = self.host;
-        host.update_bay(&self.spec.path, |bay| _ = bay.handing_over.get_or_insert(Pending::All));
+        host.update_slot(&self.spec.path, |slot| _ = slot.handing_over.get_or_insert(Pending::All));
         let map = host.node.map();
         // Or a rebuilt registry might lack the members that are about to be relied on.
-        host.guard.secure(map.shape()).await.map_err(|_| Setback::Kept(disk))?;
+        host.guard.secure(map.shape()).await.map_err(|_| OpenFailure::Kept(disk))?;
         let mut hand_over = HandOver::new(host, disk, store, &map);
         let (mut next, mut is_readable) = (Some(Key::new()), true);
         while let Some(start) = next.take() {
@@ -26,7 +30,7 @@ impl Admission<'_> {
                     let page = page?;
                     // A registry rebuilt from before the first placement has no members to ask.
                     if map.partition_count() == 0 && !page.entries.is_empty() {
-                        return Err(Setback::Kept(disk));
+                        return Err(OpenFailure::Kept(disk));
                     }
                     hand_over.release(page.entries).await;
                     next = page.next;
@@ -39,9 +43,9 @@ impl Admission<'_> {
             count: map.partition_count(),
             partitions: hand_over.unfinished,
         };
-        host.update_bay(&self.spec.path, |bay| bay.handing_over = Some(pending));
+        host.update_slot(&self.spec.path, |slot| slot.handing_over = Some(pending));
         if !is_done {
-            return Err(Setback::Kept(disk));
+            return Err(OpenFailure::Kept(disk));
         }
         tracing::info!(path = "lost-disk-redundant", "the members have all of {disk}");
         Ok(is_readable)

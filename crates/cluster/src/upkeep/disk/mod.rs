@@ -7,9 +7,9 @@
 //!    └ blank or lost ─▶ record the loss ─▶ hand over ─▶ format under a new id
 //! ```
 
-mod admit;
 mod kept;
 mod label;
+mod open;
 mod scrub;
 mod serving;
 mod stamp;
@@ -21,9 +21,9 @@ use cairn_disk::Device;
 use cairn_map::{DiskId, Map, PartitionId};
 use cairn_store::Geometry;
 
-use self::admit::{Admission, Setback};
 use self::kept::Pending;
 pub use self::label::read as read_label;
+use self::open::{DiskOpener, OpenFailure};
 use self::serving::Ending;
 pub(super) use self::serving::ServingDisk;
 use super::Host;
@@ -91,7 +91,7 @@ impl fmt::Display for DiskState {
 }
 
 /// One path of a node.
-pub(super) struct Bay {
+pub(super) struct Slot {
     state: DiskState,
     /// Whether its label has been looked for yet.
     examined: bool,
@@ -102,12 +102,12 @@ pub(super) struct Bay {
     /// The device, if that disk has been left alone. It may yet come to have the last copy.
     spare: Option<DiskSpec>,
     /// Whether a task looks after it.
-    pub kept: bool,
+    pub has_task: bool,
     /// Whether that task should give up after the attempt that it is making.
     released: bool,
 }
 
-impl Bay {
+impl Slot {
     pub fn is_decided(&self) -> bool {
         self.state != DiskState::Opening
     }
@@ -118,7 +118,7 @@ impl Bay {
             DiskState::Opening => true,
             DiskState::Serving(disk) => !map.shows(id, disk),
             _ => {
-                (self.kept || self.spare.is_some())
+                (self.has_task || self.spare.is_some())
                     && self.handing_over.as_ref().is_some_and(|it| it.includes(map, id))
             }
         }
@@ -137,41 +137,41 @@ impl Host {
     pub async fn admit_disk(self: &Arc<Self>, spec: DiskSpec, leave: Format) -> DiskState {
         let path = spec.path.clone();
         self.occupy(spec, leave);
-        self.bays.until(|bays| bays[&path].is_decided()).await;
-        self.bays.read(|bays| bays[&path].state.clone())
+        self.slots.until(|slots| slots[&path].is_decided()).await;
+        self.slots.read(|slots| slots[&path].state.clone())
     }
 
     /// Stops trying a device that does not serve, so that another can take its path. False if it
     /// serves after all.
     pub async fn release_disk(&self, path: &str) -> bool {
-        self.update_bay(path, |bay| bay.released = true);
-        let settled = |bay: &Bay| !bay.kept || matches!(bay.state, DiskState::Serving(_));
-        self.bays.until(|bays| bays.get(path).is_none_or(settled)).await;
-        self.update_bay(path, |bay| (bay.released, bay.spare) = (false, None));
-        self.bays.read(|bays| bays.get(path).is_none_or(|bay| !bay.kept))
+        self.update_slot(path, |slot| slot.released = true);
+        let settled = |slot: &Slot| !slot.has_task || matches!(slot.state, DiskState::Serving(_));
+        self.slots.until(|slots| slots.get(path).is_none_or(settled)).await;
+        self.update_slot(path, |slot| (slot.released, slot.spare) = (false, None));
+        self.slots.read(|slots| slots.get(path).is_none_or(|slot| !slot.has_task))
     }
 
     /// Has the lost disk at `path` hand over once more, if it has been left alone.
     pub(super) fn examine_again(self: &Arc<Self>, path: &str) {
-        if let Some(spec) = self.bays.update(|bays| bays.get_mut(path)?.spare.take()) {
+        if let Some(spec) = self.slots.update(|slots| slots.get_mut(path)?.spare.take()) {
             self.occupy(DiskSpec { format: Format::Never, ..spec }, Format::Never);
         }
     }
 
     fn occupy(self: &Arc<Self>, spec: DiskSpec, leave: Format) {
-        let vacant = self.bays.update(|bays| {
-            let vacant = bays.get(&spec.path).is_none_or(|bay| !bay.kept);
+        let vacant = self.slots.update(|slots| {
+            let vacant = slots.get(&spec.path).is_none_or(|slot| !slot.has_task);
             if vacant {
-                let bay = Bay {
+                let slot = Slot {
                     state: DiskState::Opening,
                     examined: false,
                     label: None,
                     handing_over: None,
                     spare: None,
-                    kept: true,
+                    has_task: true,
                     released: false,
                 };
-                bays.insert(spec.path.clone(), bay);
+                slots.insert(spec.path.clone(), slot);
             }
             vacant
         });
@@ -182,48 +182,49 @@ impl Host {
 
     /// What is being done with each device, by path.
     pub fn disks(&self) -> Vec<(String, DiskState)> {
-        self.bays
-            .read(|bays| bays.iter().map(|(path, bay)| (path.clone(), bay.state.clone())).collect())
+        self.slots.read(|slots| {
+            slots.iter().map(|(path, slot)| (path.clone(), slot.state.clone())).collect()
+        })
     }
 
     async fn keep(self: Arc<Self>, spec: DiskSpec, leave: Format) {
         self.phase.until(|phase| *phase >= Phase::Running).await;
-        let mut admission = Admission::new(&self, &spec, leave);
+        let mut opener = DiskOpener::new(&self, &spec, leave);
         let mut backoff = self.upkeep.backoff();
         let job = self.node.job("open", Some(&spec.path), "times");
         job.set_left(1);
-        while let Some(admitted) = self.unless_stopping(admission.attempt()).await {
-            let setback = match admitted {
+        while let Some(ready) = self.unless_stopping(opener.attempt()).await {
+            let failure = match ready {
                 Ok(opened) => {
                     job.advance(1);
-                    self.update_bay(&spec.path, |bay| bay.handing_over = None);
+                    self.update_slot(&spec.path, |slot| slot.handing_over = None);
                     self.set_state(&spec.path, DiskState::Serving(opened.disk));
                     match self.serve(opened).await {
                         Ending::Stopped => break,
                         Ending::Superseded => {
-                            Setback::Passing("its opening is not in the map".into())
+                            OpenFailure::Passing("its opening is not in the map".into())
                         }
-                        Ending::Failed(error) => Setback::Passing(error.to_string()),
+                        Ending::Failed(error) => OpenFailure::Passing(error.to_string()),
                         Ending::TurnedBack => {
-                            Setback::Passing("this machine has been turned back in time".into())
+                            OpenFailure::Passing("this machine has been turned back in time".into())
                         }
                         // It is examined once more, to hand over its keys, and then left alone.
                         Ending::Dismissed => {
-                            admission.format = Format::Never;
-                            self.update_bay(&spec.path, |bay| {
-                                bay.handing_over = Some(Pending::All)
+                            opener.format = Format::Never;
+                            self.update_slot(&spec.path, |slot| {
+                                slot.handing_over = Some(Pending::All)
                             });
-                            Setback::Passing("it was taken out of the cluster".into())
+                            OpenFailure::Passing("it was taken out of the cluster".into())
                         }
                     }
                 }
-                Err(setback) => setback,
+                Err(failure) => failure,
             };
-            let state = match &setback {
-                Setback::Passing(reason) | Setback::Lasting(reason) => {
+            let state = match &failure {
+                OpenFailure::Passing(reason) | OpenFailure::Lasting(reason) => {
                     DiskState::Unused(reason.clone())
                 }
-                &Setback::Kept(disk) => {
+                &OpenFailure::Kept(disk) => {
                     tracing::debug!(path = "lost-disk-kept");
                     DiskState::Kept(disk)
                 }
@@ -231,32 +232,32 @@ impl Host {
             job.set_left(1);
             job.fail(&state);
             self.set_state(&spec.path, state);
-            let released = self.bays.until(|bays| bays[&spec.path].released);
+            let released = self.slots.until(|slots| slots[&spec.path].released);
             let pause = self.node.env.runtime.within(backoff.next_delay(), released);
-            if matches!(setback, Setback::Lasting(_))
+            if matches!(failure, OpenFailure::Lasting(_))
                 || self.unless_stopping(pause).await != Some(None)
             {
                 break;
             }
         }
-        self.update_bay(&spec.path, |bay| {
-            (bay.examined, bay.label, bay.kept) = (true, None, false);
-            bay.spare = bay.handing_over.is_some().then(|| spec.clone());
+        self.update_slot(&spec.path, |slot| {
+            (slot.examined, slot.label, slot.has_task) = (true, None, false);
+            slot.spare = slot.handing_over.is_some().then(|| spec.clone());
         });
     }
 
     fn set_state(&self, path: &str, state: DiskState) {
-        self.update_bay(path, |bay| {
+        self.update_slot(path, |slot| {
             match &state {
-                state if *state == bay.state => {}
+                state if *state == slot.state => {}
                 state if state.is_problem() => tracing::warn!("{path}: {state}"),
                 state => tracing::info!("{path}: {state}"),
             }
-            bay.state = state;
+            slot.state = state;
         });
     }
 
-    fn update_bay(&self, path: &str, update: impl FnOnce(&mut Bay)) {
-        self.bays.update(|bays| bays.get_mut(path).map(update));
+    fn update_slot(&self, path: &str, update: impl FnOnce(&mut Slot)) {
+        self.slots.update(|slots| slots.get_mut(path).map(update));
     }
 }

@@ -33,7 +33,7 @@ impl Host {
                 job.add_bytes(STEP_BYTES);
                 job.wait(Blocker::ScrubRate, self.sleep(step)).await;
             }
-            self.gather_strays(&job, disk, |_| true).await;
+            self.gather_partial_writes(&job, disk, |_| true).await;
             job.advance(1);
         }
     }

@@ -9,11 +9,11 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
-use super::admit::Admitted;
+use super::open::ReadyDisk;
 use super::stamp::Stamp;
 use crate::policy::{Budget, RateLimiter};
 use crate::upkeep::Host;
-use crate::upkeep::sync::{Digests, Lane, Strays};
+use crate::upkeep::anti_entropy::{Digests, Lane, PartialWrites};
 use crate::{DiskReport, Node, Replica};
 
 /// One opening of one disk.
@@ -22,7 +22,7 @@ pub(in crate::upkeep) struct ServingDisk {
     pub opened_at: Epoch,
     pub digests: Digests,
     pub page_limiter: RateLimiter,
-    pub strays: Strays,
+    pub partial_writes: PartialWrites,
     pub scrub_now: Notify,
     /// The highest flush count that has been sent to the registry.
     pub reported_flush_count: AtomicU64,
@@ -52,7 +52,7 @@ impl ServingDisk {
     }
 
     /// Makes durable all that the disk has accepted, and gives the stamp to tell the map.
-    pub async fn vouch(&self, node: &Node) -> Result<u64, Error> {
+    pub async fn raise_stamp(&self, node: &Node) -> Result<u64, Error> {
         self.stamp.raise(&self.replica.store, || node.map().epoch()).await
     }
 
@@ -86,14 +86,14 @@ impl ServingDisk {
 }
 
 impl Host {
-    pub(super) async fn serve(&self, admitted: Admitted) -> Ending {
-        let Admitted { disk: id, opened_at, store, stamp, events } = admitted;
+    pub(super) async fn serve(&self, ready: ReadyDisk) -> Ending {
+        let ReadyDisk { disk: id, opened_at, store, stamp, events } = ready;
         let disk = Arc::new(ServingDisk {
             replica: self.server.attach(id, store.clone()),
             opened_at,
             digests: Digests::default(),
             page_limiter: RateLimiter::default(),
-            strays: Strays::default(),
+            partial_writes: PartialWrites::default(),
             scrub_now: Notify::new(),
             reported_flush_count: AtomicU64::new(0),
             turned_back: Notify::new(),
@@ -103,7 +103,7 @@ impl Host {
         });
         self.serving.lock().insert(id, disk.clone());
         let ending =
-            self.unless_stopping(self.tend(&disk, events)).await.unwrap_or(Ending::Stopped);
+            self.unless_stopping(self.run_jobs(&disk, events)).await.unwrap_or(Ending::Stopped);
         self.serving.lock().remove(&id);
         self.server.detach(id);
 
@@ -129,7 +129,11 @@ impl Host {
         ending
     }
 
-    async fn tend(&self, disk: &ServingDisk, mut events: mpsc::UnboundedReceiver<Event>) -> Ending {
+    async fn run_jobs(
+        &self,
+        disk: &ServingDisk,
+        mut events: mpsc::UnboundedReceiver<Event>,
+    ) -> Ending {
         let failure = async {
             while let Some(event) = events.recv().await {
                 match event {
@@ -152,21 +156,21 @@ impl Host {
                 }
             }
         };
-        let chores = [
+        let jobs = [
             self.keep_syncing(disk, Lane::CatchUp).boxed(),
             self.keep_syncing(disk, Lane::Bulk).boxed(),
             self.keep_gathering(disk).boxed(),
             self.keep_comparing(disk).boxed(),
             self.keep_sealing(disk).boxed(),
-            self.keep_forgetting(disk).boxed(),
+            self.keep_collecting_garbage(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),
             ticks.boxed(),
         ];
-        // Each chore has a waker of its own in this set, so one's progress does not poll the rest.
-        let chores: futures::stream::FuturesUnordered<_> = chores.into_iter().collect();
-        let chores = futures::StreamExt::count(chores).then(|_| std::future::pending());
+        // Each job has a waker of its own in this set, so one's progress does not poll the rest.
+        let jobs: futures::stream::FuturesUnordered<_> = jobs.into_iter().collect();
+        let jobs = futures::StreamExt::count(jobs).then(|_| std::future::pending());
         let turned_back = disk.turned_back.notified().map(|()| Ending::TurnedBack);
-        let endings = [turned_back.boxed(), failure.boxed(), dismissal.boxed(), chores.boxed()];
+        let endings = [turned_back.boxed(), failure.boxed(), dismissal.boxed(), jobs.boxed()];
         futures::future::select_all(endings).await.0
     }
 

@@ -67,7 +67,7 @@ impl Client {
                 Err(status) => {
                     failures.push(format!("{url}: {}", root_cause(&status)));
                     if matches!(status.code(), Code::OutOfRange | Code::NotFound) {
-                        break; // About the request, so every member would say the same.
+                        break; // About the request, so every member would voter_role the same.
                     }
                 }
             }

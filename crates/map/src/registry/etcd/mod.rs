@@ -113,7 +113,7 @@ impl Registry for Etcd {
             let pairs = self.client.scan(self.layout.reports(node), 0, REPORTS_PER_PAGE).await?;
             let reports = pairs.into_iter().map(|pair| {
                 let node = self.layout.reporter(&pair.key)?;
-                Ok(Report { node, stamp: pair.mod_revision as u64, body: pair.value })
+                Ok(Report { node, revision: pair.mod_revision as u64, body: pair.value })
             });
             reports.collect()
         })

@@ -18,11 +18,11 @@ use serde_json::{Value, to_value};
 
 use super::Daemon;
 
-/// Unless it says otherwise, an errand is answered with the state of the node's disks afterwards.
+/// Unless it says otherwise, an admin call is answered with the state of the node's disks afterwards.
 #[derive(Serialize, Deserialize)]
-pub enum Errand {
+pub enum AdminCall {
     /// Changes nothing.
-    Look,
+    Disks,
     /// Takes this disk into service; or with `None`, each configured one that is not.
     AddDisks(Option<PathBuf>),
     /// Takes this disk into service, whatever is on it.
@@ -37,8 +37,8 @@ pub enum Errand {
     Stat(DiskId, Key),
 }
 
-impl Errand {
-    /// An errand has no header, as every call of the cluster's own has one.
+impl AdminCall {
+    /// An admin call has no header, as every call of the cluster's own has one.
     pub(super) fn from_message(message: &Message) -> Option<Self> {
         let json = message.payload.first().filter(|_| message.header.is_empty())?;
         serde_json::from_slice(json).ok()
@@ -46,23 +46,25 @@ impl Errand {
 
     fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::Look | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
+            Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
     }
 }
 
 impl Daemon {
-    /// Has `node`, which may be this one, run `errand`.
+    /// Has `node`, which may be this one, run `admin_call`.
     pub async fn send<T: DeserializeOwned>(
         &self,
         node: &cairn_map::Node,
-        errand: Errand,
+        admin_call: AdminCall,
     ) -> Result<T> {
         let peer =
             self.network.peer(node.id).with_context(|| format!("{} has no address", node.name))?;
-        let call =
-            tokio::time::timeout(errand.timeout(), peer.call(Lane::Small, to_message(&errand)));
+        let call = tokio::time::timeout(
+            admin_call.timeout(),
+            peer.call(Lane::Small, to_message(&admin_call)),
+        );
         let silent = || format!("{} does not answer", node.name);
         let reply = call.await.with_context(silent)?.with_context(silent)?;
         let outcome: Result<T, String> =
@@ -70,23 +72,23 @@ impl Daemon {
         outcome.map_err(|why| anyhow!("{}: {why}", node.name))
     }
 
-    pub(super) async fn run_errand(self: Arc<Self>, errand: Errand) -> Message {
-        let outcome = self.carry_out(errand).await.map_err(|error| format!("{error:#}"));
+    pub(super) async fn answer_admin_call(self: Arc<Self>, admin_call: AdminCall) -> Message {
+        let outcome = self.carry_out(admin_call).await.map_err(|error| format!("{error:#}"));
         to_message(&outcome)
     }
 
-    async fn carry_out(&self, errand: Errand) -> Result<Value> {
+    async fn carry_out(&self, admin_call: AdminCall) -> Result<Value> {
         let store = |disk| {
             anyhow::Ok(self.host()?.replica(disk).context("it is not serving")?.store.clone())
         };
-        match errand {
-            Errand::Look => {}
-            Errand::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
-            Errand::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
-            Errand::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
-            Errand::Vitals => return Ok(to_value(self.console.vitals())?),
-            Errand::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
-            Errand::Picture(cells) => {
+        match admin_call {
+            AdminCall::Disks => {}
+            AdminCall::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
+            AdminCall::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
+            AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
+            AdminCall::Vitals => return Ok(to_value(self.console.vitals())?),
+            AdminCall::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
+            AdminCall::Picture(cells) => {
                 let pictures = self.host()?.disks().into_iter().filter_map(|(path, state)| {
                     let DiskState::Serving(disk) = state else { return None };
                     Some((path, store(disk).ok()?.extent_map(cells)))

@@ -1,8 +1,8 @@
 //! One attempt to learn what a key holds: whom to ask, for what, and when to ask another.
 //!
 //! With nothing amiss it is one round trip: one member is asked for the bytes and a second for its
-//! version. After every answer, failure or delay, [`Inquiry::advance`] looks at what is still
-//! missing and asks for that, so hedging, failover and write-back are one mechanism.
+//! version. After every answer, failure or delay, [`QuorumRead::advance`] looks at what is still
+//! missing and asks for that, so hedging, failover and read repair are one mechanism.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use cairn_store::{Key, Stat, Version};
 use smallvec::SmallVec;
 
 use super::behind::{Lacking, StragglerWait};
-use super::calls::{Calls, News, Purpose};
+use super::calls::{CallEvent, Calls, Purpose};
 use super::confirm::{confirm, sole_witnesses};
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
@@ -54,7 +54,7 @@ struct Asked {
     wait: Option<Duration>,
 }
 
-pub(super) struct Inquiry<'a> {
+pub(super) struct QuorumRead<'a> {
     coordinator: &'a Arc<Coordinator>,
     key: &'a Key,
     goal: Goal,
@@ -68,11 +68,11 @@ pub(super) struct Inquiry<'a> {
     /// The newest contents that have come.
     opened: Option<(Stat, Seat, Contents)>,
     /// Whether to ask every member, and take nothing newer than the votes demand. That costs more
-    /// calls, but needs a write-back only where there is no other way.
-    pub avoids_write_back: bool,
+    /// calls, but needs a read repair only where there is no other way.
+    pub avoids_read_repair: bool,
 }
 
-impl<'a> Inquiry<'a> {
+impl<'a> QuorumRead<'a> {
     pub fn new(
         coordinator: &'a Arc<Coordinator>,
         route: Route,
@@ -99,7 +99,7 @@ impl<'a> Inquiry<'a> {
             tally: Tally::default(),
             verdict: Verdict::default(),
             opened: None,
-            avoids_write_back: false,
+            avoids_read_repair: false,
         }
     }
 
@@ -109,7 +109,7 @@ impl<'a> Inquiry<'a> {
         {
             self.open(first, range, Terms::FIRST, true);
         }
-        while self.avoids_write_back
+        while self.avoids_read_repair
             && let Some(seat) = { self.unasked().next() }
         {
             self.vote(seat);
@@ -136,16 +136,16 @@ impl<'a> Inquiry<'a> {
             }
             match self.calls.next(self.alarm()).await {
                 // The other two could still answer in this epoch, but one may be silent.
-                News::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
-                News::Answer(seat, response) => {
+                CallEvent::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
+                CallEvent::Answer(seat, response) => {
                     self.record(seat, response);
                     self.tally.holding(seat).into_iter().for_each(|stat| self.vote_ahead(stat));
                 }
-                News::Late => self.calls.node.counters.note(Event::Hedge),
-                News::Alarm if self.calls.node.now() >= self.deadline => {
+                CallEvent::Late => self.calls.node.counters.note(Event::Hedge),
+                CallEvent::Alarm if self.calls.node.now() >= self.deadline => {
                     return Err(Refusal::Unreachable);
                 }
-                News::Alarm => self.check_votes()?,
+                CallEvent::Alarm => self.check_votes()?,
             }
         }
     }
@@ -170,7 +170,7 @@ impl<'a> Inquiry<'a> {
             }
             for &(seat, _) in &lacking {
                 if self.tally.has_answered(seat) {
-                    self.write_back(seat, stat);
+                    self.read_repair(seat, stat);
                 } else if !self.asked[seat].vote {
                     self.vote(seat);
                 }
@@ -204,7 +204,7 @@ impl<'a> Inquiry<'a> {
     /// Gives the answer, or asks for what it lacks.
     fn advance(&mut self) -> Option<Holding> {
         let least = self.least()?;
-        if self.avoids_write_back {
+        if self.avoids_read_repair {
             let too_new = self.opened.take_if(|(stat, ..)| Some(stat.version) > version(&least));
             self.discard(too_new);
         }
@@ -222,7 +222,7 @@ impl<'a> Inquiry<'a> {
         match choice {
             Some(stat)
                 if !self.tally.is_held(&self.calls.route, &choice)
-                    && self.calls.node.peek_map().obeys(Rule::WriteBack) =>
+                    && self.calls.node.peek_map().obeys(Rule::ReadRepair) =>
             {
                 self.seek_holders(stat);
                 None
@@ -264,7 +264,7 @@ impl<'a> Inquiry<'a> {
             let counted = |seat| {
                 self.tally.has_answered(seat) || self.calls.expected().any(|(s, _)| s == seat)
             };
-            if self.calls.route.can_vouch(counted) {
+            if self.calls.route.is_read_quorum(counted) {
                 return;
             }
             let disks = &self.calls.route.disks;
@@ -321,7 +321,7 @@ impl<'a> Inquiry<'a> {
             return;
         }
         for seat in self.order.clone() {
-            if self.write_back(seat, stat) {
+            if self.read_repair(seat, stat) {
                 let node = &self.calls.node;
                 self.deadline = node.now() + node.config.copy_timeout(stat.size_bytes());
             }
@@ -329,7 +329,7 @@ impl<'a> Inquiry<'a> {
     }
 
     /// Has `seat` copy `stat` from a member that has it. False if there is no call to make.
-    fn write_back(&mut self, seat: Seat, stat: Stat) -> bool {
+    fn read_repair(&mut self, seat: Seat, stat: Stat) -> bool {
         let has = |seat: Seat| version(&self.tally.holding(seat)) >= Some(stat.version);
         let holders = self.order.iter().copied().filter(|&seat| has(seat));
         let damaged = |&seat: &Seat| self.tally.holding(seat).is_some_and(|stat| stat.is_damaged());
@@ -339,7 +339,7 @@ impl<'a> Inquiry<'a> {
         let from = self.calls.route.disks[holder].disk;
         let pull = Op::Pull { key: self.key.clone(), version: stat.version, from };
         self.calls.send(seat, Purpose::Pull, pull);
-        self.calls.node.counters.note(Event::WriteBack);
+        self.calls.node.counters.note(Event::ReadRepair);
         true
     }
 
@@ -450,7 +450,7 @@ impl<'a> Inquiry<'a> {
     }
 }
 
-impl Drop for Inquiry<'_> {
+impl Drop for QuorumRead<'_> {
     fn drop(&mut self) {
         let opened = self.opened.take();
         self.discard(opened);

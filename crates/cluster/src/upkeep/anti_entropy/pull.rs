@@ -33,7 +33,7 @@ const LEAST_SHARES: usize = 8;
 const RESERVE_SHARE: u64 = 25;
 
 /// What the pulls of one round share.
-pub(super) struct Crew {
+pub(super) struct PullGroup {
     /// Two sources have each key. It comes from the one whose pull gets to it first.
     turns: Turns,
     /// The sources that lack writes of this disk's, and do not know it.
@@ -42,7 +42,7 @@ pub(super) struct Crew {
     long_each: usize,
 }
 
-impl Crew {
+impl PullGroup {
     pub fn of(pulls: usize) -> Self {
         let each = |all: usize| all.div_ceil(pulls.max(LEAST_SHARES));
         Self {
@@ -61,7 +61,7 @@ pub(super) struct Pull<'a> {
     pub disk: &'a ServingDisk,
     pub map: &'a Map,
     pub table: &'a Table,
-    pub crew: &'a Crew,
+    pub group: &'a PullGroup,
     pub source: DiskId,
 }
 
@@ -88,14 +88,14 @@ impl Pull<'_> {
             newer.into_iter().partition(|(_, stat)| stat.size_bytes() <= short_bytes);
         short.sort_by_key(|(_, stat)| stat.object.map(|object| object.position));
         long.sort_by_key(|(_, stat)| Reverse(stat.size_bytes()));
-        let Crew { short_each, long_each, .. } = *self.crew;
+        let PullGroup { short_each, long_each, .. } = *self.group;
         join(self.share(short, short_each, shortfalls), self.share(long, long_each, shortfalls))
             .await;
     }
 
     /// Keys that another pull is at are left until last, when they have nearly always arrived.
     async fn share(&self, newer: Vec<(Key, Stat)>, at_once: usize, shortfalls: &Mutex<Shortfalls>) {
-        let (turns, passed_over) = (&self.crew.turns, &Mutex::new(Vec::new()));
+        let (turns, passed_over) = (&self.group.turns, &Mutex::new(Vec::new()));
         let unless_taken = |(key, stat): (Key, Stat)| async move {
             match turns.take(&key) {
                 Some(_turn) => self.bring(&key, &stat, shortfalls).await,

@@ -11,7 +11,7 @@ use super::{DiskSpec, Format, label};
 use crate::upkeep::Host;
 
 /// Why a device is not serving.
-pub(super) enum Setback {
+pub(super) enum OpenFailure {
     /// It will be tried again.
     Passing(String),
     /// It is this lost disk, which may have the last copy of something. It will be tried again.
@@ -20,14 +20,14 @@ pub(super) enum Setback {
     Lasting(String),
 }
 
-impl<E: std::error::Error> From<E> for Setback {
+impl<E: std::error::Error> From<E> for OpenFailure {
     fn from(error: E) -> Self {
         Self::Passing(error.to_string())
     }
 }
 
 /// A disk that may serve.
-pub(super) struct Admitted {
+pub(super) struct ReadyDisk {
     pub disk: DiskId,
     pub opened_at: Epoch,
     pub store: Handle,
@@ -43,7 +43,7 @@ struct Candidate {
 }
 
 /// What is on a device that cannot serve as it is.
-struct Remains {
+struct Unusable {
     /// Whether all that was on it is known to be elsewhere too.
     is_redundant: bool,
     /// What has become of the disk that the map expects here, if that is nowhere else.
@@ -53,23 +53,23 @@ struct Remains {
     reason: String,
 }
 
-pub(super) struct Admission<'a> {
+pub(super) struct DiskOpener<'a> {
     pub host: &'a Arc<Host>,
     pub spec: &'a DiskSpec,
     /// What may be overwritten now. An operator's leave ends when the disk opens.
     pub format: Format,
 }
 
-impl<'a> Admission<'a> {
+impl<'a> DiskOpener<'a> {
     pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Format) -> Self {
         Self { host, spec, format: spec.format.max(leave) }
     }
 
-    pub async fn attempt(&mut self) -> Result<Admitted, Setback> {
+    pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
         self.examine().await.inspect(|_| self.format = self.spec.format)
     }
 
-    async fn examine(&mut self) -> Result<Admitted, Setback> {
+    async fn examine(&mut self) -> Result<ReadyDisk, OpenFailure> {
         // An open store may raise its flush count, so an old one must not be opened again and again
         // while there is no registry to tell.
         self.host.follower().refresh().await?;
@@ -77,7 +77,7 @@ impl<'a> Admission<'a> {
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
         let claimed = self.claim(disk);
-        let remains = |loss, needs, reason| Remains {
+        let unusable = |loss, needs, reason| Unusable {
             is_redundant: needs == Format::Blank,
             loss,
             needs,
@@ -85,11 +85,11 @@ impl<'a> Admission<'a> {
         };
         // That may only mean a wrong path, with the real disk intact, so no loss is recorded.
         let foreign = |reason| match self.format {
-            Format::Anything => Ok(remains(Loss::Blank, Format::Anything, reason)),
-            _ => Err(Setback::Lasting(reason)),
+            Format::Anything => Ok(unusable(Loss::Blank, Format::Anything, reason)),
+            _ => Err(OpenFailure::Lasting(reason)),
         };
 
-        let remains = match (started, disk) {
+        let unusable = match (started, disk) {
             (Ok(candidate), Some(disk)) if claimed => {
                 let store = candidate.store.clone();
                 let judged = self.judge(candidate, disk).await;
@@ -97,32 +97,36 @@ impl<'a> Admission<'a> {
                     store.close().await.ok();
                 }
                 match judged? {
-                    Ok(admitted) => return Ok(admitted),
-                    Err(remains) => remains,
+                    Ok(ready) => return Ok(ready),
+                    Err(unusable) => unusable,
                 }
             }
             (Ok(candidate), Some(disk)) => {
                 candidate.store.close().await.ok();
-                return Err(Setback::Lasting(format!("it is a second copy of {disk}; remove one")));
+                return Err(OpenFailure::Lasting(format!(
+                    "it is a second copy of {disk}; remove one"
+                )));
             }
             (Ok(candidate), None) => {
                 candidate.store.close().await.ok();
                 foreign("it belongs to another cluster; check the path".into())?
             }
             (Err(error), _) => match error {
-                OpenError::Blank => remains(Loss::Blank, Format::Blank, error.to_string()),
+                OpenError::Blank => unusable(Loss::Blank, Format::Blank, error.to_string()),
                 OpenError::Foreign => foreign(error.to_string())?,
-                OpenError::Damaged(_) => remains(Loss::Failed, Format::Anything, error.to_string()),
+                OpenError::Damaged(_) => {
+                    unusable(Loss::Failed, Format::Anything, error.to_string())
+                }
                 OpenError::Io(_) => {
                     self.give_up_if_silent().await;
                     return Err(error.into());
                 }
                 OpenError::OtherFormat(_) | OpenError::Geometry(_) => {
-                    return Err(Setback::Lasting(error.to_string()));
+                    return Err(OpenFailure::Lasting(error.to_string()));
                 }
             },
         };
-        self.replace(remains).await
+        self.replace(unusable).await
     }
 
     /// Has the partitions of a disk that keeps failing to open rebuilt. However long that lasts, the
@@ -147,12 +151,12 @@ impl<'a> Admission<'a> {
 
     /// Notes which disk is at this path. False if it was found at another too.
     fn claim(&self, disk: Option<DiskId>) -> bool {
-        self.host.bays.update(|bays| {
+        self.host.slots.update(|slots| {
             let path = &self.spec.path;
             let taken =
-                bays.iter().any(|(at, bay)| at != path && disk.is_some() && bay.label == disk);
-            if let Some(bay) = bays.get_mut(path) {
-                (bay.examined, bay.label) = (true, disk.filter(|_| !taken));
+                slots.iter().any(|(at, slot)| at != path && disk.is_some() && slot.label == disk);
+            if let Some(slot) = slots.get_mut(path) {
+                (slot.examined, slot.label) = (true, disk.filter(|_| !taken));
             }
             !taken
         })
@@ -163,7 +167,7 @@ impl<'a> Admission<'a> {
         &self,
         candidate: Candidate,
         id: DiskId,
-    ) -> Result<Result<Admitted, Remains>, Setback> {
+    ) -> Result<Result<ReadyDisk, Unusable>, OpenFailure> {
         let (store, flush_count) = (candidate.store.clone(), candidate.opened.flush_count);
         let lost_flushes = self.has_lost_flushes(id, flush_count).await;
         let map = self.host.follower().refresh().await?;
@@ -175,19 +179,19 @@ impl<'a> Admission<'a> {
             let mut seen = self.host.seen_by_disks.lock();
             *seen = stamp.seen.max(*seen);
             let reason = "it has seen a later map than the registry's; rebuild the registry";
-            return Err(Setback::Passing(reason.into()));
+            return Err(OpenFailure::Passing(reason.into()));
         }
         let Some(disk) = map.disk(id).filter(|disk| !disk.is_lost()) else {
             return self.retire(id, &store).await.map(Err);
         };
         if disk.node != self.host.id() {
-            return Err(Setback::Lasting(format!("it is {id} of {}; put it back", disk.node)));
+            return Err(OpenFailure::Lasting(format!("it is {id} of {}; put it back", disk.node)));
         }
         let (found, mut opened_at) = (stamp.count(), disk.opened_at);
         let is_old = lost_flushes || disk.stopped > Some(flush_count) || found < disk.stamp;
         if is_old && map.obeys(Rule::OldDisks) {
             opened_at = self.record_roll_back(id, opened_at, found).await?;
-            self.host.reset_flush_count(id, flush_count).await.map_err(Setback::Passing)?;
+            self.host.reset_flush_count(id, flush_count).await.map_err(OpenFailure::Passing)?;
         }
         if is_old {
             stamp.skip_to(self.host.node.map().disk(id).map_or(0, |disk| disk.stamp));
@@ -214,7 +218,7 @@ impl<'a> Admission<'a> {
         disk: DiskId,
         opened_at: Epoch,
         stamp: u64,
-    ) -> Result<Epoch, Setback> {
+    ) -> Result<Epoch, OpenFailure> {
         let host = self.host;
         tracing::warn!(path = "old-disk", "{disk} lacks writes that it had flushed");
         host.insist(Change::RollBack { disk, opened_at, stamp }).await?;
@@ -224,7 +228,7 @@ impl<'a> Admission<'a> {
     }
 
     /// Deals with a disk that can be opened but cannot serve: it is lost, or its index is damaged.
-    async fn retire(&self, disk: DiskId, store: &Handle) -> Result<Remains, Setback> {
+    async fn retire(&self, disk: DiskId, store: &Handle) -> Result<Unusable, OpenFailure> {
         self.host.insist(Change::LoseDisk { disk, loss: Loss::Failed }).await.ok();
         let reason = match self.host.node.map().disk(disk).map(|it| it.presence) {
             Some(Presence::Lost(loss)) => format!("{disk} is lost ({loss}); replace it"),
@@ -234,9 +238,9 @@ impl<'a> Admission<'a> {
         self.lose_displaced(Loss::Blank).await?;
         let is_redundant = self.hand_over(disk, store).await?;
         if !is_redundant && !self.host.node.map().may_erase(disk) {
-            return Err(Setback::Kept(disk));
+            return Err(OpenFailure::Kept(disk));
         }
-        Ok(Remains { is_redundant: true, loss: Loss::Blank, needs: Format::Anything, reason })
+        Ok(Unusable { is_redundant: true, loss: Loss::Blank, needs: Format::Anything, reason })
     }
 
     /// Whether a disk shows a lower flush count than it was known to have. An open store may raise
@@ -255,7 +259,7 @@ impl<'a> Admission<'a> {
         candidate: Candidate,
         disk: DiskId,
         stamp: Stamp,
-    ) -> Result<Admitted, Setback> {
+    ) -> Result<ReadyDisk, OpenFailure> {
         let Candidate { store, opened, events } = candidate;
         let node = &self.host.node;
         let before = node.map().disk(disk).ok_or(Refusal::NoSuchDisk(disk))?.clone();
@@ -266,43 +270,45 @@ impl<'a> Admission<'a> {
         // A refusal may be of the second of two tries, the first of which was made.
         let made = |entry: &&Disk| entry.stamp == count && entry.opened_at > before.opened_at;
         match node.map().disk(disk).filter(|entry| made(entry) && !entry.is_lost()) {
-            Some(entry) => Ok(Admitted { disk, opened_at: entry.opened_at, store, stamp, events }),
+            Some(entry) => Ok(ReadyDisk { disk, opened_at: entry.opened_at, store, stamp, events }),
             None => Err(verdict.err().unwrap_or(Refusal::Overtaken).into()),
         }
     }
 
     /// Records the loss, and starts afresh if the remains cannot be wanted.
-    async fn replace(&self, remains: Remains) -> Result<Admitted, Setback> {
+    async fn replace(&self, unusable: Unusable) -> Result<ReadyDisk, OpenFailure> {
         let (host, spec) = (self.host, self.spec);
-        self.lose_displaced(remains.loss).await?;
-        if self.format < remains.needs {
-            return Err(Setback::Lasting(remains.reason));
+        self.lose_displaced(unusable.loss).await?;
+        if self.format < unusable.needs {
+            return Err(OpenFailure::Lasting(unusable.reason));
         }
         // What cannot be read may be any of the disks that were lost here.
         let map = host.node.map();
         let mut earlier = map.disks_of(host.id()).filter(|it| it.is_lost() && it.path == spec.path);
-        match earlier.find(|disk| !remains.is_redundant && !map.may_erase(disk.id)) {
-            Some(disk) => Err(Setback::Kept(disk.id)),
+        match earlier.find(|disk| !unusable.is_redundant && !map.may_erase(disk.id)) {
+            Some(disk) => Err(OpenFailure::Kept(disk.id)),
             None => self.format().await,
         }
     }
 
     /// Records the loss of the disk that the map expects at this path, if it has held data and is
     /// nowhere else.
-    async fn lose_displaced(&self, loss: Loss) -> Result<(), Setback> {
+    async fn lose_displaced(&self, loss: Loss) -> Result<(), OpenFailure> {
         let host = self.host;
         let map = host.follower().refresh().await?;
         let expected = map.disk_at(host.id(), &self.spec.path).filter(|it| it.opened_at > Epoch(0));
         let Some(disk) = expected.map(|disk| disk.id) else { return Ok(()) };
-        host.bays.until(|bays| bays.values().all(|bay| bay.examined)).await;
-        if host.bays.read(|bays| bays.values().any(|bay| bay.label == Some(disk))) {
-            return Err(Setback::Passing(format!("{disk} is moving from here to another path")));
+        host.slots.until(|slots| slots.values().all(|slot| slot.examined)).await;
+        if host.slots.read(|slots| slots.values().any(|slot| slot.label == Some(disk))) {
+            return Err(OpenFailure::Passing(format!(
+                "{disk} is moving from here to another path"
+            )));
         }
         host.insist(Change::LoseDisk { disk, loss }).await.ok();
         Ok(())
     }
 
-    async fn format(&self) -> Result<Admitted, Setback> {
+    async fn format(&self) -> Result<ReadyDisk, OpenFailure> {
         let (host, DiskSpec { path, geometry, .. }) = (self.host, self.spec);
         let capacity_bytes = geometry.disk_bytes;
         host.ensure(Change::AddDisk { node: host.id(), path: path.clone(), capacity_bytes })
@@ -326,6 +332,6 @@ impl<'a> Admission<'a> {
     }
 }
 
-fn unratified() -> Setback {
-    Setback::Passing("most nodes must answer before it can be used".into())
+fn unratified() -> OpenFailure {
+    OpenFailure::Passing("most nodes must answer before it can be used".into())
 }

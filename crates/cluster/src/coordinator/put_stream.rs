@@ -11,7 +11,7 @@ use std::time::Duration;
 use cairn_store::{Block, Key};
 
 use super::attempts::{Access, Attempts};
-use super::calls::{Calls, News, Purpose};
+use super::calls::{CallEvent, Calls, Purpose};
 use crate::counters::Event;
 use crate::message::{LeaseId, Op, Refusal, length};
 use crate::policy::tuning::{FAST_WINDOW, MAX_IN_FLIGHT, MAX_LEAD};
@@ -20,7 +20,7 @@ use crate::retry::Verdict;
 use crate::route::{MAX_SEATS, Seat, home_seat};
 use crate::{Coordinator, Error, Instant, key};
 
-pub(super) struct Feed {
+pub(super) struct PutStream {
     calls: Calls,
     lease: LeaseId,
     size_bytes: u64,
@@ -44,7 +44,7 @@ pub(super) struct Feed {
     stragglers: StreamAllowance,
 }
 
-impl Feed {
+impl PutStream {
     pub async fn new(
         coordinator: &Arc<Coordinator>,
         key: &Key,
@@ -54,7 +54,7 @@ impl Feed {
         let node = &coordinator.node;
         let mut attempts = Attempts::new(coordinator, node.config.quorum_timeout);
         let mut route = attempts.route(key, Access::Write).await?;
-        while !route.can_hold(|_| true) {
+        while !route.is_write_quorum(|_| true) {
             attempts.retries.recover(Refusal::Unreachable).await?;
             route = attempts.route(key, Access::Write).await?;
         }
@@ -127,7 +127,7 @@ impl Feed {
             }
             let (route, taken, pushed) = (&self.calls.route, self.taken, self.pushed);
             let abreast = |seat: Seat| taken[seat].is_some_and(|taken| pushed - taken <= lead);
-            if !route.can_hold(|seat| taken[seat].is_some()) {
+            if !route.is_write_quorum(|seat| taken[seat].is_some()) {
                 return Err(self.verdict.refusal().into());
             }
             let Some(straggler) =
@@ -135,15 +135,15 @@ impl Feed {
             else {
                 return Ok(());
             };
-            let (needed, since) = (!route.can_hold(abreast), node.now());
+            let (needed, since) = (!route.is_write_quorum(abreast), node.now());
             let limit = if needed {
                 node.config.quorum_timeout
             } else {
                 self.straggler_wait(straggler, since)
             };
             match self.calls.next(since + limit).await {
-                News::Alarm if needed => return Err(node.timeout_error()),
-                News::Alarm => {
+                CallEvent::Alarm if needed => return Err(node.timeout_error()),
+                CallEvent::Alarm => {
                     node.counters.note(Event::Straggler);
                     if !self.lagging[straggler] {
                         self.calls.breaker(straggler, Cost::Stream).trip(node.now());
@@ -199,19 +199,19 @@ impl Feed {
         self.calls.window_latency(seat).tail() < self.calls.node.config.min_hedge
     }
 
-    fn record(&mut self, news: News) {
-        match news {
-            News::Answer(seat, Ok(_)) => {
+    fn record(&mut self, event: CallEvent) {
+        match event {
+            CallEvent::Answer(seat, Ok(_)) => {
                 if let Some(sent_at) = self.sent_at[seat].pop_front() {
                     self.calls.window_latency(seat).sample(self.calls.node.now() - sent_at);
                 }
                 self.taken[seat] = self.taken[seat].map(|taken| taken + 1);
             }
-            News::Answer(seat, Err(refusal)) => {
+            CallEvent::Answer(seat, Err(refusal)) => {
                 self.verdict.note(refusal);
                 self.dismiss(seat);
             }
-            News::Late | News::Alarm => {}
+            CallEvent::Late | CallEvent::Alarm => {}
         }
     }
 
@@ -223,7 +223,7 @@ impl Feed {
     }
 }
 
-impl Drop for Feed {
+impl Drop for PutStream {
     fn drop(&mut self) {
         (0..MAX_SEATS).for_each(|seat| self.dismiss(seat));
     }

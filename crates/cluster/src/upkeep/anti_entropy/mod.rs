@@ -1,5 +1,5 @@
-//! Sync rounds: the one procedure by which a disk catches up, is rebuilt, takes over a partition
-//! or agrees with its peers that tombstones may go.
+//! Anti-entropy, in *rounds*: the one procedure by which a disk catches up, is rebuilt, takes over
+//! a partition or agrees with its peers that tombstones may go.
 //!
 //! A round belongs to the disk that gains by it, and only pulls. It is the same every time:
 //!
@@ -13,19 +13,19 @@
 
 mod compare;
 mod digests;
-mod forget;
+mod gc;
 mod hand_over;
 mod listing;
+mod partial_writes;
 mod pull;
 mod recent;
 mod round;
 mod seal;
 mod search;
 mod source;
-mod strays;
 
 pub(super) use digests::Digests;
 pub(super) use hand_over::HandOver;
 pub(super) use listing::PAGE_ENTRIES;
+pub(super) use partial_writes::PartialWrites;
 pub(super) use round::Lane;
-pub(super) use strays::Strays;

@@ -28,7 +28,7 @@ const SORTED_KEYS: usize = 64 * 1024;
 
 /// What a listing has turned up.
 #[derive(Default)]
-struct Haul {
+struct Difference {
     listed: usize,
     lacking: usize,
     /// Those of the lacking that have not been copied yet.
@@ -70,24 +70,26 @@ impl Pull<'_> {
 
     /// Deals with the last `depth` writes of both disks.
     async fn take_latest(&self, left: &mut Selection, depth: u64) -> Option<()> {
-        let (mut haul, mut next) = (Haul::default(), Some(Listing::Latest(depth)));
+        let (mut difference, mut next) = (Difference::default(), Some(Listing::Latest(depth)));
         // A copy that fails here leaves its slice different, and is tried again.
         while let Some(listing) = next {
-            next = self.take_stretch(left, listing, &mut haul).await?;
+            next = self.take_stretch(left, listing, &mut difference).await?;
         }
         self.narrow(left, &Surplus::default(), COMPARISONS).await?;
-        let dense = haul.lacking >= PAGE_ENTRIES && haul.lacking * DENSE > haul.listed;
+        let dense =
+            difference.lacking >= PAGE_ENTRIES && difference.lacking * DENSE > difference.listed;
         if !left.is_empty() && !dense {
             let surplus = self.surplus(left, depth).await?;
             if !surplus.is_empty() {
                 // A source that is marked will come for it in a round of its own.
                 if surplus.partitions().any(|id| self.map.seated(self.source).is_unmarked(id)) {
-                    self.crew.ahead_of.lock().insert(self.source);
+                    self.group.ahead_of.lock().insert(self.source);
                 }
                 self.narrow(left, &surplus, COMPARISONS).await?;
             }
         }
-        let (me, source, Haul { listed, lacking, .. }) = (self.disk.id(), self.source, haul);
+        let (me, source, Difference { listed, lacking, .. }) =
+            (self.disk.id(), self.source, difference);
         let differing = count(left);
         tracing::debug!(depth, listed, lacking, differing, "{me} has the latest of {source}");
         Some(())
@@ -95,46 +97,46 @@ impl Pull<'_> {
 
     /// One pass over the source's index, which ends early if the digests come to agree.
     async fn take_all(&self, mut left: Selection) -> Option<Shortfalls> {
-        let (mut haul, mut next) = (Haul::default(), Some(Listing::All(Key::new())));
+        let (mut difference, mut next) = (Difference::default(), Some(Listing::All(Key::new())));
         if !left.is_empty() {
             let (me, differing) = (self.disk.id(), count(&left));
             tracing::debug!(differing, "{me} goes through the whole index of {}", self.source);
         }
         while let Some(listing) = next.filter(|_| !left.is_empty()) {
-            let lacking = haul.lacking;
-            next = self.take_stretch(&left, listing, &mut haul).await?;
-            if next.is_some() && haul.lacking == lacking {
-                self.copy_all(std::mem::take(&mut haul.newer), &haul.shortfalls).await;
+            let lacking = difference.lacking;
+            next = self.take_stretch(&left, listing, &mut difference).await?;
+            if next.is_some() && difference.lacking == lacking {
+                self.copy_all(std::mem::take(&mut difference.newer), &difference.shortfalls).await;
                 self.narrow(&mut left, &Surplus::default(), 1).await?;
             }
         }
-        Some(haul.shortfalls.into_inner())
+        Some(difference.shortfalls.into_inner())
     }
 
-    /// Adds the next stretch of the source's `listing` to `haul`, and gives the rest of it. By the
-    /// end all that is lacking has been copied.
+    /// Adds the next stretch of the source's `listing` to `difference`, and gives the rest of it.
+    /// By the end all that is lacking has been copied.
     async fn take_stretch(
         &self,
         slices: &Selection,
         listing: Listing,
-        haul: &mut Haul,
+        difference: &mut Difference,
     ) -> Option<Option<Listing>> {
         let (disk, partition_count, slices) = (self.source, self.table.count(), slices.clone());
         let list = Question::List { disk, partition_count, slices, listing };
         let Answer::Entries((entries, next)) = self.ask(list).await? else { return None };
-        haul.listed += entries.len();
+        difference.listed += entries.len();
         for page in entries.chunks(PAGE_ENTRIES) {
             for (key, theirs) in page {
                 tracing::trace!(path = "round-lookup");
                 if self.lacks(key, theirs).await? {
-                    haul.lacking += 1;
-                    haul.newer.push((key.clone(), *theirs));
+                    difference.lacking += 1;
+                    difference.newer.push((key.clone(), *theirs));
                 }
             }
             yield_now().await;
         }
-        if next.is_none() || haul.newer.len() >= SORTED_KEYS {
-            self.copy_all(std::mem::take(&mut haul.newer), &haul.shortfalls).await;
+        if next.is_none() || difference.newer.len() >= SORTED_KEYS {
+            self.copy_all(std::mem::take(&mut difference.newer), &difference.shortfalls).await;
         }
         Some(next)
     }

@@ -1,4 +1,4 @@
-//! Sealing old epochs, which is the first step toward dropping their tombstones.
+//! Sealing old epochs, which is the first step toward garbage collection of their tombstones.
 
 use std::collections::BTreeMap;
 

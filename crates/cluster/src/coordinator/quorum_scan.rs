@@ -21,7 +21,7 @@ use crate::{Coordinator, Instant, Node, key};
 ///
 /// Each quorum must come from one epoch, and in a large cluster some partition is always changing
 /// its own. So the disks of those that did are asked again, and no others.
-pub(super) struct Survey {
+pub(super) struct QuorumScan {
     first: Pass,
     /// The partitions that changed epoch during the first pass. The later passes show which keys
     /// they have, and each of those is read singly.
@@ -37,7 +37,7 @@ struct Pass {
     pages: BTreeMap<DiskId, Page>,
 }
 
-impl Survey {
+impl QuorumScan {
     /// `scan.limit` is how many keys are wanted from all the disks together. `group` is a key
     /// of the partition in which they all lie, if there is one.
     pub async fn take(
@@ -54,16 +54,16 @@ impl Survey {
         scan.limit = scan.limit.min(scan.limit * REPLICAS * 3 / 2 / disks + 8);
         let first = first.ask(node, &scan, deadline).await?;
         let (mut map, mut left) = first.disturbed(node).await?;
-        let mut survey = Self { first, disturbed: left.clone(), later: Vec::new() };
+        let mut quorum_scan = Self { first, disturbed: left.clone(), later: Vec::new() };
         while !left.is_empty() {
-            if survey.first.only.is_some() || node.now() >= deadline {
+            if quorum_scan.first.only.is_some() || node.now() >= deadline {
                 return Err(Refusal::Stale(map.epoch()));
             }
             let pass = Pass::new(map, Some(left)).ask(node, &scan, deadline).await?;
             (map, left) = pass.disturbed(node).await?;
-            survey.later.push(pass);
+            quorum_scan.later.push(pass);
         }
-        Ok(survey)
+        Ok(quorum_scan)
     }
 
     fn passes(&self) -> impl Iterator<Item = &Pass> {
@@ -79,7 +79,7 @@ impl Survey {
         })
     }
 
-    /// Where the first disk stopped, if any stopped short. Only keys below it are fully surveyed.
+    /// Where the first disk stopped, if any stopped short. Only keys below it are fully scanned.
     pub fn horizon(&self) -> Option<Key> {
         let pages = self.passes().flat_map(|pass| pass.pages.values());
         pages.filter_map(|page| page.next.clone()).min()

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::pull::{Crew, Pull};
+use super::pull::{Pull, PullGroup};
 use crate::jobs::Job;
 use crate::message::Question;
 use crate::upkeep::Host;
@@ -18,12 +18,12 @@ use crate::upkeep::disk::ServingDisk;
 
 /// The peers that have said they have such writes.
 #[derive(Default)]
-pub(in crate::upkeep) struct Strays {
+pub(in crate::upkeep) struct PartialWrites {
     holders: Mutex<BTreeSet<DiskId>>,
     told: Notify,
 }
 
-impl Strays {
+impl PartialWrites {
     pub fn expect_at(&self, holder: DiskId) {
         self.holders.lock().insert(holder);
         self.told.notify_one();
@@ -32,7 +32,7 @@ impl Strays {
 
 impl Host {
     /// Tells `peers` that `disk` has some. One that does not hear finds them after its next scrub.
-    pub(super) async fn offer_strays(
+    pub(super) async fn offer_partial_writes(
         &self,
         disk: &ServingDisk,
         map: &Map,
@@ -50,17 +50,17 @@ impl Host {
     pub(in crate::upkeep) async fn keep_gathering(&self, disk: &ServingDisk) {
         let job = self.node.disk_job("anti-entropy", disk.id(), "peers");
         loop {
-            disk.strays.told.notified().await;
-            let holders = std::mem::take(&mut *disk.strays.holders.lock());
+            disk.partial_writes.told.notified().await;
+            let holders = std::mem::take(&mut *disk.partial_writes.holders.lock());
             job.set_left(holders.len());
-            self.gather_strays(&job, disk, |peer| holders.contains(&peer)).await;
+            self.gather_partial_writes(&job, disk, |peer| holders.contains(&peer)).await;
             job.advance(holders.len());
         }
     }
 
     /// Copies whatever the `wanted` peers have that is newer. This proves nothing to the map, so it
     /// needs no epoch of its own, and what it misses is left for the next time.
-    pub(in crate::upkeep) async fn gather_strays(
+    pub(in crate::upkeep) async fn gather_partial_writes(
         &self,
         job: &Job,
         disk: &ServingDisk,
@@ -95,8 +95,15 @@ impl Host {
             }
         }
         for (source, shared) in by_source {
-            let pull =
-                Pull { host: self, job, disk, map, table: &table, crew: &Crew::of(1), source };
+            let pull = Pull {
+                host: self,
+                job,
+                disk,
+                map,
+                table: &table,
+                group: &PullGroup::of(1),
+                source,
+            };
             let missed = pull.run(&shared).await.map_or(shared, |it| it.into_keys().collect());
             missed.iter().for_each(|id| _ = partitions.remove(id));
         }

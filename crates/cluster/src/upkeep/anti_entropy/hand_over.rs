@@ -46,11 +46,13 @@ impl<'a> HandOver<'a> {
 
     /// Whether enough members of a partition are up for it to be worth trying.
     pub fn is_possible(&self, id: PartitionId) -> bool {
-        let (heirs, is_there) = (heirs(self.map, id), |disk| is_there(self.map, id, disk));
+        let (live_members, is_there) =
+            (live_members(self.map, id), |disk| is_there(self.map, id, disk));
         match self.is_in(id) {
             true => self.map.settled_members(id).any(is_there),
             false => {
-                heirs.iter().filter(|&&disk| is_there(disk)).count() >= heirs.len().clamp(1, QUORUM)
+                live_members.iter().filter(|&&disk| is_there(disk)).count()
+                    >= live_members.len().clamp(1, QUORUM)
             }
         }
     }
@@ -114,7 +116,7 @@ impl<'a> HandOver<'a> {
             let Some(id) = key::partition(self.map, key) else { continue };
             let asked = match self.is_in(id) {
                 true => self.map.settled_members(id).collect(),
-                false => heirs(self.map, id),
+                false => live_members(self.map, id),
             };
             for disk in asked.into_iter().filter(|&disk| is_there(self.map, id, disk)) {
                 by_disk.entry(disk).or_default().push(at);
@@ -161,10 +163,12 @@ impl<'a> HandOver<'a> {
             return Ok(false);
         }
 
-        let heirs = heirs(&map, id);
-        let needed = heirs.len().clamp(1, QUORUM);
-        let seats = seats(heirs);
-        if key::is_object(key) && route.doubt.is_none() && route.can_vouch(|it| seats.contains(&it))
+        let live_members = live_members(&map, id);
+        let needed = live_members.len().clamp(1, QUORUM);
+        let seats = seats(live_members);
+        if key::is_object(key)
+            && route.doubt.is_none()
+            && route.is_read_quorum(|it| seats.contains(&it))
         {
             self.give_by_claim(&route, &seats, key, *stat).await?;
         }
@@ -344,7 +348,7 @@ impl ServingDisk {
 }
 
 /// The members that are expected to keep a partition.
-fn heirs(map: &Map, id: PartitionId) -> Vec<DiskId> {
+fn live_members(map: &Map, id: PartitionId) -> Vec<DiskId> {
     let seats = map.partition(id).into_iter().flat_map(|partition| partition.seats);
     seats.filter(|&seat| !map.seated(seat).is_gone()).collect()
 }

@@ -1,4 +1,4 @@
-//! Dropping entries that are no longer needed: tombstones below the floor, the keys of partitions
+//! Garbage collection of the index: tombstones below the floor, the keys of partitions
 //! that the disk has left, and deleted values that a roll-back has brought back.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use crate::upkeep::disk::ServingDisk;
 type Floors = BTreeMap<PartitionId, Epoch>;
 
 impl Host {
-    pub(in crate::upkeep) async fn keep_forgetting(&self, disk: &ServingDisk) {
+    pub(in crate::upkeep) async fn keep_collecting_garbage(&self, disk: &ServingDisk) {
         let has_leftovers =
             |map: &Map| map.disk(disk.id()).is_some_and(|it| !it.leftover.is_empty());
         let job = self.node.disk_job("garbage-collection", disk.id(), "passes");
@@ -98,7 +98,7 @@ impl Host {
         let partitions: Vec<_> = done.collect();
         if !partitions.is_empty() {
             disk.replica.unfinished.leave(partitions.iter().copied());
-            let stamp = disk.vouch(&self.node).await.ok()?;
+            let stamp = disk.raise_stamp(&self.node).await.ok()?;
             let (disk, opened_at, began) = (disk.id(), disk.opened_at, map.epoch());
             self.ensure(Change::Forgot { disk, opened_at, stamp, began, partitions }).await.ok()?;
         }

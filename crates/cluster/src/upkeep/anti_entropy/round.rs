@@ -9,7 +9,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::digests::Table;
-use super::pull::{Crew, Pull};
+use super::pull::{Pull, PullGroup};
 use crate::Instant;
 use crate::jobs::{Blocker, Job};
 use crate::message::{Question, Refusal};
@@ -21,8 +21,8 @@ use crate::upkeep::disk::ServingDisk;
 /// over their indexes, but nothing counts until the round is recorded.
 const BULK_PARTITIONS: usize = 64;
 const SOURCES_AT_ONCE: usize = 12;
-/// The most lulls that a round waits for peers to stop opening.
-const LULLS_FOR_CALM: usize = 16;
+/// The most debounce periods that a round waits for peers to stop opening.
+const MAX_DEBOUNCES: usize = 16;
 
 /// Each disk runs two rounds at a time, so that getting its vote back never waits for hours of
 /// rebuilding.
@@ -35,7 +35,7 @@ pub(in crate::upkeep) enum Lane {
 }
 
 /// One partition's part in a round.
-struct Errand {
+struct Assignment {
     partition: PartitionId,
     sources: SmallVec<[DiskId; REPLICAS]>,
 }
@@ -84,7 +84,7 @@ impl Host {
             }
             let map = self.node.map();
             let epoch = map.epoch();
-            let left = rounds.errands(&map, |_| true).len();
+            let left = rounds.assignments(&map, |_| true).len();
             job.set_left(left);
             if left == 0 {
                 drop(map);
@@ -93,13 +93,14 @@ impl Host {
                 let change = self.follower().after(epoch);
                 self.node.env.runtime.within(settle_at - self.node.now(), change).await;
                 // Lets a burst of changes pass, and bounds what a busy map costs an idle disk.
-                self.sleep(self.upkeep.retry_after.max(self.lull())).await;
+                self.sleep(self.upkeep.retry_after.max(self.debounce())).await;
                 continue;
             }
             drop(map);
-            // While it works out its digests the disk is slow, and had better stay on record as behind.
+            // While it works out its digests the disk is slow, and had better stay on record as
+            // behind.
             job.wait(Blocker::Index, self.table(disk)).await.ok();
-            let map = rounds.await_calm().await;
+            let map = rounds.await_openings().await;
             if let Some(count) = rounds.run(&map).await {
                 job.advance(count);
                 backoff = self.upkeep.backoff();
@@ -120,14 +121,14 @@ impl Host {
 impl Rounds<'_> {
     /// Waits a little while the disk's peers are still opening. A round proves nothing about one
     /// that opens later, so after a crash of all each disk would need many.
-    async fn await_calm(&mut self) -> Arc<Map> {
+    async fn await_openings(&mut self) -> Arc<Map> {
         let mut map = self.host.node.map();
-        for _ in 0..LULLS_FOR_CALM {
+        for _ in 0..MAX_DEBOUNCES {
             let opening = self.latest_opening(&map);
             if std::mem::replace(&mut self.seen_opening, opening) == opening {
                 break;
             }
-            self.host.sleep(self.host.lull()).await;
+            self.host.sleep(self.host.debounce()).await;
             map = self.host.node.map();
         }
         map
@@ -142,7 +143,7 @@ impl Rounds<'_> {
                 return;
             }
             epoch = map.epoch();
-            self.host.sleep(self.host.lull()).await;
+            self.host.sleep(self.host.debounce()).await;
         }
     }
 
@@ -151,19 +152,20 @@ impl Rounds<'_> {
         let (host, job, id) = (self.host, self.job, self.disk.id());
         let present = self.probe(map).await;
         let present = |disk| present.contains(&disk);
-        let wanted = self.errands(map, |_| true).into_iter().flat_map(|it| it.sources);
+        let wanted = self.assignments(map, |_| true).into_iter().flat_map(|it| it.sources);
         let absent: BTreeSet<_> = wanted.filter(|&it| !present(it)).map(Blocker::Absent).collect();
         self.obstacles = absent.into_iter().collect();
-        self.begin_if_behind(map, &self.errands(map, present)).await?;
+        self.begin_if_behind(map, &self.assignments(map, present)).await?;
 
         let map = &host.node.map();
         let table = host.table_of(self.disk, map.partition_count()).await.ok()?;
         self.disk.replica.drain().await.ok()?;
-        let mut errands = self.errands(map, present);
-        self.prioritize(map, &mut errands);
+        let mut assignments = self.assignments(map, present);
+        self.prioritize(map, &mut assignments);
         // So that a registry rebuilt from the nodes lacks at most the end of one move (after two,
         // none of the members that it knew of need have the latest writes), and knows who has copies.
-        let seated = errands.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
+        let seated =
+            assignments.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
         let secured = host.guard.secure(map.landmark(seated.max()?));
         job.wait(Blocker::Majority, secured)
             .await
@@ -171,29 +173,30 @@ impl Rounds<'_> {
             .ok()?;
         host.guard.vow(map.landmark(map.epoch())).await.ok()?;
 
-        let failures = self.pull(map, &table, &errands).await;
+        let failures = self.pull(map, &table, &assignments).await;
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
         self.disk.lacks_room.lock()[self.lane as usize] = no_room;
         if no_room {
             self.obstacles = vec![Blocker::Room];
         }
 
-        for Errand { partition, sources } in &mut errands {
+        for Assignment { partition, sources } in &mut assignments {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
         }
-        self.confirm_sole_sources(map, &mut errands).await;
-        self.await_the_lost(map, &mut errands).await;
-        let proved = |Errand { partition, sources }| {
+        self.confirm_sole_sources(map, &mut assignments).await;
+        self.await_the_lost(map, &mut assignments).await;
+        let proved = |Assignment { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
             Some(Synced { partition, began: map.epoch(), sources, grade, seal })
         };
-        let synced: Vec<_> = errands.into_iter().filter_map(proved).collect();
+        let synced: Vec<_> = assignments.into_iter().filter_map(proved).collect();
         if synced.is_empty() {
             return None;
         }
         synced.iter().for_each(|synced| trace(id, synced));
-        let (stamp, opened_at) = (self.disk.vouch(&host.node).await.ok()?, self.disk.opened_at);
+        let (stamp, opened_at) =
+            (self.disk.raise_stamp(&host.node).await.ok()?, self.disk.opened_at);
         let count = synced.len();
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
         let verdicts = host.persist(|| host.follower().propose_each(record.clone()));
@@ -206,19 +209,19 @@ impl Rounds<'_> {
         &self,
         map: &Map,
         table: &Table,
-        errands: &[Errand],
+        assignments: &[Assignment],
     ) -> BTreeMap<(PartitionId, DiskId), Refusal> {
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
-        for errand in errands {
-            errand
+        for assignment in assignments {
+            assignment
                 .sources
                 .iter()
-                .for_each(|&it| by_source.entry(it).or_default().push(errand.partition));
+                .for_each(|&it| by_source.entry(it).or_default().push(assignment.partition));
         }
-        let crew = &Crew::of(by_source.len().min(SOURCES_AT_ONCE));
+        let group = &PullGroup::of(by_source.len().min(SOURCES_AT_ONCE));
         let pull = |(source, partitions): (DiskId, Vec<PartitionId>)| {
             let pull =
-                Pull { host: self.host, job: self.job, disk: self.disk, map, table, crew, source };
+                Pull { host: self.host, job: self.job, disk: self.disk, map, table, group, source };
             async move {
                 let unreachable = || partitions.iter().map(|&it| (it, Refusal::Unreachable));
                 let (node, pull) = (&self.host.node, pull.run(&partitions));
@@ -235,15 +238,15 @@ impl Rounds<'_> {
         while let Some((source, shortfalls)) = pulls.next().await {
             failures.extend(shortfalls.into_iter().map(|(it, why)| ((it, source), why)));
         }
-        let ahead_of = std::mem::take(&mut *crew.ahead_of.lock());
-        self.host.offer_strays(self.disk, map, ahead_of).await;
+        let ahead_of = std::mem::take(&mut *group.ahead_of.lock());
+        self.host.offer_partial_writes(self.disk, map, ahead_of).await;
         failures
     }
 
     /// The partitions of this lane that a round with the `present` disks would do some good.
-    fn errands(&self, map: &Map, present: impl Fn(DiskId) -> bool) -> Vec<Errand> {
+    fn assignments(&self, map: &Map, present: impl Fn(DiskId) -> bool) -> Vec<Assignment> {
         let Some(disk) = map.disk(self.disk.id()) else { return Vec::new() };
-        let errand = |(id, partition): (PartitionId, Partition)| {
+        let assignment = |(id, partition): (PartitionId, Partition)| {
             let lane = match partition.seat_of(disk.id) {
                 None => Lane::Bulk,
                 Some(seat) if partition.newcomers[seat] => Lane::Bulk,
@@ -259,9 +262,9 @@ impl Rounds<'_> {
             let members = partition.seats.into_iter().filter(usable).collect();
             let choices: [SmallVec<_>; 2] = [members, partition.disks().filter(usable).collect()];
             let sources = choices.into_iter().find(|it| self.gain(map, id, it).is_some())?;
-            Some(Errand { partition: id, sources })
+            Some(Assignment { partition: id, sources })
         };
-        map.partitions_of(disk).filter_map(errand).collect()
+        map.partitions_of(disk).filter_map(assignment).collect()
     }
 
     /// What a round with `sources` would prove, if that would change anything.
@@ -273,32 +276,37 @@ impl Rounds<'_> {
 
     /// Passes over the partitions that would rest on the word of one peer, if its node cannot show
     /// that it has not been turned back. Nothing else would ever make up for what it has lost.
-    async fn confirm_sole_sources(&self, map: &Map, errands: &mut Vec<Errand>) {
-        let sole_source = |errand: &Errand| (errand.sources.len() == 1).then(|| errand.sources[0]);
-        let sources: BTreeSet<_> = errands.iter().filter_map(sole_source).collect();
+    async fn confirm_sole_sources(&self, map: &Map, assignments: &mut Vec<Assignment>) {
+        let sole_source = |assignment: &Assignment| {
+            (assignment.sources.len() == 1).then(|| assignment.sources[0])
+        };
+        let sources: BTreeSet<_> = assignments.iter().filter_map(sole_source).collect();
         let asked = sources.into_iter().map(|disk| async move {
             let question = Question::Confirm { disk, since: map.epoch() };
             self.host.ask(map.seated(disk).node, question).await.map(|_| disk)
         });
         let confirmed: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
-        errands.retain(|errand| sole_source(errand).is_none_or(|disk| confirmed.contains(&disk)));
+        assignments.retain(|assignment| {
+            sole_source(assignment).is_none_or(|disk| confirmed.contains(&disk))
+        });
     }
 
     /// Passes over the partitions of which a lost disk within reach has yet to hand over what it has,
     /// where that may be a write that a member lost in its crash.
-    async fn await_the_lost(&self, map: &Map, errands: &mut Vec<Errand>) {
-        let waits = |it: &Errand| map.may_need_the_lost(it.partition, self.disk.id(), &it.sources);
+    async fn await_the_lost(&self, map: &Map, assignments: &mut Vec<Assignment>) {
+        let waits =
+            |it: &Assignment| map.may_need_the_lost(it.partition, self.disk.id(), &it.sources);
         let partitions: Vec<_> =
-            errands.iter().filter(|it| waits(it)).map(|it| it.partition).collect();
+            assignments.iter().filter(|it| waits(it)).map(|it| it.partition).collect();
         if !partitions.is_empty() && self.host.any_handing_over(&partitions).await.is_some() {
-            errands.retain(|errand| !partitions.contains(&errand.partition));
+            assignments.retain(|assignment| !partitions.contains(&assignment.partition));
         }
     }
 
     /// Which of the peers that could help are there.
     async fn probe(&self, map: &Map) -> BTreeSet<DiskId> {
-        let errands = self.errands(map, |_| true);
-        let sources = errands.into_iter().flat_map(|errand| errand.sources);
+        let assignments = self.assignments(map, |_| true);
+        let sources = assignments.into_iter().flat_map(|assignment| assignment.sources);
         let mut peers: BTreeSet<_> = sources.map(|disk| map.seated(disk).node).collect();
         // Each node starts with those after itself, or all would dial the same few at once.
         let later = peers.split_off(&self.host.id());
@@ -307,11 +315,12 @@ impl Rounds<'_> {
     }
 
     /// A behind record goes on covering new writes until a round has fenced them off.
-    async fn begin_if_behind(&mut self, map: &Map, errands: &[Errand]) -> Option<()> {
+    async fn begin_if_behind(&mut self, map: &Map, assignments: &[Assignment]) -> Option<()> {
         let (host, disk) = (self.host, map.disk(self.disk.id())?);
-        let behind = errands.iter().any(|errand| disk.behind.contains(errand.partition));
+        let behind =
+            assignments.iter().any(|assignment| disk.behind.contains(assignment.partition));
         if self.lane == Lane::Bulk || !behind || disk.catching_up_since.is_some() {
-            return (!errands.is_empty()).then_some(());
+            return (!assignments.is_empty()).then_some(());
         }
         match self.began_at.map(|at| host.node.now() - at) {
             Some(since) if since < host.upkeep.max_backoff * 2 => {
@@ -327,21 +336,21 @@ impl Rounds<'_> {
 
     /// Puts the partitions with the fewest copies first. Otherwise the order is random, which
     /// lets none that is stuck hold up the rest.
-    fn prioritize(&self, map: &Map, errands: &mut Vec<Errand>) {
+    fn prioritize(&self, map: &Map, assignments: &mut Vec<Assignment>) {
         let random = || self.host.node.env.runtime.random();
         if self.lane == Lane::CatchUp {
             return;
         }
-        let copies = |errand: &Errand| {
-            let partition = map.partition(errand.partition)?;
+        let copies = |assignment: &Assignment| {
+            let partition = map.partition(assignment.partition)?;
             let seats = partition.seats.into_iter().zip(partition.newcomers);
             let copies = seats.filter(|&(seat, new)| !new && !map.seated(seat).is_gone()).count();
             Some((copies, !partition.is_joined_by(self.disk.id())))
         };
-        errands.sort_by_cached_key(|errand| (copies(errand), random()));
-        let most_urgent = errands.first().and_then(copies);
+        assignments.sort_by_cached_key(|assignment| (copies(assignment), random()));
+        let most_urgent = assignments.first().and_then(copies);
         let settling = most_urgent == Some((REPLICAS, true));
-        errands.truncate(if settling { usize::MAX } else { BULK_PARTITIONS });
+        assignments.truncate(if settling { usize::MAX } else { BULK_PARTITIONS });
     }
 
     /// When a disk that shares a partition with this one last opened.
