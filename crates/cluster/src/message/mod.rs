@@ -13,6 +13,7 @@ use cairn_map::registry::{Entry, Position};
 use cairn_map::{Change, DiskId, Epoch, Landmark, NodeId};
 use cairn_store::{Attributes, Block, Key, Stat, Version};
 use serde::de::DeserializeOwned;
+use serde::de::value::StrDeserializer;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -492,10 +493,30 @@ impl Frame {
         })
     }
 
+    /// Whether the description of some request, to a node or to the registry, starts with `name`.
+    /// Tests that pick requests by name check this, so that a rename cannot leave them picking none.
+    pub fn is_request_name(name: &str) -> bool {
+        is_variant::<Op>(name)
+            || is_variant::<Request>(name)
+            || is_variant::<Question>(name)
+            || is_variant::<cairn_map::registry::Call>(name)
+    }
+
+    /// The same, for a kind of change to the map.
+    pub fn is_change_name(name: &str) -> bool {
+        is_variant::<Change>(name)
+    }
+
     /// A response in words, for traces.
     pub fn describe_response(&self) -> Option<String> {
         Response::decode(self.clone()).map(|response| format!("{response:?}"))
     }
+}
+
+/// Serde knows the names of an enum's variants, and tells an unknown one from one that lacks fields.
+fn is_variant<T: DeserializeOwned>(name: &str) -> bool {
+    let parsed = T::deserialize(StrDeserializer::<serde::de::value::Error>::new(name));
+    !parsed.is_err_and(|error| error.to_string().starts_with("unknown variant"))
 }
 
 type Checksums = SmallVec<[[u8; 8]; 4]>;

@@ -98,6 +98,7 @@ impl Stage {
 
     /// Replaces all obstacles. Each is a node, the start of a request's name, and its fate.
     pub fn obstruct(&self, obstacles: &[(u32, &'static str, Fate)]) {
+        obstacles.iter().for_each(|(_, what, _)| check_name(what));
         *self.world.obstacles.lock() =
             obstacles.iter().map(|&(node, what, fate)| (NodeId(node), what, fate)).collect();
     }
@@ -210,6 +211,7 @@ impl Stage {
     /// Lets what is in flight finish, and gives the node and answer size of each call so far whose
     /// name starts with `what`. The log starts afresh.
     pub async fn calls(&self, what: &str) -> Vec<(u32, usize)> {
+        check_name(what);
         tokio::time::sleep(Duration::from_secs(1)).await;
         let log = std::mem::take(&mut *self.world.log.lock());
         log.iter()
@@ -259,4 +261,8 @@ fn first_map(disk_count: u32, seats: Vec<[u32; 3]>, capacity_bytes: u64) -> Map 
     });
     map.apply(&[Change::Ratify { through: map.epoch() }]).unwrap();
     map
+}
+
+fn check_name(what: &str) {
+    assert!(what.is_empty() || crate::Frame::is_request_name(what), "no request is called {what}");
 }

@@ -116,6 +116,7 @@ fn listing_a_users_folder_asks_three_disks_of_twenty_if_the_bucket_groups_it() {
         }
         sleep(ms(100)).await;
         let from = outsider.id;
+        assert!(cairn_cluster::Frame::is_request_name("Scan"));
         let _watch = world.network.hold(move |message| {
             if message.from == from && message.to != REGISTRY && (message.text)().contains("Scan") {
                 trace::count(SCANS);

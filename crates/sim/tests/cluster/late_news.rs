@@ -9,6 +9,7 @@ use crate::stage::*;
 
 #[test]
 fn a_round_that_is_recorded_while_its_disk_reopens_old_gives_the_disk_away() {
+    assert!(cairn_cluster::Frame::is_request_name("Report"));
     holds(async |stage| {
         let (_reports, before_w) = (
             stage.network.hold(|it: &Message| it.from == A && (it.text)() == "Report"),

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::rc::Rc;
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Frame, Operation};
 use cairn_disk::Image;
 use cairn_map::{Disk, NodeId, PartitionId, Rule};
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -172,6 +172,7 @@ impl Stage {
 
     /// Holds back the requests from `from` to any of `to` that start with `what`.
     pub fn hold<const N: usize>(&self, from: NodeId, to: [NodeId; N], what: &'static str) -> Hold {
+        assert!(what.is_empty() || Frame::is_request_name(what), "no request is called {what}");
         self.network.hold(move |message: &Message| {
             message.from == from && to.contains(&message.to) && (message.text)().starts_with(what)
         })
@@ -180,6 +181,7 @@ impl Stage {
     /// Holds back the changes to the map of one kind that `from` proposes, itself or through the
     /// controller.
     pub fn hold_change(&self, from: NodeId, kind: &'static str) -> Hold {
+        assert!(Frame::is_change_name(kind), "no change is called {kind}");
         self.network.hold(move |message: &Message| {
             let proposes = |text: String| {
                 (message.to == REGISTRY || text.starts_with("Propose")) && text.contains(kind)
@@ -238,4 +240,11 @@ impl Stage {
     pub async fn give_up(&self, node: NodeId) -> Played {
         self.order(Operation::GiveUp(vec![self.disk(node).id])).await
     }
+}
+
+#[test]
+fn a_name_that_no_request_or_change_has_is_noticed() {
+    assert!(["Commit", "Vow", "Compare", "Report"].into_iter().all(Frame::is_request_name));
+    assert!(!["Commits", "Comm", "MarkBehind"].into_iter().any(Frame::is_request_name));
+    assert!(Frame::is_change_name("MarkBehind") && !Frame::is_change_name("Commit"));
 }
