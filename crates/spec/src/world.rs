@@ -6,10 +6,9 @@ use std::sync::Arc;
 use cairn_map::{Change, ClusterId, Epoch, Map, NodeId, Rule};
 use smallvec::SmallVec;
 
-use crate::client::Client;
 use crate::disk::{DISKS, Holding, Record, Replica, above};
+use crate::progress::{Client, Round};
 use crate::register::{MAX_CLIENTS, Register};
-use crate::repair::Round;
 use crate::view::View;
 use crate::{Action, Allow, Bounds, Disk, Disks, Value};
 
@@ -200,7 +199,7 @@ impl World {
     /// Forgets whatever could no longer have any effect, so that fewer states differ.
     fn tidy(&mut self) {
         self.retry_hopeless_attempts();
-        self.stale = self.stale.take().filter(|view| view.can_vouch(self.willing(view)));
+        self.stale = self.stale.take().filter(|view| view.is_read_quorum(self.willing(view)));
         self.archive = self.archive.take().filter(|_| self.leave_for(Allow::Refound).is_some());
         if self.leave_for(Allow::RollBack).or(self.leave_for(Allow::LoseFlushes)).is_none() {
             self.replicas.iter_mut().for_each(|replica| replica.stamped = None);
