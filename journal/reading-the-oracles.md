@@ -1,0 +1,66 @@
+# Reading the oracles, and the tests that changed
+
+**The problem.** A campaign that passes proves no more than its oracle demands, and a test that was rewritten along with the rules may have lost its teeth. So
+somebody who wrote neither read both, at `ad27881`. **Nothing here was run.** Each gap was found by reasoning, and none is known to hide a fault of the system.
+Line numbers are those of that commit.
+
+## The cluster's oracle
+
+It should let a wrong answer pass only where one of the [three limits](../docs/promises.md#where-a-wrong-answer-is-possible) holds for that very write. At that
+commit it lets more pass. Each of these can hide a wrong answer or a lost last copy. Paths are under `crates/sim/src/cluster`.
+
+| Where | What is too wide | The smallest change |
+|---|---|---|
+| `oracle/history.rs` 202, 263 | A read of a version to which a limit has applied is left out for ever, even after a higher write was acknowledged. A 404 is put down to the highest old tombstone. A dropped tombstone that a put followed has no holders, so one silent roll-back excuses every later false 404 of that key. | Keep a read if a higher write, which still binds, was acknowledged before it began. |
+| `oracle/limits.rs` 55, 153 | A limit is sought from when the write began. Before its first flush nobody holds it, so a write that spans a rebuild of the registry never binds. | Seek from `write.told`. |
+| `oracle/limits.rs` 73 | `TurnedBack` needs only two unrecorded losses. The third disk may be in reach, and one of the two may be no member. | Demand two members on two machines, and that every holder was away. |
+| `oracle/last_copy.rs` 152 | A disk that has left may be erased if a member had the entry at any time since, even one that the map now records as lost. | Pass over members that the eraser's last map has as lost or rolled back. |
+| `truth.rs` 78, 99 | Any loss or delay of packets, as in five storms of six, puts every drive out of reach. A drive that goes out of reach later is backdated. | Ignore the weather, and note when each drive went. |
+| `oracle/limits.rs` 93 | A node's word that a disk is lost outweighs an autopsy that finds the write, on any drive that was ever harmed. | Demand that the autopsy fails or is incomplete. |
+| `oracle/limits.rs` 65, 84 | A damaged entry is a record, and does not stand in the way of the first limit. | Demand that no drive shows the version. |
+| `oracle/last_copy.rs` 179 | A member that wrote on after any silent fault counts as holding everything. | Note what its running store had. |
+| `oracle/last_copy.rs` 84, 97 | Damaged entries, and the value that is kept beside one, may be destroyed unchecked. | Check `Kind::Salvage` and damaged entries too. |
+| `operator.rs` 70 | The operator wipes a disowned drive unread, and that counts as a fault. | Check its entries as for a format. |
+| `oracle/flushed.rs` 37 | Any drive that was ever harmed counts as a flush, member or not. | Only members that wrote on after the harm. |
+| `client/tags.rs` 38 | Tags are not checked for freshness. The audit does check that. | Enter them in the history. |
+
+The check of marks makes up for the first of these in part, as it looks at the newest acknowledged write of each key.
+
+These can hide only a needless error, or leave a second check to do the work:
+
+- `oracle/errors.rs` takes "behind" from the map and not from the drives (87), and after a fork looks back over the whole run (82). It accepts a damaged version
+  that no drive ever had intact (53).
+- `finale.rs` 107 asks for the value before a spoiled put only if at most one drive was harmed.
+- The operator lets every node format every drive, twice a second, so the finale does not show healing with no operator.
+- Marks are not checked while the registry has forgotten (`oracle/marks.rs` 26). Versions may go back on any drive that was once harmed (`oracle/versions.rs` 69).
+- A long past is compared at about 128 points, and a drive of over 64 MiB has none.
+
+`was_passed_over` is sound: its entry never reached two drives, so no client was told of it.
+
+**The store's oracle** accepts no wrong byte. But under rot, two superblocks of four excuse any lost tail, and a disk that does not open or opens old
+(`store/run.rs` 324, 334), though one superblock is enough. That can hide lost writes; the other two should have to be torn. One excused error in the scan after a
+crash skips the reading of every key (384). Two hits on the index excuse `Unknown` for any key (`store/oracle.rs` 242).
+
+**The model** stops at any second roll-back or declaration, whoever still has the write (`spec/src/checks.rs` 59).
+
+**`docs/promises.md`** lists three limits. The second sentence of the third goes beyond a running node, to two that have restarted. The simulator cannot turn
+memory back, so it grants that limit only in this wider form, and also for two flipped bits in last commits after a power cut. The page does not say that.
+
+## The tests that changed since `8f6f3dc`
+
+Most changes are renames. Those that demanded receipts, a merge on a timeout, the erasing of old disks, false readiness or a 501 for conditions were wrong under
+the new rules, and their successors are as strict. Tests of tuning went with their mechanisms. These are weaker:
+
+| Test | What was lost | What restores it |
+|---|---|---|
+| audit, `a_virtual_machine_is_reverted_*` | The load stops for the revert, and its processes are forked before the first probe. The wrong answers that were seen came in the first 20 ms. | `probe(rig, client, WITNESSES, [A, C], 1)` straight after `guest.revert()` |
+| audit, `sixteen_clients_add_to_a_counter` | It also lost an episode that destroys nothing. | `episodes.disks_are_slow_and_their_nodes_are_killed` in `KILLS_AND_CUTS` |
+| audit, `a_bit_flips_in_the_last_commit_*` | The wait for a late erasure, and most kinds of load. One bit in place of two was right. | `time.sleep(rig.rebuild_after_s)` before `expect_same_disks`, and `load.running(rig)` |
+| `settings.py`, the idlest connection | Connections that are closed too early now pass. | `began = time.monotonic()` before they open, and `self.assertGreaterEqual(time.monotonic() - began, 5)` at the end |
+| `settings.py`, uploads beyond the memory | Only a form is refused now, and no plain put. | Hold uploads that have sent their bytes, expect `SlowDown` for a put, and 200 once they end. |
+| `scale.rs`, listings while epochs change | One partition of a first seat is marked, where any whole disk was. | Note `world.map().epoch()` before each listing, and assert that it has risen after. |
+| audit, `doctored.py` | Keys with multipart uploads are no longer forged. | Pass over only the keys whose upload was completed twice or aborted. |
+
+Two more are right by the rules, and worth knowing. In the model, a last survivor that is rolled back unnoticed used to give an error, and now gives a wrong
+answer under the first limit: that is the price of promoting one that only crashed. And the cluster's seeds that once failed have drifted, so they no longer replay
+their faults.
