@@ -8,80 +8,9 @@ use std::sync::Arc;
 use cairn_map::Rule;
 
 use crate::disk::{Holding, Record, Straggler};
-use crate::register::Operation;
+use crate::progress::{Attempt, Client, Phase};
 use crate::view::View;
-use crate::{Action, Allow, Disk, Disks, Value, World};
-
-/// What a client asks for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, clap::ValueEnum)]
-pub enum Request {
-    /// Reads the key.
-    Get,
-    /// Writes a value that nobody else does.
-    Put,
-    /// Writes a tombstone.
-    Delete,
-}
-
-impl Request {
-    pub(crate) fn operation(self, client: usize) -> Operation {
-        Operation { writes: self.writes(client), expects: None }
-    }
-
-    pub(crate) fn writes(self, client: usize) -> Option<Value> {
-        match self {
-            Self::Get => None,
-            Self::Put => Some(Value::Of(client as u8)),
-            Self::Delete => Some(Value::Absent),
-        }
-    }
-}
-
-#[derive(Debug, Clone, PartialEq)]
-pub(crate) enum Client {
-    Waiting(Request),
-    Busy(Attempt),
-    Done,
-}
-
-/// A request's progress within one epoch.
-#[derive(Debug, Clone, PartialEq)]
-pub(crate) struct Attempt {
-    pub request: Request,
-    pub view: Arc<View>,
-    pub phase: Phase,
-    /// The newest answer so far, and then what is being written.
-    pub record: Holding,
-    /// The highest counter that a voter had reserved.
-    pub highest: u8,
-    /// Those that have answered, and then those that the commit has reached.
-    pub heard: Disks,
-    /// Those that have said that `record`, or something newer, is durable.
-    pub holders: Disks,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Phase {
-    Asking,
-    /// The model has no clock, so every write takes this second round. A good first guess makes
-    /// each disk take both steps at once, which is one of the orders that are tried.
-    Reserving,
-    Committing,
-    WritingBack,
-}
-
-impl Phase {
-    fn writes(self) -> bool {
-        !matches!(self, Self::Asking | Self::Reserving)
-    }
-}
-
-impl Attempt {
-    fn new(request: Request, view: Arc<View>, phase: Phase, record: Holding) -> Self {
-        let (heard, holders) = Default::default();
-        Self { request, view, phase, record, highest: 0, heard, holders }
-    }
-}
+use crate::{Action, Allow, Disk, Disks, Request, Value, World};
 
 /// What a get that has settled on `holding` returns; `None` is an error.
 pub(crate) fn answer(view: &View, holding: Holding) -> Option<Value> {
@@ -200,9 +129,9 @@ impl World {
             let willing = self.willing(view);
             let (heard, holders) = (heard.union(willing), holders.union(willing));
             let hopeful = match phase {
-                Phase::Asking | Phase::Reserving => view.can_vouch(heard),
+                Phase::Asking | Phase::Reserving => view.is_read_quorum(heard),
                 Phase::Committing => view.is_committed(holders),
-                Phase::WritingBack => self.may_show(view, *record, holders),
+                Phase::ReadRepairing => self.may_show(view, *record, holders),
             };
             if !hopeful && view.epoch < self.current.epoch {
                 self.refresh(client);
@@ -219,7 +148,7 @@ impl World {
     fn advance(&mut self, client: usize, attempt: Attempt) -> Option<()> {
         let Attempt { request, ref view, phase, record, highest, heard, holders } = attempt;
         self.clients[client] = match phase {
-            Phase::Asking if view.can_vouch(heard) => {
+            Phase::Asking if view.is_read_quorum(heard) => {
                 let next = match request.writes(client) {
                     Some(value) => {
                         let counter = record.map_or(0, |record| record.counter).max(highest) + 1;
@@ -230,14 +159,14 @@ impl World {
                         let phase = if reserves { Phase::Reserving } else { Phase::Committing };
                         Attempt::new(request, view.clone(), phase, Some(record))
                     }
-                    None => Attempt { phase: Phase::WritingBack, heard: holders, ..attempt },
+                    None => Attempt { phase: Phase::ReadRepairing, heard: holders, ..attempt },
                 };
                 return self.advance(client, next);
             }
-            Phase::Reserving if view.can_vouch(heard) => {
+            Phase::Reserving if view.is_read_quorum(heard) => {
                 Client::Busy(Attempt::new(request, view.clone(), Phase::Committing, record))
             }
-            Phase::WritingBack if self.may_show(view, record, holders) => {
+            Phase::ReadRepairing if self.may_show(view, record, holders) => {
                 let value = answer(view, record);
                 self.past.acknowledged = self.past.acknowledged.max(value.and(record));
                 self.end(client, &attempt, value)
@@ -265,9 +194,9 @@ impl World {
     fn may_show(&self, view: &View, record: Holding, holders: Disks) -> bool {
         let is_young = record.is_some_and(|record| record.epoch >= view.floor);
         match is_young && self.obeys(Rule::ReadsNeedEverySeat) {
-            _ if !self.obeys(Rule::WriteBack) => true,
+            _ if !self.obeys(Rule::ReadRepair) => true,
             true => view.is_committed(holders),
-            false => view.can_hold(holders),
+            false => view.is_write_quorum(holders),
         }
     }
 
