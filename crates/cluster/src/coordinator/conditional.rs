@@ -84,7 +84,12 @@ impl Coordinator {
         is_wanted: impl Fn(Option<Stat>) -> bool,
     ) -> Result<(), Error> {
         let proposer = Proposer::prepare(self, key).await?;
-        if !is_wanted(proposer.read_key().await?.holding) {
+        let Finding { route, holding, .. } = proposer.read_key().await?;
+        // The floor has risen while this waited its turn, so absence may now mean a delete.
+        if version.born < route.floor.0 {
+            return Err(Error::Conflict);
+        }
+        if !is_wanted(holding) {
             return Ok(());
         }
         let (object, body) = match content {

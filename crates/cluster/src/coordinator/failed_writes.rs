@@ -87,7 +87,9 @@ impl Search<'_> {
         let (mut answers, mut verdict): (Answers, Verdict) = Default::default();
         while !self.is_conclusive(route, &answers) {
             if calls.is_idle() {
-                self.needs_fence = route.seats().all(|seat| answers[seat].is_some());
+                // Until a quorum has answered, ending one epoch after another would not help.
+                self.needs_fence =
+                    self.began_in.is_some() && route.seats().all(|seat| answers[seat].is_some());
                 return Err(verdict.refusal());
             }
             match calls.next(alarm).await {
