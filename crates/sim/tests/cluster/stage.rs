@@ -172,7 +172,8 @@ impl Stage {
 
     /// Holds back the requests from `from` to any of `to` that start with `what`.
     pub fn hold<const N: usize>(&self, from: NodeId, to: [NodeId; N], what: &'static str) -> Hold {
-        assert!(what.is_empty() || Frame::is_request_name(what), "no request is called {what}");
+        let name = what.split(' ').next().unwrap_or_default();
+        assert!(what.is_empty() || Frame::is_request_name(name), "no request is called {name}");
         self.network.hold(move |message: &Message| {
             message.from == from && to.contains(&message.to) && (message.text)().starts_with(what)
         })
