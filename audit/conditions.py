@@ -12,6 +12,7 @@ from scenarios import A, B, C, conclude, in_parallel, insist, scenario, witnesse
 KILLS_AND_CUTS = [
     episodes.one_is_killed,
     episodes.one_is_killed_again_while_it_recovers,
+    episodes.disks_are_slow_and_their_nodes_are_killed,
     episodes.one_is_paused,
     episodes.one_is_cut_off,
     episodes.links_come_and_go,

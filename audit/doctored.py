@@ -53,12 +53,15 @@ def forgeries(entries):
     for entry in entries:
         if entry["op"] in ("put", "delete", "get"):
             by_key.setdefault(entry["key"], []).append(entry)
+    aborted = {entry["upload"] for entry in entries if entry["op"] == "abort"}
     end = entries[-1]["start"] + 1000
     late = {"start": end, "end": end + 1}
     for key, story in by_key.items():
         writes = [entry for entry in story if entry["op"] != "get"]
         found = [entry for entry in story if entry["outcome"] == "found" and not entry["stale"]]
-        if not found or any(write["outcome"] != "acknowledged" or write.get("condition") or "upload" in write for write in writes):
+        uploads = [write["upload"] for write in writes if "upload" in write]
+        is_contested = len(set(uploads)) < len(uploads) or aborted.intersection(uploads)
+        if not found or is_contested or any(write["outcome"] != "acknowledged" or write.get("condition") for write in writes):
             continue
         read, last = found[0], writes[-1]
         put = next(write for write in writes if write.get("etag") == read["etag"])

@@ -115,6 +115,7 @@ def revert_a_running_machine(rig, client, before_the_snapshot, after_it):
     # No request is open at this moment: one on a connection that the guest forgets would never get an answer.
     rig.isolate(B)
     guest.revert()
+    probe(rig, client, WITNESSES, [A, C], 1)  # At once, before the node has had time to look at anything.
     with load.running(rig, (load.once,)):
         probe(rig, client, WITNESSES, [A, C], 2 * rig.rebuild_after_s + 20)
     rig.heal()

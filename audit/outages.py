@@ -69,7 +69,7 @@ def flip_a_bit_in_the_last_commit(rig, client, victims, also_killed=()):
     first_writes(rig)
     ids = rig.disk_ids(C)
     for key, (part, idle_s) in zip(last_keys, [("body", 0), ("record", 0), ("frame", 0), ("record", 2), ("echo", 2)]):
-        with load.running(rig, (load.hot, load.once)):
+        with load.running(rig):
             time.sleep(2)
         rig.wait_whole()
         insist(rig, lambda: client.put(C, key, 1000))
@@ -85,6 +85,8 @@ def flip_a_bit_in_the_last_commit(rig, client, victims, also_killed=()):
         rig.start(*rig.down)
         conclude(rig, client)
         rig.expect_same_disks(ids, C, f"a disk with a flipped bit in a {part} stays in service, and is not erased")
+    time.sleep(rig.rebuild_after_s)
+    rig.expect_same_disks(ids, C, "no such disk is erased later either")
 
 
 @scenario(nodes=5, production=True)

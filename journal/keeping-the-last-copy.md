@@ -66,12 +66,17 @@ four events on one key in one order, and the random runs had not produced them.
 | Accepting survivors lost a write that a joining disk had. | Only a loss cancelled the move, and two roll-backs are none. | Doubt cancels it. |
 | The same, with a lost disk that still sat in its node. | It had been redundant once, and was never looked at again. | Accepting has it hand over again. |
 
-## What cannot be had
+## What is still open
 
 Two members come back from a power cut without a write that they had flushed, and with no record of it in their folders or the registry. The third, which
-has the write, is away. To the cluster this is the same state as a power cut one second earlier, in which it must serve. So either this case can give a wrong
-answer, or every power cut with one machine missing needs an operator. Cairn serves. Each of the two nodes is then exactly as it was at a moment after its last
-report, which is the third limit, and the simulator counts such runs apart. One such node alone never gives a wrong answer.
+has the write, is away. To the cluster this is the same state as a power cut one second earlier, in which it must serve, and so it gives a wrong answer. One such
+node alone never does. I first filed this under the third limit, since each node is exactly as it was at a moment after its last report. An independent reading
+did not accept that, and it is right: two flipped bits and a power cut turn nobody back. The simulator counts these runs apart. There are two cures, and neither is built:
+
+| Cure | Price |
+|---|---|
+| Two members that crashed never merge while the third is away | After a site's power cut, every partition of a machine that stays down gives errors until an operator declares it lost. An existing fault test demands service there. |
+| A node flushes its note of a disk's flush count before it acknowledges | A second flush on the path of every write, shared by a node's disks. It would leave only two whole machines that are turned back. Not measured; it is the one to try. |
 
 The price of the rule about timers is real too. If one member is behind, another crashes and the third stays away, the partition gives errors until an
 operator declares the third lost. It used to serve after ten minutes, and could be wrong.

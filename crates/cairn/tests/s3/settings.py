@@ -43,7 +43,7 @@ class Settings(BucketTest):
 
     def test_a_connection_beyond_the_limit_takes_the_place_of_the_idlest(self):
         self.s3.close()
-        request = Signed("GET", "/")
+        request, began = Signed("GET", "/"), time.monotonic()
         idle = [socket.create_connection(request.address, 120) for _ in range(MAX_CONNECTIONS)]
         self.assertEqual(request.send().status, 200)
         metrics = Request("GET", CLUSTER["nodes"][0]["admin"] + "/metrics").send().body
@@ -56,6 +56,7 @@ class Settings(BucketTest):
         for connection in idle[1:]:
             with connection:
                 self.assertEqual(connection.recv(1), b"")
+        self.assertGreaterEqual(time.monotonic() - began, 5)
 
     def test_a_head_that_trickles_is_ended_on_both_ports(self):
         for port in "s3", "admin":
