@@ -12,7 +12,7 @@ These were not separate bugs. The design had three habits:
 - **It erased on the word of the map.** "Two members vote" stood in for "two members have this object".
 - **It let a timer stand in for knowledge.** A member that had been away for ten minutes counted as if it had no data.
 
-The simulator passed throughout, because its oracle excused exactly these outcomes. [Its own entry](README.md) says how.
+The simulator passed throughout, because its oracle excused exactly these outcomes. [Its own entry](an-oracle-that-knows-the-truth.md) says how.
 
 ## What was chosen
 
