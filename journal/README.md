@@ -1,0 +1,108 @@
+# The journal
+
+Each entry records one decision: the problem, the options, the measurements, and what went wrong. Entries stay as they were written, with
+[the words of their time](../docs/glossary.md#older-words), so this index says where a **later** one has overturned them. [ARCHITECTURE.md](../ARCHITECTURE.md) and `docs/` describe Cairn as it is now.
+
+Start with [Keeping the last copy](keeping-the-last-copy.md) and [An oracle that knows the truth](an-oracle-that-knows-the-truth.md), which tell how a design
+that passed all its tests could still lose data.
+
+## Reading and writing a key
+
+| Entry | Outcome |
+|---|---|
+| [Reading without a leader](reading-without-a-leader.md) | A get may answer with any version that a quorum allows, and asks the same replica for a key's bytes each time. **Later** [a third condition was added](keeping-the-last-copy.md): the version must be on every member that is not marked behind. |
+| [Acknowledging a put](acknowledging-a-put.md) | A put takes two round trips, and the third replica need only have received it. **Overturned** in its second half: [the third must flush it, or be marked behind](keeping-the-last-copy.md). |
+| [A write that is answered is over](a-write-that-is-answered-is-over.md) | Replicas reserve each version first, so that a failed put cannot undo a later write. |
+| [Conditional writes](conditional-writes.md) | Writers agree by Paxos, over a second, ordinary key. Plain gets and puts know nothing of it. |
+| [A failed put whose only copy rots](a-failed-put-that-rots.md) | The value before it is restored only if the put cannot have been acknowledged. Otherwise the key gives an error. |
+| [Gets on full disks](gets-on-full-disks.md) | Puts leave some room for repairs, so that gets and deletes go on when disks fill unequally. |
+| [Removing a bucket](removing-a-bucket.md) | Its keys are dropped only once most nodes know of the removal, and a read that finds an object reopens it. |
+| [Object tags](object-tags.md) | Tags are a key of their own for each version of an object. **Later** they came to be [found by an id](conditions-in-s3.md#tags), and not by the object's time. |
+| [Whose clock](whose-clock.md) | An upload's age goes by the median of several nodes' clocks. |
+
+## Healing, and the map
+
+| Entry | Outcome |
+|---|---|
+| [Keeping the last copy](keeping-the-last-copy.md) | An old disk catches up and is not erased, keys are handed over before they are forgotten, and no timer decides an answer. Two cases are [still open](keeping-the-last-copy.md#what-is-still-open). |
+| [Marks and rounds](marks-and-rounds.md) | Marks belong to disks, and one kind of round, which only pulls, does all catching up and rebuilding. **Overturned** in part: [promotion is gone, old disks stay members, and one missed write marks one partition](keeping-the-last-copy.md). |
+| [Catching up](catching-up.md) | A round lists the latest writes of both sides first, so that its cost follows what was missed. |
+| [Healthy disks left behind](healthy-disks-left-behind.md) | A streamed put no longer drops a disk merely for being marked behind, which had kept it so. **Later** busy hard disks were [marked behind again](what-safety-costs.md#healthy-disks-that-are-recorded-as-behind), for a reason not yet known. |
+| [Placement](placement.md) | A table that is kept even by apportionment, and not a hash. The worst disk is within 1.4% of its share. |
+| [The registry](registry.md) | A digest is chained through the map's changes, and each node keeps one watch open on etcd. |
+| [When the registry forgets](when-the-registry-forgets.md) | The first node to notice a restored registry ends its log. The race that this left was **later** [closed](two-histories.md). |
+| [Two histories](two-histories.md) | Nodes vow to one history of the map, and a change of its shape needs most of them. So a restored registry costs only errors. |
+| [Healing a large cluster](healing-a-large-cluster.md) | Eight changes let 1,000 nodes heal in under a minute, where they had not healed in two. |
+
+## One disk
+
+| Entry | Outcome |
+|---|---|
+| [Driving a disk](driving-a-disk.md) | `io_uring` is the default, and a fault layer makes a SIGKILL act as a power cut. **Later** [writes and flushes moved to plain threads](cpu-per-request.md#the-io-interface-again). |
+| [What a store costs](what-a-store-costs.md) | One flush for each batch beats a barrier for each dependency, and choosing victims by cost and benefit beats greed. |
+| [Finding what is live](finding-what-is-live.md) | One pass over the index serves many extents, so chunks need no headers. Only an exact count of zero resets an extent. |
+| [Rot in the index and the log](rot-in-the-index-and-the-log.md) | The index is written twice, and each batch repeats the records of the one before. |
+| [Room on a full disk](room-on-a-full-disk.md) | The room that is kept for compaction is lent to clients. That cut the bytes written for each byte put from 5.0 to 4.6. |
+| [A merge that stopped puts](a-merge-that-stopped-puts.md) | The index's writes may take only half of what is on its way to the disk. |
+| [Threads that share memory](threads-that-share-memory.md) | Two shortcuts around the store's lock were removed, and the rest is explored with `shuttle`. |
+| [Which of the store's tuning pays](which-of-the-stores-tuning-pays.md) | Of eight mechanisms four were deleted, three were kept for a measured gain, and one was kept without. |
+
+## S3, the network and the node
+
+| Entry | Outcome |
+|---|---|
+| [How much to leave to `s3s`](s3-guard.md) | Cairn's own guard checks signatures and refuses what it does not understand. **Later** [gets and puts came to bypass `s3s`](speed-on-an-ssd.md) too. |
+| [Taking in a large body](s3-bodies.md) | Large bodies are hashed on another thread, and all of a node's puts share one budget for running ahead. |
+| [What real clients found](s3-real-clients.md) | Five faults that the frontend's own tests had missed. Real clients now run with the tests. |
+| [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
+| [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
+| [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. |
+| [Calls between nodes](calls-between-nodes.md) | All that has queued goes in one write, and small calls have a connection of their own. **Later** a busy connection came to [gather calls before it writes](cpu-per-request.md#fewer-packets). |
+| [Running a node](running-a-node.md) | A disk is formatted, and a cluster founded, only with leave that is given once. |
+| [Ready, and who is who](ready-and-who-is-who.md) | A node is ready when its own probes find quorums. A name moves to a new address only with the disks that go with it. |
+| [The layers of a node](the-layers-of-a-node.md) | The coordinator, the replicas and upkeep each own their state, above a small shared node. |
+| [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
+
+## Speed and scale
+
+Only the first three entries were measured with the present rules for safety, or with a drive's real mechanics. In the others, every hard disk is the older, flat model.
+[docs/targets.md](../docs/targets.md) has the figures side by side.
+
+| Entry | Outcome |
+|---|---|
+| [What safety costs](what-safety-costs.md) | 10 to 18% on small objects. Hard disks needed shorter turns for commits to keep the latency limit for puts. |
+| [Which tuning pays](which-tuning-pays.md) | The overload detector stays whole, and the throttle on copies loses its control loop. A rebuild on hard disks misses the latency limits. |
+| [A drive's mechanics](a-drives-mechanics.md) | With a realistic model, full disks keep the limits at 50 to 70 operations a second, and not at the target of 142. |
+| [The baseline](baseline.md) | On flash, Cairn went from 6.7 to 10.5 times the best other store on small objects, and missed its aim of 15. It has **since** [become slower](what-safety-costs.md). |
+| [The whole benchmark](the-whole-benchmark.md) | Every target was measured in one sitting. Its verdict that hard disks met them all was [**overturned**](a-drives-mechanics.md). |
+| [Speed on an SSD](speed-on-an-ssd.md) | Four small changes gained a tenth. A runtime for each thread lost to one shared runtime. |
+| [What a small request costs](cpu-per-request.md) | Fewer wake-ups and packets gained three tenths. Two of its changes to the store's lock were **later** [removed](threads-that-share-memory.md). |
+| [The time of a write](the-time-of-a-write.md) | Most of it is not in the device. Both changes that it kept were **later** removed: [receipts](keeping-the-last-copy.md), and [zeros ahead of the log](which-of-the-stores-tuning-pays.md). |
+| [Many small cuts](many-small-cuts.md) | A failure: they saved 2 to 5% on a busy machine, and nothing that showed on a quiet one. |
+| [Large objects on flash](large-objects-on-flash.md) | The device is the limit. Objects are cached as they are put, and batches are built in huge pages. |
+| [Hard disks](hard-disks.md) | An elevator, commits in turns, and a cache that weighs size reached 142 operations a second. For disks that are not nearly empty, that figure was [**overturned**](a-drives-mechanics.md). |
+| [Choosing a disk](choosing-a-disk.md) | A read goes to the replica with the shortest wait. Its figures for full disks were [**overturned**](a-drives-mechanics.md), and two of its rules for them [deleted](which-of-the-stores-tuning-pays.md). |
+| [Rebuilding on hard disks](rebuilding-on-hard-disks.md) | A rebuild costs a seek for each object, so it draws on both survivors. That it keeps the latency limits was [**overturned**](which-tuning-pays.md#the-copy-throttle-loses-its-control-loop). |
+| [Refusing without starving](refusing-without-starving.md) | Load is shed by the length and wait of two queues. When processors are short, refusals are held back so that work goes on. |
+| [Tails under faults](tails-under-faults.md) | Rebuilds on flash were short of processors, so they now take only what clients leave. Its gradual start for copies was **later** [deleted](which-tuning-pays.md). |
+| [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
+| [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
+
+## Checking
+
+| Entry | Outcome |
+|---|---|
+| [An independent check](independent-check.md) | An audit from outside, repeated by people who wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
+| [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
+| [Reading the oracles](reading-the-oracles.md) | An independent reading lists where the oracles still excuse too much, and which changed tests had become weaker. |
+| [Simulating the cluster](simulating-the-cluster.md) | A seeded executor of our own runs the shipped code under every fault. Its clean campaigns were [**overturned**](an-oracle-that-knows-the-truth.md): the oracle had excused real losses. |
+| [Modelling the protocol](modelling-the-protocol.md) | One key is searched exhaustively, with the real map. It **later** proved too lenient about [failed writes](a-write-that-is-answered-is-over.md), and its promotions are [gone](keeping-the-last-copy.md). |
+| [Can the store's tests fail?](can-the-store-tests-fail.md) | Leaving out each dependency is caught, and mutants showed a hole in the tests of recovery. **Later** five more waits [got such tests](what-the-stores-oracle-excused.md#the-five-waits). |
+| [What the store's oracle excused](what-the-stores-oracle-excused.md) | Each error now needs its cause. That uncovered two ways in which passing read errors lost data. |
+| [Attacking the store](attacking-the-store.md) | Forged disks found panics and a hang. Real kills found nothing. |
+| [Fifteen planted bugs](fifteen-planted-bugs.md) | The tests caught eight. Each of the other seven now has a test. |
+| [Checking histories](checking-histories.md) | Porcupine judges, after all that cannot change the verdict is left out. Its leniency to failed writes was **later** [ended](checking-conditional-writes.md). |
+| [Checking conditional writes](checking-conditional-writes.md) | Those histories need a search of our own, which agreed with Porcupine on 2 million. |
+| [A load generator that checks](a-load-generator-that-checks.md) | Each body names the put that it came from, so every byte is checked at full speed. |
+| [Faults on real processes](faults-on-real-processes.md) | Each test has its own network namespace, and keys that the load cannot repair by overwriting. |
+| [Faults on separate machines](faults-on-separate-machines.md) | 32 million operations on 150 machines were linearizable through a power cut, a lost machine and a network partition. |
