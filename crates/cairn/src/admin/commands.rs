@@ -43,9 +43,9 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             format!("No longer draining {target}.")
         }
         Command::GiveUp(target) => {
-            // Nobody waits for a disk that is lost, so there the command is already carried out.
-            let mut awaited = disks(&map, target, |_| true)?;
-            awaited.retain(|&disk| !map.seated(disk).is_lost());
+            // Nobody waits for a node whose disks are lost or gone, so there is nothing left to do.
+            let is_awaited = map.disks_of(node(&map, &target.node)?.id).any(|it| !it.is_lost());
+            let awaited = if is_awaited { live(target)? } else { Vec::new() };
             host.operate(Operation::GiveUp(awaited)).await?;
             format!("No longer waiting for {target}.")
         }
