@@ -131,7 +131,7 @@ impl Destruction<'_> {
         let shows = |it: &Arc<Contents>| it.autopsy().shows(self.key, self.entry.version);
         let Some(last) = before.iter().rposition(|it| !shows(it)) else { return false };
         let Some(arrival) = before.get(last + 1).filter(|it| it.by_fault) else { return false };
-        let label = |it: &Contents| it.autopsy().opened.as_ref().ok().map(|it| it.label.clone());
+        let label = |it: &Contents| it.autopsy().opened.as_ref().ok().map(|it| it.label);
         let after = &self.past[before.len()];
         let is_restarted = |at| arrival.since <= at && at <= self.at;
         !self.machine.starts().iter().any(|start| is_restarted(start.at))
