@@ -32,6 +32,8 @@ pub(crate) enum Question {
     /// Check with the registry that this node has not been turned back, and that `disk` has served
     /// without a break since that epoch. Gives [`Answer::Done`].
     Confirm { disk: DiskId, since: Epoch },
+    /// Try now to open the disks that would be tried again later. Gives [`Answer::Done`].
+    RetryDisks,
     /// Which disks have yet to hand over their keys of these partitions. Gives [`Answer::Paths`].
     HandingOver(Vec<PartitionId>),
     /// Gives [`Answer::Report`].

@@ -18,6 +18,9 @@ impl Host {
             return Ok(());
         }
         let began = self.follower().refresh().await?.epoch();
+        // What kept a disk from opening may have passed.
+        let map = self.node.map();
+        join_all(map.nodes().map(|node| self.ask_briefly(node.id, Question::RetryDisks))).await;
         let deadline = self.node.now() + self.upkeep.work_timeout();
         let mut backoff = self.upkeep.backoff();
         let merged_under = loop {

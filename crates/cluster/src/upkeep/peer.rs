@@ -48,6 +48,10 @@ impl Host {
                     .then_some(Answer::Done)
                     .ok_or(Refusal::Unreachable)
             }
+            Question::RetryDisks => {
+                self.retry_disks();
+                Ok(Answer::Done)
+            }
             Question::HandingOver(partitions) => {
                 self.handing_over(&partitions).await.map(Answer::Paths)
             }

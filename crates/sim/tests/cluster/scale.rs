@@ -68,7 +68,9 @@ fn every_listing_is_answered_though_some_partition_changes_epoch_during_each() {
         let listings = async {
             sleep(ms(300)).await;
             for _ in 0..5 {
+                let before = world.map().epoch();
                 let page = client.list(ListQuery { limit: 1000, ..ListQuery::default() }).await;
+                assert!(world.map().epoch() > before, "no partition changed epoch meanwhile");
                 assert_eq!(page.map(|page| page.entries.len()), Ok(200));
             }
             busy.set(false);

@@ -16,6 +16,7 @@ mod stamp;
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_disk::Device;
 use cairn_map::{DiskId, Map, PartitionId};
@@ -105,6 +106,8 @@ pub(super) struct Slot {
     pub has_task: bool,
     /// Whether that task should give up after the attempt that it is making.
     released: bool,
+    /// Whether that task is waiting to make another attempt.
+    is_resting: bool,
 }
 
 impl Slot {
@@ -158,6 +161,15 @@ impl Host {
         }
     }
 
+    /// Has each device that is to be tried again later be tried now.
+    pub(super) fn retry_disks(&self) {
+        self.slots.update(|slots| {
+            for slot in slots.values_mut().filter(|it| it.is_resting && !it.released) {
+                (slot.is_resting, slot.state) = (false, DiskState::Opening);
+            }
+        });
+    }
+
     fn occupy(self: &Arc<Self>, spec: DiskSpec, leave: Format) {
         let vacant = self.slots.update(|slots| {
             let vacant = slots.get(&spec.path).is_none_or(|slot| !slot.has_task);
@@ -170,6 +182,7 @@ impl Host {
                     spare: None,
                     has_task: true,
                     released: false,
+                    is_resting: false,
                 };
                 slots.insert(spec.path.clone(), slot);
             }
@@ -231,12 +244,11 @@ impl Host {
             };
             job.set_left(1);
             job.fail(&state);
-            self.set_state(&spec.path, state);
-            let released = self.slots.until(|slots| slots[&spec.path].released);
-            let pause = self.node.env.runtime.within(backoff.next_delay(), released);
+            self.set_state(&spec.path, state.clone());
             if matches!(failure, OpenFailure::Lasting(_))
-                || self.unless_stopping(pause).await != Some(None)
+                || !self.rest(&spec.path, backoff.next_delay()).await
             {
+                self.update_slot(&spec.path, |slot| slot.state = state);
                 break;
             }
         }
@@ -244,6 +256,15 @@ impl Host {
             (slot.examined, slot.label, slot.has_task) = (true, None, false);
             slot.spare = slot.handing_over.is_some().then(|| spec.clone());
         });
+    }
+
+    /// Waits between two attempts, and says whether to make the second.
+    async fn rest(&self, path: &str, delay: Duration) -> bool {
+        self.update_slot(path, |slot| slot.is_resting = true);
+        let roused = self.slots.until(|slots| slots[path].released || !slots[path].is_resting);
+        let paused = self.unless_stopping(self.node.env.runtime.within(delay, roused)).await;
+        self.update_slot(path, |slot| slot.is_resting = false);
+        paused.is_some() && !self.slots.read(|slots| slots[path].released)
     }
 
     fn set_state(&self, path: &str, state: DiskState) {

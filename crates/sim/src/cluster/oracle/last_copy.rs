@@ -121,7 +121,22 @@ impl Destruction<'_> {
             }
             || self.is_void_below_the_floor(map)
             || self.was_passed_over()
+            || self.was_replaced_below_the_floor(map)
             || self.was_slipped_under_the_node()
+    }
+
+    /// Whether it lies below the floor, and a member lists a later write that two drives had
+    /// flushed. Had the disk not gone back, that write would have replaced it there too.
+    fn was_replaced_below_the_floor(&self, map: &Map) -> bool {
+        let (version, partition) = (self.entry.version, key::partition(map, self.key));
+        partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0) && {
+            let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
+            self.world.members_for(map, self.key).into_iter().any(|member| {
+                let state = &self.world.drive(member).between(self.at, self.at)[0];
+                let theirs = state.autopsy().stat(self.key).map(|it| it.version);
+                Some(version) < theirs && theirs <= highest
+            })
+        }
     }
 
     /// Whether a fault put the entry on the drive while the node was running, and the store that
@@ -147,16 +162,11 @@ impl Destruction<'_> {
             let with_it = before.take_while(|it| it.autopsy().shows(self.key, self.entry.version));
             with_it.last().map_or(self.at, |it| it.since)
         });
-        // The disk could have known of those losses.
-        let is_trusted = |member: &&&Disk| {
-            let last = maps.last().and_then(|(_, map)| map.disk(member.id));
-            member.id != self.disk && last.is_some_and(|it| !it.is_lost())
-        };
         let mut until = self.at;
         for (since, map) in maps.iter().rev() {
             let members = self.world.members_for(map, self.key);
             let had_it = |since| {
-                let mut others = members.iter().filter(is_trusted);
+                let mut others = members.iter().filter(|member| member.id != self.disk);
                 others.any(|member| self.was_held(member, since, until))
             };
             let disks = self.world.disks_for(map, self.key);
