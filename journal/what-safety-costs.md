@@ -3,7 +3,7 @@
 Since `8f6f3dc` a put reserves its version and waits for the third replica's flush, and a get asks the third replica unless its node knows
 the version to be committed. The aim was to lose under a tenth on `thumbnails`, and nothing of the latency limits.
 
-**The first aim is missed: `thumbnails` lost 10 to 18%.** The limit on puts was lost too, and shorter turns for commits won it back, with less to spare than before.
+**The first aim is missed: `thumbnails` lost 9 to 18%.** The limit on puts was lost too, and shorter turns for commits won it back, with less to spare than before.
 
 All timings are from machines with 32 AMD EPYC cores and one virtual disk, which ran nothing else but shared their host. Each sitting had a fresh one. The builds
 took turns, the newer `cairn bench` drove both, and every run had a fresh cluster of three nodes and six disks. These are all the runs. No request failed, and no answer was wrong.
@@ -27,7 +27,7 @@ The settings are those of `cargo xtask compare --bench '--clients 128 --warmup 2
 | `thumbnails`, `8f6f3dc` | 72,979 / 72,755 / 71,473 | 5,327 / 5,338 / 5,245 | 3.2 / 3.3 / 3.3 | 6.2 / 6.2 / 6.4 |
 | `9a33c8f`: **-18%**, and -14% a core | 62,387 / 59,062 / 59,849 | 4,841 / 4,550 / 4,602 | 4.2 / 4.4 / 4.3 | 11.7 / 12.5 / 12.2 |
 
-Whether the machine or the commits between `bcd9af1` and `9a33c8f` made the difference is not known. Later commits were not timed against `8f6f3dc`.
+Whether the machine or the commits between `bcd9af1` and `9a33c8f` made the difference is not known. A later commit was [timed again](#timed-again-at-1d3a018).
 
 ### Where it goes
 
@@ -87,11 +87,11 @@ In the third round the host was overloaded and platter itself was late, so it is
 | 30, 0, 1.25 | 66/97 | 59/91 | 102/114 | 36/81 | 35/68 | 305/151 |
 
 Shorter turns alone move the miss from puts to gets, as each commit costs a seek. Shorter and smaller turns did not, so those are now the settings.
-They have not been run on platter alone, nor on disks that are 85% full. **At 47% full no setting keeps the limits at 142**, where [the old rules just did](a-drives-mechanics.md#the-baseline).
+They have since [kept the limits on platter alone](#timed-again-at-1d3a018), but have not been run on disks that are 85% full. **At 47% full no setting keeps the limits at 142**, where [the old rules just did](a-drives-mechanics.md#the-baseline).
 
 ## Healthy disks that are recorded as behind
 
-`cairn_behind_waits` counts the requests that waited for such a record. For `8f6f3dc` it was 0 in every run that had a machine to itself.
+`cairn_behind_waits` counts the requests that waited for such a record. For `8f6f3dc` it was 0 in every run that had a machine to itself, until the fifth sitting.
 
 | Load | Requests that waited |
 |---|---|
@@ -101,3 +101,22 @@ They have not been run on platter alone, nor on disks that are 85% full. **At 47
 | Eight clusters side by side: long turns, short turns, `8f6f3dc` | 326, 18, 25; 51, 13, 10; 152, 59, 0 |
 
 So a healthy hard disk at its peak rate is now marked behind in every minute that we ran. Until it has caught up it cannot be a sole survivor. What holds it up was not looked into.
+
+## Timed again, at `1d3a018`
+
+A fifth sitting timed `1d3a018`, which has the shorter turns, with the same settings and one cluster at a time. Its host kept the processors waiting
+for 5 to 23 s in each round of the old build, and for 1 to 8 s in each of the new, which may flatter the new one. The old build also ran its three loads in the opposite order.
+
+| Fifth sitting | ops/s | Per core-second | Get p99 | Put p99 |
+|---|--:|--:|--:|--:|
+| `thumbnails`, `8f6f3dc` | 64,096 / 61,691 / 70,416 | 5,064 / 5,023 / 5,297 | 3.9 / 4.1 / 3.5 | 7.9 / 8.4 / 6.8 |
+| `1d3a018`: **-9%**, and -6% a core | 58,456 / 55,426 / 60,466 | 4,755 / 4,605 / 4,850 | 4.4 / 4.9 / 4.5 | 11.8 / 12.3 / 12.9 |
+| `archive`, `8f6f3dc` | 10,658 / 10,704 / 11,311 | 1,048 / 966 / 1,071 | 20.5 / 23.2 / 20.9 | **108.0** / 99.3 / **103.4** |
+| `1d3a018`: +11%, and +1% a core | 11,878 / 10,758 / 12,758 | 952 / 1,057 / 1,139 | 18.4 / 20.9 / 20.5 | 62.2 / **121.9** / 92.2 |
+| Platter, 10% full, `8f6f3dc` | 142 a disk | | 35.1 / 32.3 / 35.1 | 74.2 / 72.7 / 76.3 |
+| `1d3a018` | 142 a disk | | 36.1 / 35.6 / 35.1 | 91.6 / 88.1 / 85.5 |
+
+- **The aim for `thumbnails` still counts as missed.** It lost 9% by medians, but 11% by means, and 9, 10 and 14% round by round.
+- **`archive` on flash missed the limit for puts** in one run of the new build and two of the old. Both were much slower than in the first sitting, so we do not take the 11% for a gain.
+- **On platter alone the shorter turns kept both limits** in all three runs. Healthy disks were still marked behind: 5, 1 and 1 requests waited, and 109, 27 and 15 started over.
+  That also happened in one run of the old build (5 and 69), and in one of the new build's `archive` on flash (1 and 47).
