@@ -65,6 +65,8 @@ def forgeries(entries):
             continue
         read, last = found[0], writes[-1]
         put = next(write for write in writes if write.get("etag") == read["etag"])
+        # A write that named the same upload would be its completion, repeated.
+        another = {field: value for field, value in put.items() if field != "upload"}
         listing = {"op": "list", "node": 0, "key": key, "outcome": "listed", "objects": [], "folders": [], **late}
         alone = {"op": "event", "what": "was-alone", "node": put["node"], "since": put["start"] - 1, "start": end}
         yield "a wrong byte", "P4", [*story, {**read, "crc": read["crc"] ^ 1}]
@@ -79,9 +81,9 @@ def forgeries(entries):
         if len(writes) == 1:
             yield "a false 404", "P1", [*story, {**read, "outcome": "absent", **late}]
             yield "a listing that lacks a key", "L", [*story, listing]
-            delete = {**put, "op": "delete", "etag": ABSENT, "tag": None, "start": end - 2, "end": end - 1}
+            delete = {**another, "op": "delete", "etag": ABSENT, "tag": None, "start": end - 2, "end": end - 1}
             yield "a failed put that undoes a delete", "R3", [{**put, "outcome": "unknown"}, delete, {**read, **late}]
-            yield "a second creation", "R4", [put, {**put, "etag": "other", "condition": ["is", ABSENT], **late}]
+            yield "a second creation", "R4", [put, {**another, "etag": "other", "condition": ["is", ABSENT], **late}]
             refusal = {"outcome": "refused", "error": "PreconditionFailed", "condition": ["is", put["etag"]]}
             yield "a condition that fails though it holds", "R4", [put, {**delete, **refusal}]
             yield "an abort of a completed upload", "R4", [{**put, "upload": "u"}, {**delete, "op": "abort", "upload": "u"}]

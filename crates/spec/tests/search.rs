@@ -31,9 +31,9 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::Fencing => Bounds::new(&[Put], &[Move]),
         Rule::DurableVersions => Bounds::new(&[Put, Get], &[Crash, Crash]),
         Rule::JointQuorums => Bounds::new(&[Put], &[Move, MarkBehind]),
-        Rule::UnsyncedDoNotVote => Bounds::new(&[Put], &[RollBack]),
+        Rule::UnsyncedDoNotVote => Bounds::new(&[Put], &[MarkBehind, RollBack]),
         Rule::BehindRecords => Bounds::new(&[Put], &[Destroy, Destroy]),
-        Rule::Seal => Bounds::new(&[Delete], &[Seal]),
+        Rule::Seal => Bounds::new(&[Delete], &[Seal, MarkBehind]),
         Rule::Reservations => Bounds::new(&[Delete, Put], &[Fail]),
         Rule::ReadsNeedEverySeat => Bounds::new(&[Put, Get], &[Destroy, Destroy]),
         Rule::CompleteRounds => Bounds::new(&[Put], &[MarkBehind, RollBack]),
@@ -63,7 +63,10 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
 fn every_rule_is_needed() {
     for rule in Rule::ALL {
         let Some(bounds) = bounds_for(rule) else { continue };
-        assert!(bounds.search(1).counterexample.is_none(), "{rule:?} is not to blame");
+        // The deep suite makes the searches that would take minutes here.
+        if !suite::deep().contains(&bounds) {
+            assert!(bounds.search(1).counterexample.is_none(), "{rule:?} is not to blame");
+        }
         let outcome = Bounds { omitted: Some(rule), ..bounds }.search_for_shortest(1);
         let Some(counterexample) = outcome.counterexample else { panic!("{rule:?} is not missed") };
         println!("without {rule:?}, after {} states: {counterexample}", outcome.states);
