@@ -5,6 +5,7 @@ import time
 
 import load
 from client import BUCKET
+from history import body
 from rig import REGISTRY
 from scenarios import (
     A, B, C, conclude, first_writes, insist, keys_on, later_writes, make_grouped_bucket, put_all, read_all, scenario,
@@ -64,23 +65,25 @@ def a_survivor_is_behind_in_two_partitions(rig, client, _seconds):
 
 
 def flip_a_bit_in_the_last_commit(rig, client, victims, also_killed=()):
-    """One bit on each disk: in the body, the record, its echo and the frame in turn (see docs/disk-format.md)."""
+    """One bit on each disk: in a short body, a long one, the record, its echo and the frame in turn (see docs/disk-format.md)."""
     last_keys = keys_on(rig, (A, B, C), [f"{BUCKET}/last-{n}-put" for n in range(300)])
     first_writes(rig)
     ids = rig.disk_ids(C)
-    for key, (part, idle_s) in zip(last_keys, [("body", 0), ("record", 0), ("frame", 0), ("record", 2), ("echo", 2)]):
+    for key, (part, idle_s) in zip(last_keys, [("body", 0), ("long body", 2), ("record", 0), ("frame", 0), ("record", 2), ("echo", 2)]):
         with load.running(rig):
-            time.sleep(2)
+            time.sleep(3)
         rig.wait_whole()
-        insist(rig, lambda: client.put(C, key, 1000))
+        put = insist(rig, lambda: client.put(C, key, 5000 if part == "long body" else 1000))
         time.sleep(idle_s)  # An idle disk echoes its last commit, and its node reports the flush.
         rig.kill(*victims, *also_killed)
         for node in victims:
             with rig.mapped(rig.disks(node)[0]) as disk:
                 name = key.split("/")[1].encode()
                 record, echo = disk.find(name), disk.rfind(name)
-                rig.expect("S", record >= 0, "the rot finds its aim")
-                disk[{"body": record // 4096 * 4096 + 500, "record": record, "echo": echo, "frame": echo // 4096 * 4096 + 10}[part]] ^= 1
+                aims = {"body": record // 4096 * 4096 + 500, "record": record, "echo": echo, "frame": echo // 4096 * 4096 + 10}
+                aim = disk.find(bytes(body(put["offset"] + 1000, 12))) if part == "long body" else aims[part]
+                rig.expect("S", min(record, aim) >= 0, "the rot finds its aim")
+                disk[aim] ^= 1
         rig.recorder.event("flip-one-bit", part=part, echoed=echo != record, targets=victims)
         rig.start(*rig.down)
         conclude(rig, client)

@@ -57,7 +57,7 @@ def in_parallel(rig, work, items, width=8):
 
 def insist(rig, write):
     """Each attempt is a request of its own in the record."""
-    rig.wait_for("a write is acknowledged", lambda: write()["outcome"] == "acknowledged")
+    return rig.wait_for("a write is acknowledged", lambda: (entry := write())["outcome"] == "acknowledged" and entry)
 
 
 def written_keys(rig):

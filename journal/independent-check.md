@@ -386,13 +386,21 @@ run four times, on four commits up to a065bf4, and passed each time: in about th
 
 9. **Tags could be undone**, by an earlier put that had failed and by a copy of the object onto itself (54 of 120 races). Both were mended
    (9a33c8f, ea7371e), and the scenarios then held unchanged.
-10. **Open: a reverted machine answers before it finds out.** A QEMU guest was put back by 11 s or more, with the third disk behind and the second cut off. It
+10. **A reverted machine answered before it found out.** A QEMU guest was put back by 11 s or more, with the third disk behind and the second cut off. It
     noticed when it next reached the registry, 2 to 3 s later, and until then served old values for 12 to 41 keys. That is outside the three limits. After e35a928
     it was 0 to 3 keys, in four runs of which three failed. The two that I traced were asked of the reverted node itself, at once, and answered after 3 s.
-11. **Open: disks of 256 MiB no longer fill to 85%.** Puts are refused at 83%, and from then on so is every overwrite. No answer is wrong. The scenario held on
-    bcd9af1; I suspect 8f7d3fa, and did not bisect. It has not been changed.
+    Now the check with the registry names the disk that voted, and fails if that one has been closed.
+11. **Disks of 256 MiB no longer filled to 85%.** Puts were refused at 83%, and from then on so was every overwrite. No answer was wrong. The scenario held on
+    bcd9af1; I suspect 8f7d3fa, and did not bisect. It has not been changed. Overwrites now pass on a full disk. New keys are still refused at 83% of so small a one.
 
 Not a broken promise: a bit flipped in both a record and its echo makes a whole disk unreadable, and with two such disks of three the cluster does not heal.
+
+### After the fixes
+
+The whole audit ran again on 126d1ca, with seed 1 and 300 s of random faults: 88 clusters, 2,147,210 requests, 365 kills, 306 partitions and 82 roll-backs. **No promise
+was broken.** 86 scenarios held, and the run beyond the first limit was caught. In the last, the audit's test of its own judge failed: a forged second creation named
+the first one's upload, so it was a repeated completion. With the forgery put right, the same record held. The scenarios of findings 10 and 11 also held with the seed
+that had broken them, on 275daa4. Some fixes of `accept-survivors` and of failed writes came after the whole run.
 
 ### What did not work
 

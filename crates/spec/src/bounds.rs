@@ -5,7 +5,7 @@ use cairn_map::Rule;
 use crate::{Allow, Request};
 
 /// How much may happen in one run. Within that, every order is tried.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Bounds {
     /// Each is made at most once, at any time, by a client of its own.
     pub requests: Vec<Request>,

@@ -12,11 +12,14 @@ use rand::seq::IndexedRandom;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use stateright::Model;
 
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
+}
+
 #[test]
 fn the_promises_hold_in_every_state_of_the_quick_suite() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     for bounds in suite::quick() {
-        let outcome = bounds.search(threads);
+        let outcome = bounds.search(threads());
         println!("{bounds:?}: {} states", outcome.states);
         if let Some(counterexample) = outcome.counterexample {
             panic!("{counterexample}");
@@ -63,10 +66,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
 fn every_rule_is_needed() {
     for rule in Rule::ALL {
         let Some(bounds) = bounds_for(rule) else { continue };
-        // The deep suite makes the searches that would take minutes here.
-        if !suite::deep().contains(&bounds) {
-            assert!(bounds.search(1).counterexample.is_none(), "{rule:?} is not to blame");
-        }
+        assert!(bounds.search(threads()).counterexample.is_none(), "{rule:?} is not to blame");
         let outcome = Bounds { omitted: Some(rule), ..bounds }.search_for_shortest(1);
         let Some(counterexample) = outcome.counterexample else { panic!("{rule:?} is not missed") };
         println!("without {rule:?}, after {} states: {counterexample}", outcome.states);

@@ -1,6 +1,7 @@
 """On a cluster whose [s3] settings are not the defaults. main.rs has their values."""
 
 import os
+import select
 import signal
 import socket
 import time
@@ -53,10 +54,12 @@ class Settings(BucketTest):
         # The others are closed when their time is up.
         for connection in idle[1:]:
             connection.sendall(request.head()[:20])
+        # A second may have given way to the client's old connection, if that was still closing.
+        select.select(idle[2:], [], [], 120)
+        self.assertGreaterEqual(time.monotonic() - began, 5)
         for connection in idle[1:]:
             with connection:
                 self.assertEqual(connection.recv(1), b"")
-        self.assertGreaterEqual(time.monotonic() - began, 5)
 
     def test_a_head_that_trickles_is_ended_on_both_ports(self):
         for port in "s3", "admin":
