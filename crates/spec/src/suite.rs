@@ -33,7 +33,7 @@ pub fn quick() -> Vec<Bounds> {
     ]
 }
 
-/// Those that `cairn-spec` runs: 54 million states, and ten minutes of eight cores.
+/// Those that `cairn-spec` runs: 33 million states, and three minutes of ten cores.
 pub fn deep() -> Vec<Bounds> {
     vec![
         Bounds::new(&[Put, Delete], &[Crash]),
