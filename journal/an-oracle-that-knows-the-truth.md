@@ -38,9 +38,18 @@ On the protocol as it was:
 
 ## What it found in the mended protocol
 
-CAMPAIGNS
+| Campaign, each after the fixes from the one before | Runs, forks and swarms included | Failed |
+|---|---|---|
+| First | 130,000 | 62 |
+| Second | 297,000 | 20 |
+| Third | 725,000 | 39 |
+| Fourth | 605,000 | 12 |
+| Fifth, with conditional writes | 930,000 | 31, and 9 more under a stricter oracle |
+| Sixth, under part of that stricter oracle | 624,000 | 12 |
 
-Most failures were the oracle's own, from not knowing what a node cannot know. These were Cairn's:
+No campaign was clean. From the third to the fifth, three to six of some hundreds of processes were also stopped in a run that had not ended, and their runs are not counted.
+
+Many failures were the oracle's own, from not knowing what a node cannot know. These were Cairn's:
 
 - A get that waited for a second answer could return one version's bytes with another's metadata.
 - Read errors that passed made a store take its index for lost.
@@ -52,17 +61,23 @@ Most failures were the oracle's own, from not knowing what a node cannot know. T
   object again would double the reads of a move.
 - A disk was erased under a registry that had been rebuilt from before the first placement, as there were no members to lack anything.
 - A disk from a history that the registry had lost kept its keys for ever, and aborted the same upload every two seconds.
+- Survivors were accepted just after a member had come back with more than its peers, or while a sound disk was waiting for its next attempt to open.
+- A hand-over that stalled for 15 seconds wrote a deleted value back, as the floor had risen meanwhile.
+- A conditional write whose partition had no quorum ended one epoch after another, more than 13,000 in all.
 
 ## Wrong guesses
 
 - Runs on hard disks hung, and I looked for starvation in the store. It was the oracle: its looks at each replica were real reads, 20 times a second. It now looks only at
   what is in memory.
-- A few runs never ended, and I blamed the history checker. It was the simulated operator, which was wrongly refused an excuse and asked again every few
-  milliseconds, each time with an autopsy of every state of every drive.
+- A few runs never ended, and I blamed the history checker. In the two that I traced, the oracle was reading every drive's past again and again: once for the same
+  keys every few milliseconds, and once in the run of 13,000 epochs.
 
 ## What it does not know
 
 - Rot can hide from an autopsy what a running store did flush. Such acknowledgements and hand-overs are counted, and not judged.
+- It is generous about what is out of reach: any weather that loses or delays messages puts every drive there.
+- A second reader found more gaps, which are open. A read of a lapsed write is not held to later writes; a write can lapse before it is acknowledged; a damaged entry
+  does not count as a record; and a disk may be erased for a member that is already on record as lost. Closing the last failed 7 runs of 930,000.
 - For the third limit it verifies that two nodes were turned back, but not that the third was away.
 - If the registry goes back to before a bucket was created, and so does the folder of one of the two nodes that had vowed to it, a rebuilt registry may lack the
   bucket. Its keys are kept, but cannot be reached. That is outside the three limits, and a run in which it happens fails.
