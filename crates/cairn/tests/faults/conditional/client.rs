@@ -23,7 +23,20 @@ pub struct Record {
     pub history: Mutex<Vec<Operation>>,
     /// How many conditional writes each node has acknowledged.
     pub wins: Mutex<BTreeMap<usize, u64>>,
+    /// The number of wins at which a node's clients rest, while another's are waited for.
+    pub rest_at: Mutex<BTreeMap<usize, u64>>,
     pub statuses: Mutex<BTreeMap<u16, u64>>,
+}
+
+impl Record {
+    pub fn wins_at(&self, node: usize) -> u64 {
+        self.wins.lock().unwrap().get(&node).copied().unwrap_or(0)
+    }
+
+    pub fn is_resting(&self, node: usize) -> bool {
+        let wins = self.wins_at(node);
+        self.rest_at.lock().unwrap().get(&node).is_some_and(|&limit| wins >= limit)
+    }
 }
 
 pub struct Client<'a> {

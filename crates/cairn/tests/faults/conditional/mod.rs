@@ -4,6 +4,7 @@ mod client;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use cairn_bench::history::Action::{Delete, DeleteIf, Put, PutIf};
 use cairn_bench::history::Outcome::{Acknowledged, Refused, Unknown};
@@ -19,6 +20,9 @@ const CLIENTS: usize = 16;
 /// In each phase, the clients of every working node must have this many conditional writes
 /// acknowledged.
 const WINS: u64 = 10;
+/// A winner is the first to learn the new value, so it can win every race. The clients of a node that
+/// is this far past its goal rest until the phase ends.
+const LEAD: u64 = 200;
 
 #[test]
 fn sixteen_clients_add_to_one_counter_and_no_acknowledged_increment_is_lost() {
@@ -101,7 +105,10 @@ fn race(keys: u64, turn: impl Fn(&Client) + Sync) -> Vec<Operation> {
         for client in &clients {
             scope.spawn(|| {
                 while !stop.load(SeqCst) {
-                    turn(client);
+                    match record.is_resting(client.node) {
+                        true => std::thread::sleep(Duration::from_millis(1)),
+                        false => turn(client),
+                    }
                 }
             });
         }
@@ -139,17 +146,18 @@ fn inflict_faults(rig: &mut Rig, record: &Record) {
 
 #[track_caller]
 fn expect_wins(rig: &Rig, record: &Record, nodes: &[usize]) {
-    let wins = |node| record.wins.lock().unwrap().get(node).copied().unwrap_or(0);
-    let goals: Vec<_> = nodes.iter().map(|node| (node, wins(node) + WINS)).collect();
+    let goals: Vec<_> = nodes.iter().map(|&node| (node, record.wins_at(node) + WINS)).collect();
+    record.rest_at.lock().unwrap().extend(goals.iter().map(|&(node, goal)| (node, goal + LEAD)));
     eventually("conditional writes to succeed", || {
         rig.check();
-        match goals.iter().find(|(node, goal)| wins(node) < *goal) {
+        match goals.iter().find(|&&(node, goal)| record.wins_at(node) < goal) {
             Some((node, _)) => {
                 Err(format!("at node {node}: {:?}", record.statuses.lock().unwrap()))
             }
             None => Ok(()),
         }
     });
+    record.rest_at.lock().unwrap().clear();
 }
 
 /// Tells the clients to stop when it is dropped.
