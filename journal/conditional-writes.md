@@ -46,8 +46,8 @@ had left the partition handed over its failed put while a conditional write was 
 - Voiding read the old value's metadata with an ordinary get, and never finished on some seeds. That showed an older fault: a get that had opened a rotten failed put tried to write it back, and answered with an error although
   two members agreed on the value before.
 - The test of the counter took the queue to be fair, and demanded ten wins at every node in each phase. In one run a node's clients won fewer in two minutes, while the
-  whole run had about 6,150 wins and 90,180 failed conditions. That is 14.7 losers a win, so all sixteen were queueing in step, and nobody was spinning on an old value. No promise is broken
-  by that, and it has not been changed. In the test, a node that is 200 wins past its goal now rests until the others have met theirs.
+  whole run had about 6,150 wins and 90,180 failed conditions. That is 14.7 losers a win, so all sixteen were queueing in step, and I infer that nobody was spinning on an old value. No promise is broken
+  by that, and it has not been changed. In the test, a node that is 200 wins past its goal now rests until the others have met theirs. A second reader checked that, and had it demand answers from every node before and after.
 
 ## What was checked
 

@@ -1,6 +1,6 @@
 //! The queues in which the conditional writers of a key wait for their turn.
 //!
-//! Nothing but speed and fairness depends on them. Writers that do not wait for each other are still
+//! Nothing but speed depends on them. Writers that do not wait for each other are still
 //! kept apart by their ballots, but may outbid each other for ever.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -23,6 +23,8 @@ pub struct Record {
     pub history: Mutex<Vec<Operation>>,
     /// How many conditional writes each node has acknowledged.
     pub wins: Mutex<BTreeMap<usize, u64>>,
+    /// And how many it has decided, either way.
+    pub decisions: Mutex<BTreeMap<usize, u64>>,
     /// The number of wins at which a node's clients rest, while another's are waited for.
     pub rest_at: Mutex<BTreeMap<usize, u64>>,
     pub statuses: Mutex<BTreeMap<u16, u64>>,
@@ -31,6 +33,10 @@ pub struct Record {
 impl Record {
     pub fn wins_at(&self, node: usize) -> u64 {
         self.wins.lock().unwrap().get(&node).copied().unwrap_or(0)
+    }
+
+    pub fn decisions_at(&self, node: usize) -> u64 {
+        self.decisions.lock().unwrap().get(&node).copied().unwrap_or(0)
     }
 
     pub fn is_resting(&self, node: usize) -> bool {
@@ -90,6 +96,9 @@ impl Client<'_> {
             Some(ValueId(id)) => self.send(Method::PUT, key, header.as_slice(), &id.to_le_bytes()),
             None => self.send(Method::DELETE, key, header.as_slice(), &[]),
         };
+        if matches!((&answer, condition), (Answer::Status(200 | 204 | 412, _), Some(_))) {
+            *self.record.decisions.lock().unwrap().entry(self.node).or_default() += 1;
+        }
         let action = match (answer, condition) {
             (Answer::Status(200 | 204, _), _) => {
                 let mut wins = self.record.wins.lock().unwrap();

@@ -144,20 +144,27 @@ fn inflict_faults(rig: &mut Rig, record: &Record) {
     rig.wait_until_whole();
 }
 
+/// Every node must decide conditional writes while all race, both before any rests and after.
 #[track_caller]
 fn expect_wins(rig: &Rig, record: &Record, nodes: &[usize]) {
-    let goals: Vec<_> = nodes.iter().map(|&node| (node, record.wins_at(node) + WINS)).collect();
-    record.rest_at.lock().unwrap().extend(goals.iter().map(|&(node, goal)| (node, goal + LEAD)));
-    eventually("conditional writes to succeed", || {
-        rig.check();
-        match goals.iter().find(|&&(node, goal)| record.wins_at(node) < goal) {
-            Some((node, _)) => {
-                Err(format!("at node {node}: {:?}", record.statuses.lock().unwrap()))
+    let expect_more = |what, count: fn(&Record, usize) -> u64| {
+        let goals: Vec<_> = nodes.iter().map(|&node| (node, count(record, node) + WINS)).collect();
+        eventually(what, || {
+            rig.check();
+            match goals.iter().find(|&&(node, goal)| count(record, node) < goal) {
+                Some((node, _)) => {
+                    Err(format!("at node {node}: {:?}", record.statuses.lock().unwrap()))
+                }
+                None => Ok(()),
             }
-            None => Ok(()),
-        }
-    });
+        })
+    };
+    expect_more("conditional writes to be decided", Record::decisions_at);
+    let limits = nodes.iter().map(|&node| (node, record.wins_at(node) + WINS + LEAD)).collect();
+    *record.rest_at.lock().unwrap() = limits;
+    expect_more("conditional writes to succeed", Record::wins_at);
     record.rest_at.lock().unwrap().clear();
+    expect_more("the race to resume", Record::decisions_at);
 }
 
 /// Tells the clients to stop when it is dropped.
