@@ -46,8 +46,21 @@ On the protocol as it was:
 | Fourth | 605,000 | 12 |
 | Fifth, with conditional writes | 930,000 | 31, and 9 more under a stricter oracle |
 | Sixth, under part of that stricter oracle | 624,000 | 12 |
+| Seventh, at cc30367 | 1,792,000 | 41 |
 
-No campaign was clean. From the third to the fifth, three to six of some hundreds of processes were also stopped in a run that had not ended, and their runs are not counted.
+No campaign was clean. In most, a few of some hundreds of processes were also stopped in a run that had not ended, and their runs are not counted: eight in the seventh.
+
+Its 1,658,623 plain runs had 37 failures, which have not been traced. Of those runs 15,557 needed the first limit, 27,545 the second and 268 the third; 3,234 had no
+intact copy of some object, and 166,060 a survivor that was behind.
+
+| Failure | Runs | For example |
+|---|---|---|
+| A disk with no mark lacks a write | 15 | 8387000843 |
+| Stuck | 8 | 8480003628, 8056002172, 8275003502, 8081002217 |
+| Not linearizable | 7 | 8210000734, 8440001493 |
+| An entry was destroyed that the members lack | 4 | 8347000775 |
+| A version went back | 2 | 8185001462 |
+| Acknowledged before two had flushed | 1 | 8402000150 |
 
 Many failures were the oracle's own, from not knowing what a node cannot know. These were Cairn's:
 
