@@ -7,6 +7,7 @@
 //!    └ blank or lost ─▶ record the loss ─▶ hand over ─▶ format under a new id
 //! ```
 
+mod drain;
 mod kept;
 mod label;
 mod open;

@@ -6,6 +6,7 @@ use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Presence, Refusal, Rule};
 use cairn_store::{Error, Event, Handle, OpenError, Opened, Start, Tail};
 use tokio::sync::mpsc;
 
+use super::drain::Counted;
 use super::stamp::Stamp;
 use super::{DiskSpec, Format, label};
 use crate::upkeep::Host;
@@ -58,11 +59,17 @@ pub(super) struct DiskOpener<'a> {
     pub spec: &'a DiskSpec,
     /// What may be overwritten now. An operator's leave ends when the disk opens.
     pub format: Format,
+    device: Arc<Counted>,
 }
 
 impl<'a> DiskOpener<'a> {
     pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Format) -> Self {
-        Self { host, spec, format: spec.format.max(leave) }
+        Self {
+            host,
+            spec,
+            format: spec.format.max(leave),
+            device: Counted::new(spec.device.clone()),
+        }
     }
 
     pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
@@ -142,10 +149,11 @@ impl<'a> DiskOpener<'a> {
 
     async fn start(&self, start: Start) -> Result<Candidate, OpenError> {
         let (sender, events) = mpsc::unbounded_channel();
-        let DiskSpec { device, store, .. } = self.spec.clone();
+        let DiskSpec { store, .. } = self.spec.clone();
+        self.device.drained().await;
         let seed = self.host.node.env.runtime.random();
         let tell = move |event| drop(sender.send(event));
-        let (store, opened) = Handle::start(device, start, store, seed, tell).await?;
+        let (store, opened) = Handle::start(self.device.clone(), start, store, seed, tell).await?;
         Ok(Candidate { store, opened, events })
     }
 
