@@ -161,10 +161,12 @@ impl Host {
         }
     }
 
-    /// Has each device that is to be tried again later be tried now.
+    /// Has each device that is to be tried again later be tried now. One that is being tried already
+    /// counts as opening too, or its last failure would pass for the outcome.
     pub(super) fn retry_disks(&self) {
         self.slots.update(|slots| {
-            for slot in slots.values_mut().filter(|it| it.is_resting && !it.released) {
+            let is_tried = |it: &&mut Slot| it.has_task && !it.released && it.state.is_problem();
+            for slot in slots.values_mut().filter(is_tried) {
                 (slot.is_resting, slot.state) = (false, DiskState::Opening);
             }
         });
