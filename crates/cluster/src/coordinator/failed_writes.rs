@@ -115,9 +115,11 @@ impl Search<'_> {
 
     fn is_conclusive(&self, route: &Route, answers: &Answers) -> bool {
         let newest = self.newest(answers).map(|(_, stat)| stat.version).unwrap_or_default();
+        // A bound leaves out what the seat itself holds, so it counts only if `newest` includes that.
         let is_covered = |bound: fn(Unfinished) -> Option<Version>| {
             route.is_read_quorum(|seat| {
-                self.first[seat].and_then(bound).is_some_and(|it| it <= newest)
+                answers[seat].is_some()
+                    && self.first[seat].and_then(bound).is_some_and(|it| it <= newest)
             })
         };
         let all_answered = route.seats().all(|seat| answers[seat].is_some());
