@@ -108,6 +108,8 @@ pub(super) struct Slot {
     released: bool,
     /// Whether that task is waiting to make another attempt.
     is_resting: bool,
+    /// Whether its last attempt failed only for want of the registry.
+    awaits_registry: bool,
 }
 
 impl Slot {
@@ -120,6 +122,7 @@ impl Slot {
         match self.state {
             DiskState::Opening => true,
             DiskState::Serving(disk) => !map.shows(id, disk),
+            _ if self.has_task && self.awaits_registry => true,
             _ => {
                 (self.has_task || self.spare.is_some())
                     && self.handing_over.as_ref().is_some_and(|it| it.includes(map, id))
@@ -185,6 +188,7 @@ impl Host {
                     has_task: true,
                     released: false,
                     is_resting: false,
+                    awaits_registry: false,
                 };
                 slots.insert(spec.path.clone(), slot);
             }
@@ -236,9 +240,9 @@ impl Host {
                 Err(failure) => failure,
             };
             let state = match &failure {
-                OpenFailure::Passing(reason) | OpenFailure::Lasting(reason) => {
-                    DiskState::Unused(reason.clone())
-                }
+                OpenFailure::Passing(reason)
+                | OpenFailure::NoRegistry(reason)
+                | OpenFailure::Lasting(reason) => DiskState::Unused(reason.clone()),
                 &OpenFailure::Kept(disk) => {
                     tracing::debug!(path = "lost-disk-kept");
                     DiskState::Kept(disk)
@@ -246,6 +250,8 @@ impl Host {
             };
             job.set_left(1);
             job.fail(&state);
+            let awaits_registry = matches!(failure, OpenFailure::NoRegistry(_));
+            self.update_slot(&spec.path, |slot| slot.awaits_registry = awaits_registry);
             self.set_state(&spec.path, state.clone());
             if matches!(failure, OpenFailure::Lasting(_))
                 || !self.rest(&spec.path, backoff.next_delay()).await

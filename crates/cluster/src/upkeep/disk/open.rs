@@ -14,15 +14,20 @@ use crate::upkeep::Host;
 pub(super) enum OpenFailure {
     /// It will be tried again.
     Passing(String),
+    /// The registry did not answer, which says nothing about the device. It will be tried again.
+    NoRegistry(String),
     /// It is this lost disk, which may have the last copy of something. It will be tried again.
     Kept(DiskId),
     /// It needs an operator.
     Lasting(String),
 }
 
-impl<E: std::error::Error> From<E> for OpenFailure {
+impl<E: std::error::Error + 'static> From<E> for OpenFailure {
     fn from(error: E) -> Self {
-        Self::Passing(error.to_string())
+        match (&error as &dyn std::error::Error).downcast_ref() {
+            Some(cairn_map::registry::Error::Unavailable(_)) => Self::NoRegistry(error.to_string()),
+            _ => Self::Passing(error.to_string()),
+        }
     }
 }
 
