@@ -94,6 +94,18 @@ impl Host {
         }
         *dropped = floors;
 
+        // A member whose word kept a value here may have been rolled back itself, and brought the
+        // same value back, in a later epoch than this pass knew of.
+        let stays_in = |id: &PartitionId| entry.partitions.contains(*id);
+        if entry.leftover.iter().any(|id| stays_in(&id)) {
+            let latest = self.follower().refresh().await.ok()?;
+            let is_unsure = |id: &PartitionId| {
+                let has_reopened = |it| latest.disk(it).is_none_or(|it| it.opened_at > map.epoch());
+                map.settled_members(*id).any(has_reopened)
+            };
+            hand_over.unfinished.extend(entry.leftover.iter().filter(stays_in).filter(is_unsure));
+        }
+
         let done = entry.leftover.iter().filter(|id| !hand_over.unfinished.contains(id));
         let partitions: Vec<_> = done.collect();
         if !partitions.is_empty() {
