@@ -235,10 +235,19 @@ impl<'a> HandOver<'a> {
         Ok(())
     }
 
+    /// Waits for a member that is busy. The pass itself may be what keeps it so, and then the next
+    /// pass would fail in the same way.
     async fn stat(&self, route: &Route, seat: Seat, key: &Key) -> Result<Option<Stat>, Refusal> {
-        match self.host.node.ask_once(route, seat, Op::Stat { key: key.clone() }).await? {
-            Reply::Stat(stat) => Ok(stat),
-            _ => Err(Refusal::Unreachable),
+        let (node, upkeep) = (&self.host.node, &self.host.upkeep);
+        let (deadline, mut backoff) = (node.now() + upkeep.work_timeout(), upkeep.backoff());
+        loop {
+            match node.ask_once(route, seat, Op::Stat { key: key.clone() }).await {
+                Ok(Reply::Stat(stat)) => return Ok(stat),
+                Err(Refusal::Busy) if node.now() < deadline => {
+                    self.host.sleep(backoff.next_delay()).await;
+                }
+                other => return Err(other.err().unwrap_or(Refusal::Unreachable)),
+            }
         }
     }
 
