@@ -120,6 +120,8 @@ impl<'a> DiskOpener<'a> {
                 OpenError::Blank => unusable(Loss::Blank, Format::Blank, error.to_string()),
                 OpenError::Foreign => foreign(error.to_string())?,
                 OpenError::Damaged(_) => {
+                    // It can hand over no more, and the members must not wait for it.
+                    self.host.update_slot(&self.spec.path, |slot| slot.handing_over = None);
                     unusable(Loss::Failed, Format::Anything, error.to_string())
                 }
                 OpenError::Io(_) => {
