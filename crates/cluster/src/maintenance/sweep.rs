@@ -7,6 +7,7 @@ use cairn_store::{Key, Version};
 use futures::future::try_join_all;
 
 use super::Maintenance;
+use crate::Error;
 use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
@@ -87,9 +88,13 @@ impl Maintenance {
         } else if let Some(upload) = parsed.upload()
             && let Ok(now) = self.node.cluster_time().await
             && now.has_passed(upload.created_ms(), self.node.config.upload_lifetime)
-            && self.coordinator.abort(key::object_of(key), upload).await.is_ok()
         {
-            self.node.counters.note(Event::Expiry);
+            match self.coordinator.abort(key::object_of(key), upload).await {
+                Ok(()) => self.node.counters.note(Event::Expiry),
+                // Its creation failed, and reached only this disk. No abort will ever find it.
+                Err(Error::NoSuchUpload) => self.coordinator.erase(key).await.unwrap_or(()),
+                Err(_) => {}
+            }
         }
     }
 
