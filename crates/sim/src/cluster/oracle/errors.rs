@@ -19,9 +19,15 @@ use crate::cluster::machinery::{Drive, executor};
 pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
     let (map, now) = (world.map(), executor::now());
     let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
-    let Some(newest) = world.disks_for(&map, key).into_iter().filter_map(version).max() else {
-        return false;
+    let acknowledged = world.history.newest_acknowledged().get(key).map(|write| write.version);
+    // Nodes that run on wrecked drives still know of a write that no autopsy finds.
+    let is_wreck = |disk: &Disk| {
+        let drive = world.drive(disk);
+        drive.is_harmed() && drive.contents().autopsy().opened.is_err()
     };
+    let are_wrecks = world.disks_for(&map, key).into_iter().all(is_wreck);
+    let found = world.disks_for(&map, key).into_iter().filter_map(version).max();
+    let Some(newest) = found.or(acknowledged.filter(|_| are_wrecks)) else { return false };
     let holds = |drive: &Drive| drive.contents().autopsy().holds(key, newest);
     if world.drives().any(|(machine, drive)| !machine.is_dead() && holds(&drive)) {
         return false;
@@ -49,7 +55,9 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
         world.disks_for(map, key).iter().filter(is_marked).count() > 1
     };
     let is_excused = match arrivals[..] {
-        [only] => world.registry.maps_since(only).iter().any(|map| has_no_witness(map)),
+        [only] if acknowledged != Some(newest) => {
+            world.registry.maps_since(only).iter().any(|map| has_no_witness(map))
+        }
         _ => true,
     };
     is_excused.then(|| Excuse::NoIntactCopy.invoke()).is_some()
