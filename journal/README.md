@@ -4,6 +4,7 @@ Each entry records one decision: the problem, the options, the measurements, and
 [the words of their time](../docs/glossary.md#older-words), so this index says where a **later** one has overturned them. [ARCHITECTURE.md](../ARCHITECTURE.md) and `docs/` describe Cairn as it is now.
 
 Start with [Keeping the last copy](keeping-the-last-copy.md) and [An oracle that knows the truth](an-oracle-that-knows-the-truth.md), which tell how a design
+| [The seeds that still fail](the-seeds-that-still-fail.md) | What the last campaign's failures were, which are mended, and which are open. |
 that passed all its tests could still lose data.
 
 ## Reading and writing a key

@@ -50,7 +50,7 @@ On the protocol as it was:
 
 No campaign was clean. In most, a few of some hundreds of processes were also stopped in a run that had not ended, and their runs are not counted: eight in the seventh.
 
-Its 1,658,623 plain runs had 37 failures, which have not been traced. Of those runs 15,557 needed the first limit, 27,545 the second and 268 the third; 3,234 had no
+Its 1,658,623 plain runs had 37 failures, which [were traced afterwards](the-seeds-that-still-fail.md). Of those runs 15,557 needed the first limit, 27,545 the second and 268 the third; 3,234 had no
 intact copy of some object, and 166,060 a survivor that was behind.
 
 | Failure | Runs | For example |
