@@ -109,6 +109,8 @@ pub(super) struct Slot {
     released: bool,
     /// Whether that task is waiting to make another attempt.
     is_resting: bool,
+    /// Whether its last attempt failed only for want of the registry.
+    awaits_registry: bool,
 }
 
 impl Slot {
@@ -121,6 +123,7 @@ impl Slot {
         match self.state {
             DiskState::Opening => true,
             DiskState::Serving(disk) => !map.shows(id, disk),
+            _ if self.has_task && self.awaits_registry => true,
             _ => {
                 (self.has_task || self.spare.is_some())
                     && self.handing_over.as_ref().is_some_and(|it| it.includes(map, id))
@@ -162,10 +165,12 @@ impl Host {
         }
     }
 
-    /// Has each device that is to be tried again later be tried now.
+    /// Has each device that is to be tried again later be tried now. One that is being tried already
+    /// counts as opening too, or its last failure would pass for the outcome.
     pub(super) fn retry_disks(&self) {
         self.slots.update(|slots| {
-            for slot in slots.values_mut().filter(|it| it.is_resting && !it.released) {
+            let is_tried = |it: &&mut Slot| it.has_task && !it.released && it.state.is_problem();
+            for slot in slots.values_mut().filter(is_tried) {
                 (slot.is_resting, slot.state) = (false, DiskState::Opening);
             }
         });
@@ -184,6 +189,7 @@ impl Host {
                     has_task: true,
                     released: false,
                     is_resting: false,
+                    awaits_registry: false,
                 };
                 slots.insert(spec.path.clone(), slot);
             }
@@ -235,9 +241,9 @@ impl Host {
                 Err(failure) => failure,
             };
             let state = match &failure {
-                OpenFailure::Passing(reason) | OpenFailure::Lasting(reason) => {
-                    DiskState::Unused(reason.clone())
-                }
+                OpenFailure::Passing(reason)
+                | OpenFailure::NoRegistry(reason)
+                | OpenFailure::Lasting(reason) => DiskState::Unused(reason.clone()),
                 &OpenFailure::Kept(disk) => {
                     tracing::debug!(path = "lost-disk-kept");
                     DiskState::Kept(disk)
@@ -245,6 +251,8 @@ impl Host {
             };
             job.set_left(1);
             job.fail(&state);
+            let awaits_registry = matches!(failure, OpenFailure::NoRegistry(_));
+            self.update_slot(&spec.path, |slot| slot.awaits_registry = awaits_registry);
             self.set_state(&spec.path, state.clone());
             if matches!(failure, OpenFailure::Lasting(_))
                 || !self.rest(&spec.path, backoff.next_delay()).await
