@@ -1,7 +1,7 @@
 # The seeds that still fail
 
 **The problem.** At cc30367 the cluster's simulator failed 41 of 1.8 million runs ([the campaigns](an-oracle-that-knows-the-truth.md#what-it-found-in-the-mended-protocol)).
-Most were then traced, in a quarter of an hour. Seeds drift, so replay these **at that commit**. None has a scripted test yet, and every fix below needs one:
+They were then traced, in a quarter of an hour. Seeds drift, so replay these **at that commit**. None has a scripted test yet, and every fix below needs one:
 a seed that passes after a fix proves little if its run now goes another way before the fault.
 
 ## Mended
@@ -12,6 +12,7 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8541000089, 8175000301, 8425002977 | Survivors were accepted while a disk with the last copy was in the middle of opening. | The last two pass; the first did with a like fix |
 | 8360002719, 8122002395 | The same, while the disk was closed only because the registry had not answered. | The runs part at the cause |
 | 8472002743 | Under an old map, one disk that was rolled back kept a deleted value on the word of another. | Weak: the run parts earlier |
+| 8402000150 | A disk that had a write error was opened again, and its manifest was then damaged. A write of the failed store ended very late, and is inferred to have landed on it. An opening now waits for such writes. | Weak: the seed passes, but its run parts two seconds earlier |
 | 8081002217 | An upload whose record had reached one disk never expired. | The seed passes |
 | 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
 | `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |
@@ -26,6 +27,7 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8104000463 | The registry had a flush count of 12 and the disk one of 6, yet the roll-back went unnoticed. The guess is that a late, older report overwrote the newer. |
 | 8355000657, 8440001493, 8524001690, 8210000734 | The registry and nodes' folders went back, and the rebuilt registry lacks a bucket. |
 | 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. |
+| 8226001981 | The registry was rebuilt from before the first placement, and placed a partition with no doubt while a lost disk was still kept. |
 | `forks` 8595001960 | A rebuild of the registry left out a node that had joined later, and held the write. |
 | 8275003502, 8056002172, `forks` 8612000829 | Stuck in or after a rebuild of the registry. The causes are not established. |
 
@@ -34,7 +36,8 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | Seeds | What was seen |
 |---|---|
 | 8347000775, 8457001812, 8102002236 | A member was rolled back just after it had vouched for a later write, and the asker then forgot its own. The excuse that was drafted widens the check of last copies, so it was not taken unchecked. |
-| 8185001462, 8226001981 | No version went back: a tombstone came and went between two looks, and a refounded cluster used a disk's number again. Behind the second lies a failure of the marks. |
+| 8185001462 | No version went back: a higher tombstone came and went between two looks. |
+| 8167003940 | An upload's record reached two disks, but was probably never acknowledged. |
 | 8423001359, 8305003024 | A medium with the write was swapped in under a running node, and counts as within reach. |
 | 8474001099 | A registry that went back used epochs again, so a write looked newer than a doubt. |
 | 8317001635, 8335002782 | Arguably within the first limit. |
