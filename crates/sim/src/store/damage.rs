@@ -48,6 +48,12 @@ struct Hit {
 }
 
 impl Hit {
+    fn new(harm: Harm, in_index: bool, intended: &Image) -> Self {
+        let from = harm.span.start.saturating_sub(TRACEABLE_BYTES as u64 + CHECKSUM_BYTES);
+        let context = intended.read(from, (harm.span.end - from) as usize + TRACEABLE_BYTES);
+        Self { harm, in_index, context, words: OnceCell::new() }
+    }
+
     /// Whether it hit a block of `piece`, or the checksum after one.
     fn touches(&self, piece: &Bytes, block_bytes: usize) -> bool {
         let (words, own) =
@@ -95,12 +101,13 @@ impl Damage {
         let bytes: u64 = sections.iter().map(|section| u64::from(section.0)).sum();
         let (span, rest) = (offset..offset + FRAME_BYTES + bytes, offset + data.len() as u64);
         // With `Config::barriers`, all but the first sector was written earlier.
-        if let Some(&since) = self.commits.get(&rest).filter(|_| span.contains(&rest))
-            && self.hits[since..]
-                .iter()
-                .any(|hit| hit.harm.lasting && overlap(&hit.harm.span, &span))
-        {
-            self.hit_batches.insert(number);
+        if let Some(&since) = self.commits.get(&rest).filter(|_| span.contains(&rest)) {
+            let in_rest = |hit: &&mut Hit| hit.harm.lasting && overlap(&hit.harm.span, &span);
+            for hit in self.hits[since..].iter_mut().filter(in_rest) {
+                self.hit_batches.insert(number);
+                // A block that it hit may begin in this sector, which was not known then.
+                *hit = Hit::new(hit.harm.clone(), hit.in_index, &self.intended);
+            }
         }
         self.batches.push((number, span));
     }
@@ -111,9 +118,7 @@ impl Damage {
         self.hit_batches.extend(batches.filter(|_| harm.lasting).map(|(number, _)| number));
         let mut extents = [start, end - 1].into_iter().filter_map(|at| self.extent_of(at));
         let in_index = extents.any(|extent| self.index_extents.contains(&extent));
-        let from = start.saturating_sub(TRACEABLE_BYTES as u64 + CHECKSUM_BYTES);
-        let context = self.intended.read(from, (end - from) as usize + TRACEABLE_BYTES);
-        self.hits.push(Hit { harm: harm.clone(), in_index, context, words: OnceCell::new() });
+        self.hits.push(Hit::new(harm.clone(), in_index, &self.intended));
     }
 
     /// The store has started again, and its log with it.
@@ -193,4 +198,35 @@ fn is_enough<'a>(hits: impl Iterator<Item = &'a Hit>) -> bool {
 
 fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
     a.start < b.end && b.start < a.end
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_disk::{IoId, Priority};
+    use rand::SeedableRng;
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+
+    fn write(offset: u64, data: &[u8], activity: Activity) -> Io {
+        let command = Command::Write { offset, data: Bytes::copy_from_slice(data) };
+        Io { id: IoId(0), command, priority: Priority::Foreground, activity }
+    }
+
+    #[test]
+    fn a_short_block_is_traced_though_its_start_is_written_after_its_end_was_hit() {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
+        let [spared, cut] = [9, 9].map(|bytes| noise::draw(&mut rng, bytes));
+        let frame: Frame = (1, 0, 0, [1, 2], [(800, 0), (0, 0), (0, 0)]);
+        let mut batch = [0; 1024];
+        postcard::to_slice(&frame, &mut batch[CHECKSUM_BYTES as usize..]).unwrap();
+        batch[400..409].copy_from_slice(&spared);
+        batch[510..519].copy_from_slice(&cut);
+
+        let (mut damage, start) = (Damage::new(Geometry::tiny(32)), FIRST_EXTENT_OFFSET);
+        damage.note_request(&write(start + 512, &batch[512..], Activity::Commit));
+        damage.note_harm(&Harm { span: start + 512..start + 1024, lasting: true });
+        damage.note_request(&write(start, &batch[..512], Activity::Commit));
+        assert_eq!([spared, cut].map(|block| damage.has_hit_object(&[block])), [false, true]);
+    }
 }

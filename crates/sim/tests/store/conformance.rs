@@ -32,6 +32,8 @@ const REGRESSIONS: &[u64] = &[
     845,
     // The oracle overlooked rot in a batch that was written in two parts.
     10052,
+    // It could not trace a short block that lay across the two parts.
+    275024615722720,
 ];
 
 proptest! {
