@@ -9,7 +9,7 @@ use cairn_cluster::{Operation, key, read_label};
 use cairn_map::{Disk, DiskId, Map, REPLICAS};
 use cairn_store::{Key, Version};
 
-use super::machinery::{Autopsy, Drive};
+use super::machinery::{Autopsy, Drive, executor};
 use super::oracle::Order;
 use super::{Machine, World};
 
@@ -72,11 +72,6 @@ impl World {
     /// The drives that have failed or gone back under their nodes, and those whose nodes are down,
     /// paused, or cannot count on reaching all others.
     pub(super) fn out_of_reach(&self) -> Vec<Drive> {
-        let is_away = |machine: &Machine| {
-            machine.host().is_none()
-                || machine.life().is_some_and(|life| life.process.is_paused())
-                || self.network.is_unreliable(machine.id)
-        };
         let has_gone_back = |machine: &Machine, drive: &Drive| {
             let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
             let replica = slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?));
@@ -89,14 +84,29 @@ impl World {
                         .is_ok_and(|it| it.flush_count < replica.store.flush_count())
             })
         };
-        let away = self
-            .drives()
-            .filter(|(it, drive)| is_away(it) || drive.has_failed() || has_gone_back(it, drive));
+        let away =
+            self.drives().filter(|(it, drive)| self.is_away(it, drive) || has_gone_back(it, drive));
         away.map(|(_, drive)| drive).collect()
     }
 
-    /// A disk that was declared lost may go out of reach afterwards, before it has handed over.
+    fn is_away(&self, machine: &Machine, drive: &Drive) -> bool {
+        machine.host().is_none()
+            || machine.life().is_some_and(|life| life.process.is_paused())
+            || self.network.is_unreliable(machine.id)
+            || drive.has_failed()
+    }
+
+    /// Whether a drive was seen to be out of reach at some time between two.
+    pub(super) fn was_away(&self, drive: &Drive, since: Duration, until: Duration) -> bool {
+        let absences = self.absences.borrow();
+        absences.iter().any(|(at, it)| it == drive && (since..=until).contains(at))
+    }
+
+    /// Notes which drives are away. A disk that was declared lost may go out of reach afterwards,
+    /// before it has handed over.
     pub(super) fn review_reach(&self) {
+        let away = self.drives().filter(|(machine, drive)| self.is_away(machine, drive));
+        self.absences.borrow_mut().extend(away.map(|(_, drive)| (executor::now(), drive)));
         let is_declaration = |order: &Order| matches!(order.operation, Operation::DeclareLost(_));
         if self.orders().iter().any(is_declaration) {
             let away = self.out_of_reach();

@@ -38,6 +38,8 @@ pub struct World {
     /// What clients asked and were told.
     pub history: History,
     pub(super) orders: RefCell<Vec<Order>>,
+    /// Each time that a drive was seen to be out of reach.
+    pub(super) absences: RefCell<Vec<(Duration, Drive)>>,
     /// All tags that were set, each with the value that it has been read with.
     pub(super) tags: RefCell<BTreeMap<Bytes, Option<Value>>>,
     machines: RefCell<Vec<Rc<Machine>>>,
@@ -60,7 +62,7 @@ impl World {
         let founding = Call::Found { replacing: None, snapshot };
         registry.execute(founding.clone()).expect("it is empty");
 
-        let (history, orders, tags, machines, requests) = Default::default();
+        let (history, orders, absences, tags, machines, requests) = Default::default();
         let world = Rc::new(Self {
             layout,
             network,
@@ -68,6 +70,7 @@ impl World {
             bucket,
             history,
             orders,
+            absences,
             tags,
             machines,
             requests,

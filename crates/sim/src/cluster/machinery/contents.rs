@@ -57,6 +57,11 @@ impl Contents {
         })
     }
 
+    /// Whether a fault has just changed it, or a write has gone astray by now.
+    pub fn is_spoilt(&self) -> bool {
+        self.by_fault || self.lies > 0
+    }
+
     /// Whether any check has looked at it.
     pub fn was_examined(&self) -> bool {
         self.autopsy.lock().is_some()

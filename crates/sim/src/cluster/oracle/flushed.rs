@@ -1,6 +1,7 @@
 //! Invariant: a put, a delete or a part is acknowledged only once two drives have flushed it (P1, P5).
 
 use cairn_cluster::key::Parsed;
+use cairn_map::Map;
 use cairn_store::{Key, Version};
 
 use crate::cluster::World;
@@ -34,7 +35,14 @@ pub fn check_acknowledgement(world: &World, key: &Key, version: Version) {
         let stat = replica.and_then(|it| it.store.peek(key));
         stat.is_some_and(|stat| stat.is_none_or(|stat| stat.version < version))
     };
-    let may_have_had_it = |drive: &Drive| had_it(drive) || (drive.is_harmed() && !denies_it(drive));
+    let was_seated = |drive: &Drive| {
+        let seats_it =
+            |map: &Map| world.disks_for(map, key).iter().any(|it| world.drive(it) == *drive);
+        world.registry.revisions().iter().any(|it| seats_it(&it.map))
+    };
+    let may_have_had_it = |drive: &Drive| {
+        had_it(drive) || (drive.is_harmed() && was_seated(drive) && !denies_it(drive))
+    };
     if world.drives().filter(|(_, drive)| may_have_had_it(drive)).count() < 2 {
         executor::fail(format!("{version:?} of {key:?} was acknowledged before two flushed it"));
     }

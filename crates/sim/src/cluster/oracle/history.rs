@@ -233,7 +233,18 @@ fn check_within_limits(limits: &Limits, entries: &[Entry]) -> Result<(), history
         lapse.map(|(at, excuse)| (at.as_micros() as u64, excuse))
     };
     let lapses = entries.iter().map(|it| (it.as_it_stands(), it.write(limits, entries)));
-    let lapses: Vec<_> = lapses.map(|(it, write)| (it, write.and_then(&mut lapse))).collect();
+    let own: Vec<_> = lapses.map(|(it, write)| (it, write, write.and_then(&mut lapse))).collect();
+    // A read that shows a lapsed write is still bound by the higher ones that it came after.
+    let bound = |&(read, shown, lapse): &(Operation, Option<Write>, Option<(u64, Excuse)>)| {
+        let higher = own.iter().filter(|(it, write, _)| {
+            it.action.outcome() == Some(Outcome::Acknowledged)
+                && it.end < read.start
+                && write.map(|it| it.version) > shown.map(|it| it.version)
+        });
+        let mut lapses = higher.filter(|_| read.action.outcome().is_none()).map(|it| it.2);
+        (read, lapse.and_then(|own| lapses.try_fold(own, |last, it| Some(it?.max(last)))))
+    };
+    let lapses: Vec<_> = own.iter().map(bound).collect();
 
     let mut needed = Excuse::ALL.to_vec();
     check_between_lapses(&lapses, &needed)?;

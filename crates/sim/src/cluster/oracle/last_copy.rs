@@ -162,11 +162,16 @@ impl Destruction<'_> {
             let with_it = before.take_while(|it| it.autopsy().shows(self.key, self.entry.version));
             with_it.last().map_or(self.at, |it| it.since)
         });
+        // The disk could have known of those losses.
+        let is_trusted = |member: &&&Disk| {
+            let last = maps.last().and_then(|(_, map)| map.disk(member.id));
+            member.id != self.disk && last.is_some_and(|it| !it.is_lost())
+        };
         let mut until = self.at;
         for (since, map) in maps.iter().rev() {
             let members = self.world.members_for(map, self.key);
             let had_it = |since| {
-                let mut others = members.iter().filter(|member| member.id != self.disk);
+                let mut others = members.iter().filter(is_trusted);
                 others.any(|member| self.was_held(member, since, until))
             };
             let disks = self.world.disks_for(map, self.key);

@@ -4,6 +4,7 @@
 //! [`Limits::lapse`] says from which moment that promise no longer holds for one write, going by what
 //! the drives held then. A read that asks for "possibly stale" is not in the history at all.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cairn_cluster::Operation;
@@ -51,8 +52,9 @@ impl<'a> Limits<'a> {
     pub fn lapse(&self, write: Write) -> Option<(Duration, Excuse)> {
         let starts = self.world.machines().into_iter().flat_map(|it| it.starts()).map(|it| it.at);
         let revisions = self.world.registry.revisions().into_iter().map(|it| it.at);
-        let mut moments: Vec<_> = starts.chain(revisions).chain([executor::now()]).collect();
-        moments.retain(|&moment| moment >= write.began);
+        let mut moments: Vec<_> = starts.chain(revisions).collect();
+        moments.extend([write.told.min(executor::now()), executor::now()]);
+        moments.retain(|&moment| moment >= write.told.min(executor::now()));
         moments.sort_unstable();
         moments.into_iter().find_map(|now| Some((now, self.excuse(write, now)?)))
     }
@@ -60,18 +62,37 @@ impl<'a> Limits<'a> {
     fn excuse(&self, write: Write, now: Duration) -> Option<Excuse> {
         let holders = self.holders(write, now).filter(|it| !self.is_lost_as(Loss::Blank, it, now));
         let holders: Vec<_> = holders.collect();
-        let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now)).count();
-        let is_unrecorded = silent > 0 || self.records_are_lost(write, now);
-        if is_unrecorded && holders.is_empty() {
+        let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now));
+        let silent: BTreeSet<_> = silent.map(|it| it.machine.id).collect();
+        let is_unrecorded = !silent.is_empty() || self.records_are_lost(write, now);
+        if is_unrecorded && holders.is_empty() && !self.is_on_record_as_damaged(write, now) {
             Some(Excuse::LostWithoutRecord)
-        } else if (is_unrecorded && holders.iter().all(|holder| self.is_given_up(holder, now)))
+        } else if (is_unrecorded
+            && !holders.is_empty()
+            && holders.iter().all(|holder| self.is_given_up(holder, now)))
             || self.survivor_was_accepted(write, now)
         {
             Some(Excuse::GivenUp)
         } else {
             // To the cluster that is no different from a power cut before the write.
-            (silent > 1).then_some(Excuse::TurnedBack)
+            let is_unheard = |it: &&Timeline| {
+                !self.is_member(it, now) || self.world.was_away(&it.drive, write.told, now)
+            };
+            (silent.len() > 1 && holders.iter().all(is_unheard)).then_some(Excuse::TurnedBack)
         }
+    }
+
+    fn is_member(&self, timeline: &Timeline, now: Duration) -> bool {
+        timeline.at(now).disk.is_some_and(|(disk, _)| self.world.was_member(disk, self.key, now))
+    }
+
+    /// Whether a member that has never been away still lists the write, though its bytes are lost.
+    fn is_on_record_as_damaged(&self, write: Write, now: Duration) -> bool {
+        self.copies.0.iter().any(|it| {
+            it.at(now).entry.is_some_and(|entry| entry.version == write.version)
+                && self.is_member(it, now)
+                && !self.world.was_away(&it.drive, write.told, now)
+        })
     }
 
     /// The drives that had the write intact at `time`.
@@ -91,10 +112,12 @@ impl<'a> Limits<'a> {
     /// Whether a fault had made its node find the disk blank, or unable to tell which keys it has.
     /// What an autopsy still finds there, the disk has lost.
     fn is_lost_as(&self, loss: Loss, timeline: &Timeline, now: Duration) -> bool {
-        let disk = timeline.at(now).disk.filter(|_| timeline.drive.is_harmed());
-        disk.is_some_and(|(disk, _)| {
+        timeline.at(now).disk.is_some_and(|(disk, _)| {
             let says_so = |it: &Revision| it.changes.contains(&Change::LoseDisk { disk, loss });
-            self.world.registry.revisions().iter().any(|it| it.at <= now && says_so(it))
+            let had_cause =
+                |at| timeline.drive.between(Duration::ZERO, at).iter().any(|it| it.is_spoilt());
+            let revisions = self.world.registry.revisions();
+            revisions.iter().any(|it| it.at <= now && says_so(it) && had_cause(it.at))
         })
     }
 
