@@ -13,6 +13,7 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8360002719, 8122002395 | The same, while the disk was closed only because the registry had not answered. | The runs part at the cause |
 | 8472002743 | Under an old map, one disk that was rolled back kept a deleted value on the word of another. | Weak: the run parts earlier |
 | 8402000150 | A disk that had a write error was opened again, and its manifest was then damaged. A write of the failed store ended very late, and is inferred to have landed on it. An opening now waits for such writes. | Weak: the seed passes, but its run parts two seconds earlier |
+| 8104000463 | A report that had been sent by 3.1 s arrived at 5.08 s, after two later ones and 11 ms before the restarted node read it. A report now names the one that it replaces. | `a_report_that_arrives_late_does_not_replace_a_later_one` failed on the old code |
 | 8081002217 | An upload whose record had reached one disk never expired. | The seed passes |
 | 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
 | `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |
@@ -24,7 +25,6 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | Seeds | What was seen |
 |---|---|
 | 8236000610, 8030004066, `swarm` 8584003282 | After a move two members lost a write, and the third was silently rolled back or behind. They were believed while a former member still had the write. |
-| 8104000463 | The registry had a flush count of 12 and the disk one of 6, yet the roll-back went unnoticed. The guess is that a late, older report overwrote the newer. |
 | 8355000657, 8440001493, 8524001690, 8210000734 | The registry and nodes' folders went back, and the rebuilt registry lacks a bucket. |
 | 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. |
 | 8226001981 | The registry was rebuilt from before the first placement, and placed a partition with no doubt while a lost disk was still kept. |

@@ -78,7 +78,11 @@ async fn report(registry: Arc<Etcd>, node: NodeId, phase: Duration) {
     let mut pace = interval(Duration::from_secs(1));
     loop {
         pace.tick().await;
-        if let Err(error) = registry.report(node, Some(vec![0; REPORT_BYTES].into())).await {
+        let sent = async {
+            let last = registry.reports(Some(node)).await?.pop().map(|report| report.revision);
+            registry.report(node, last, Some(vec![0; REPORT_BYTES].into())).await
+        };
+        if let Err(error) = sent.await {
             eprintln!("{error}");
         }
     }

@@ -190,7 +190,7 @@ async fn a_watcher_sees_every_change_in_order([a, b]: Clients) {
 async fn founding_anew_replaces_everything([a, b]: Clients) {
     let start = founded(&*a).await;
     let old = append_many(&*a, start, 3).await[2].position;
-    a.report(NodeId(1), Some("old".into())).await.unwrap();
+    a.report(NodeId(1), None, Some("old".into())).await.unwrap();
     follow(&*b, start, 3).await;
 
     let new = Position::founding(!old.lineage, Epoch(6));
@@ -231,7 +231,8 @@ async fn the_lease_has_one_holder_until_it_is_resigned_or_runs_out([a, b]: Clien
 async fn reports_are_replaced_and_stamped([a, b]: Clients) {
     let nodes: Vec<_> = (0..300).step_by(2).map(NodeId).collect();
     let body = |node: NodeId| Bytes::from(node.0.to_string());
-    for outcome in join_all(nodes.iter().map(|&node| a.report(node, Some(body(node))))).await {
+    for outcome in join_all(nodes.iter().map(|&node| a.report(node, None, Some(body(node))))).await
+    {
         outcome.unwrap();
     }
     let before = b.reports(None).await.unwrap();
@@ -240,8 +241,14 @@ async fn reports_are_replaced_and_stamped([a, b]: Clients) {
     assert_eq!(b.reports(Some(nodes[8])).await.unwrap(), [before[8].clone()]);
     assert_eq!(b.reports(Some(NodeId(1))).await.unwrap(), []);
 
-    a.report(nodes[0], Some(body(nodes[0]))).await.unwrap();
-    a.report(nodes[1], None).await.unwrap();
+    a.report(nodes[0], Some(before[0].revision), Some(body(nodes[0]))).await.unwrap();
+    a.report(nodes[1], Some(before[1].revision), None).await.unwrap();
+    for (node, replacing) in
+        [(0, None), (0, Some(before[0].revision)), (1, Some(before[1].revision))]
+    {
+        let late = b.report(nodes[node], replacing, Some("late".into())).await;
+        assert_eq!(late, Err(Error::Conflict));
+    }
     let after = b.reports(None).await.unwrap();
     assert_ne!(after[0].revision, before[0].revision);
     assert_eq!(after[1..], before[2..]);

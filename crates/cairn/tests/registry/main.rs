@@ -71,7 +71,7 @@ async fn the_embedded_registry_has_its_log_and_reports_after_a_restart() {
     let registry = Embedded::open(folder.path()).unwrap();
     let start = founded(&registry).await;
     registry.append(start, "change".into()).await.unwrap();
-    registry.report(NodeId(1), Some("flushed 7".into())).await.unwrap();
+    registry.report(NodeId(1), None, Some("flushed 7".into())).await.unwrap();
     let before = (registry.read(None).await, registry.reports(None).await);
     drop(registry);
 

@@ -78,7 +78,10 @@ impl Host {
         }
         enrolment.propose(self.follower(), &known.address).await?;
         self.follower().assume(&enrolment.name, &enrolment.address);
-        Ok(self.recall_report().await?)
+        // A report of the last run may still be on its way, with counts that this run has not seen.
+        // Once the one that was read has been replaced, it can no longer arrive.
+        let last = self.recall_report().await?;
+        Ok(self.replace_report(last).await.map(drop)?)
     }
 
     /// Ends this process if the node at the `known` address reports, or still serves its disks.

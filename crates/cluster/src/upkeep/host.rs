@@ -18,6 +18,7 @@ use super::disk::{ServingDisk, Slot};
 use super::enrol::Enrolment;
 use super::latch::Latch;
 use super::reach::Reach;
+use super::report::Revision;
 use crate::follower::{Follower, IdentityLost, ProposeError};
 use crate::jobs::Blocker;
 use crate::server::Server;
@@ -64,11 +65,11 @@ pub struct Host {
     /// Told each time that those are brought up to date.
     pub(super) report_due: Notify,
     pub(super) archiving_flush_counts: tokio::sync::Mutex<()>,
-    /// Held while a report is sent, so that an earlier one cannot follow a later.
+    /// Held while a report is sent, so that two do not try to replace the same one.
     pub(super) reporting: tokio::sync::Mutex<()>,
     /// How often this node has begun to check its last report; and the last check to end, by number.
     pub(super) confirmations_begun: AtomicU64,
-    pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<()>)>,
+    pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<Revision>)>,
     pub(super) phase: Latch<Phase>,
     /// By path.
     pub(super) slots: Latch<BTreeMap<String, Slot>>,

@@ -70,7 +70,10 @@ impl Host {
                 let changes = changes_for(&operation, &map);
                 self.follower().propose_together(changes, leaves_room).await??;
                 if let Operation::ForgetNode(node) = operation {
-                    self.node.env.registry.report(node, None).await?;
+                    let registry = &self.node.env.registry;
+                    if let Some(last) = registry.reports(Some(node)).await?.pop() {
+                        registry.report(node, Some(last.revision), None).await?;
+                    }
                 }
                 Ok(())
             }

@@ -14,6 +14,9 @@ use crate::{DiskReport, FlushCounts, NodeReport};
 
 const NODES_AT_ONCE: usize = 256;
 
+/// Which of its reports a node found in the registry, if any.
+pub(super) type Revision = Option<u64>;
+
 impl Host {
     /// Every node's latest report, however old.
     pub async fn reports(&self) -> Result<Vec<(NodeId, NodeReport)>, registry::Error> {
@@ -117,7 +120,7 @@ impl Host {
 
     /// Takes over the flush counts of this node's last run. They stay in each report until their
     /// disks open, or a disk that is missing for one run could return old in the next, unnoticed.
-    pub(super) async fn recall_report(&self) -> Result<(), registry::Error> {
+    pub(super) async fn recall_report(&self) -> Result<Revision, registry::Error> {
         let reports = self.node.env.registry.reports(Some(self.id())).await?;
         let last = reports.iter().filter_map(|report| NodeReport::decode(&report.body));
         last.flat_map(|report| report.disks).for_each(|disk| self.note(disk));
@@ -128,7 +131,7 @@ impl Host {
         }
         let recalled = self.flush_counts();
         *self.archived_flush_counts.lock() = recalled;
-        Ok(())
+        Ok(reports.first().map(|report| report.revision))
     }
 
     /// Goes on from the lower `flush_count` of a disk whose roll-back is on record. Wherever the
@@ -148,7 +151,7 @@ impl Host {
     /// from a snapshot with its memory never opens its disks, so nothing else would find it out.
     ///
     /// Those who ask while the registry is being read share the next reading.
-    pub(super) async fn confirm_last_report(&self) -> Option<()> {
+    pub(super) async fn confirm_last_report(&self) -> Option<Revision> {
         let asked_after = self.confirmations_begun.load(SeqCst);
         let mut latest = self.latest_confirmation.lock().await;
         if latest.0 <= asked_after {
@@ -158,15 +161,16 @@ impl Host {
         latest.1
     }
 
-    async fn compare_last_report(&self) -> Option<()> {
+    async fn compare_last_report(&self) -> Option<Revision> {
         let reports = self.node.env.registry.reports(Some(self.id())).await.ok()?;
+        let revision = reports.first().map(|report| report.revision);
         let Some(last) = reports.first().and_then(|it| NodeReport::decode(&it.body)) else {
-            return Some(());
+            return Some(revision);
         };
         let serving: Vec<_> = self.serving.lock().values().cloned().collect();
         let is_turned_back = serving.iter().any(|disk| {
             let sent = (disk.opened_at, disk.reported_flush_count.load(SeqCst));
-            last.disk(disk.id()).is_some_and(|it| it.opened_at == sent.0 && it.flush_count > sent.1)
+            last.disk(disk.id()).is_some_and(|it| (it.opened_at, it.flush_count) > sent)
         });
         if is_turned_back {
             tracing::error!(
@@ -175,13 +179,21 @@ impl Host {
             );
             serving.iter().for_each(|disk| disk.turned_back.notify_one());
         }
-        (!is_turned_back).then_some(())
+        (!is_turned_back).then_some(revision)
     }
 
     /// Gives what was sent.
     async fn send_report(&self) -> Result<NodeReport, String> {
         let _turn = self.reporting.lock().await;
-        self.confirm_last_report().await.ok_or("the registry did not confirm the last report")?;
+        let last = self.confirm_last_report().await;
+        let last = last.ok_or("the registry did not confirm the last report")?;
+        self.replace_report(last).await.map_err(|error| error.to_string())
+    }
+
+    pub(super) async fn replace_report(
+        &self,
+        last: Revision,
+    ) -> Result<NodeReport, registry::Error> {
         let mut report = self.report();
         // The registry may lose its reports, so it must never be alone in knowing a count.
         let saved = self.archived_flush_counts.lock().clone();
@@ -191,8 +203,7 @@ impl Host {
                 serving.reported_flush_count.fetch_max(disk.flush_count, SeqCst);
             }
         }
-        let sent = self.node.env.registry.report(self.id(), Some(report.encode())).await;
-        sent.map(|()| report).map_err(|error| error.to_string())
+        self.node.env.registry.report(self.id(), last, Some(report.encode())).await.map(|()| report)
     }
 
     /// The counts in the registry catch a whole machine that goes back in time. These catch a disk

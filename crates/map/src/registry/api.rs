@@ -95,7 +95,7 @@ pub enum Error {
         "the registry cannot be reached ({0}); check that it runs and that its address is right"
     )]
     Unavailable(String),
-    /// The head is not where the caller thought. This call changed nothing.
+    /// The head, or the report, is not the one that the caller thought. This call changed nothing.
     #[error("the map was changed by someone else meanwhile; read it and try again")]
     Conflict,
     /// No log was ever founded here, or its data is lost.
@@ -145,8 +145,9 @@ pub trait Registry: Send + Sync + 'static {
     /// Gives up the lease, if `node` has it.
     fn resign(&self, node: NodeId) -> Reply<'_, ()>;
 
-    /// Replaces `node`'s report, which then stays until it is replaced; `None` removes it.
-    fn report(&self, node: NodeId, body: Option<Bytes>) -> Reply<'_, ()>;
+    /// Replaces `node`'s report if that has the revision `replacing` (`None`: if there is none), so
+    /// that a call which is delayed cannot undo a later one. A `body` of `None` removes it.
+    fn report(&self, node: NodeId, replacing: Option<u64>, body: Option<Bytes>) -> Reply<'_, ()>;
 
     /// The report of one node, or with `None` those of all, in order of node.
     fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>>;

@@ -19,7 +19,7 @@ pub enum Call {
     Compact { snapshot: Snapshot },
     Campaign { node: NodeId, term: Duration },
     Resign { node: NodeId },
-    Report { node: NodeId, body: Option<Bytes> },
+    Report { node: NodeId, replacing: Option<u64>, body: Option<Bytes> },
     Reports { node: Option<NodeId> },
 }
 
@@ -64,7 +64,7 @@ impl State {
             Call::Found { replacing, snapshot } => self.found(replacing, snapshot)?,
             Call::Compact { snapshot } => self.compact(snapshot)?,
             Call::Resign { node } => self.resign(node),
-            Call::Report { node, body } => self.report(node, body),
+            Call::Report { node, replacing, body } => self.report(node, replacing, body)?,
         }
         Ok(Answer::Done)
     }
@@ -116,8 +116,8 @@ impl<S: Service> Registry for S {
         ask!(self, Call::Resign { node }, Answer::Done => ())
     }
 
-    fn report(&self, node: NodeId, body: Option<Bytes>) -> Reply<'_, ()> {
-        ask!(self, Call::Report { node, body }, Answer::Done => ())
+    fn report(&self, node: NodeId, replacing: Option<u64>, body: Option<Bytes>) -> Reply<'_, ()> {
+        ask!(self, Call::Report { node, replacing, body }, Answer::Done => ())
     }
 
     fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>> {

@@ -125,7 +125,15 @@ impl State {
     }
 
     /// See [`Registry::report`](super::Registry::report).
-    pub fn report(&mut self, node: NodeId, body: Option<Bytes>) {
+    pub fn report(
+        &mut self,
+        node: NodeId,
+        replacing: Option<u64>,
+        body: Option<Bytes>,
+    ) -> Result<(), Error> {
+        if self.reports.get(&node).map(|report| report.revision) != replacing {
+            return Err(Error::Conflict);
+        }
         self.last_revision += 1;
         match body {
             Some(body) => {
@@ -133,6 +141,7 @@ impl State {
             }
             None => self.reports.remove(&node),
         };
+        Ok(())
     }
 
     /// See [`Registry::reports`](super::Registry::reports).

@@ -1,10 +1,13 @@
 //! Disks and machines that go back in time, noticed or not.
 
-use cairn_cluster::{ListQuery, NodeReport, Operation};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+
+use cairn_cluster::{DiskReport, ListQuery, NodeReport, Operation};
 use cairn_map::Rule;
 use cairn_map::registry::Call;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{REGISTRY, trace};
+use cairn_sim::cluster::machinery::{Hold, Message, REGISTRY, trace};
 use cairn_sim::cluster::{Crash, Cut, ms, until};
 
 use crate::stage::*;
@@ -100,18 +103,72 @@ fn two_disks_that_lose_their_last_flush_catch_up_and_nothing_is_erased() {
     });
 }
 
+/// Holds back A's next report, and none after it.
+async fn delay_a_report(stage: &Stage) -> Result<Hold, Violation> {
+    let is_first = AtomicBool::new(true);
+    let hold = stage.network.hold(move |it: &Message| {
+        it.from == A
+            && it.to == REGISTRY
+            && (it.text)() == "Report"
+            && is_first.swap(false, Relaxed)
+    });
+    stage.until_caught(&hold, 1).await.map(|()| hold)
+}
+
+#[test]
+fn a_report_that_arrives_late_does_not_replace_a_later_one() {
+    holds(async |stage| {
+        let late = delay_a_report(&stage).await?;
+        let backup = stage.back_up(A);
+        stage.put().await?;
+        sleep(ms(3000)).await;
+        stage.restore(A, backup);
+        late.release();
+        sleep(ms(100)).await;
+        stage.machine(A).start();
+        until("it is found to be old", || trace::counted("old-disk") > 0).await
+    });
+}
+
+#[test]
+fn a_report_from_before_a_restart_cannot_arrive_once_the_node_has_read_its_last() {
+    holds(async |stage| {
+        let late = delay_a_report(&stage).await?;
+        let last = || stage.registry.backup().reports(Some(A));
+        stage.machine(A).crash(Crash::Power);
+        let reads = AtomicU32::new(0);
+        let next_reading = stage.network.hold(move |it: &Message| {
+            it.from == A
+                && (it.text)().starts_with("Reports { node: Some")
+                && reads.fetch_add(1, Relaxed) > 0
+        });
+        stage.machine(A).start();
+        stage.until_caught(&next_reading, 1).await?;
+        let before = last();
+        late.release();
+        sleep(ms(100)).await;
+        assert_eq!(last(), before);
+        Ok(())
+    });
+}
+
 /// The simulator cannot turn memory back, so it gives the registry a report from A's future. A does
 /// not read it until the cut is dropped.
 async fn turn_a_back(stage: &Stage) -> Cut {
+    forge_a_report(stage, |disk| disk.flush_count += 1000).await
+}
+
+async fn forge_a_report(stage: &Stage, change: fn(&mut DiskReport)) -> Cut {
     stage.let_reports_pass().await;
     let own = stage.machine(A).perform(async |host| host.reports().await).await;
     let own = own.and_then(Result::ok).into_iter().flatten().find(|(node, _)| *node == A);
     let mut report: NodeReport = own.expect("it has reported").1;
-    report.disks[0].flush_count += 1000;
+    change(&mut report.disks[0]);
     let unreported = stage.cut(A, [REGISTRY]);
     sleep(ms(100)).await;
     let body = Some(report.encode());
-    stage.registry.execute(Call::Report { node: A, body }).expect("it is up");
+    let replacing = stage.registry.backup().reports(Some(A)).pop().map(|it| it.revision);
+    stage.registry.execute(Call::Report { node: A, replacing, body }).expect("it is up");
     unreported
 }
 
@@ -120,6 +177,15 @@ fn a_running_node_that_finds_a_later_report_of_its_own_gives_up_its_vote() {
     holds(async |stage| {
         let _rounds = stage.hold_rounds(A);
         drop(turn_a_back(&stage).await);
+        until("it is on record", || stage.disk(A).rolled_back.contains(PARTITION)).await
+    });
+}
+
+#[test]
+fn so_does_one_that_finds_a_report_from_a_later_opening_of_its_disk() {
+    holds(async |stage| {
+        let _rounds = stage.hold_rounds(A);
+        drop(forge_a_report(&stage, |disk| disk.opened_at.0 += 1).await);
         until("it is on record", || stage.disk(A).rolled_back.contains(PARTITION)).await
     });
 }

@@ -8,7 +8,7 @@ use cairn_disk::Image;
 use cairn_map::{Disk, NodeId, PartitionId, Rule};
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message, REGISTRY};
-use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
+use cairn_sim::cluster::{Crash, Files, Layout, World, ms, script, until, until_nothing};
 use cairn_sim::{Campaign, Counters, Run, Summary, Violation};
 
 /// The three replicas.
@@ -204,6 +204,17 @@ impl Stage {
     /// What is durable on `node`'s drive now.
     pub fn snapshot(&self, node: NodeId) -> Image {
         self.machine(node).drives()[0].disk().snapshot()
+    }
+
+    /// What is durable on `node`'s whole machine now: its drive and its folder.
+    pub fn back_up(&self, node: NodeId) -> (Image, Files) {
+        (self.snapshot(node), self.machine(node).folder().files())
+    }
+
+    /// Cuts the power of `node`, and puts its whole machine back as it was. Only the registry can tell.
+    pub fn restore(&self, node: NodeId, (image, files): (Image, Files)) {
+        self.roll_back(node, 0, image);
+        self.machine(node).folder().replace(files);
     }
 
     /// Long enough for every node to report how far it has flushed.

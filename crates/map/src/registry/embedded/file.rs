@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::registry::{Call, State};
 
-const FORMAT: &[u8] = b"cairn registry 1\n";
+const FORMAT: &[u8] = b"cairn registry 2\n";
 const NAME: &str = "state";
 /// A small state is not worth writing anew every few calls.
 const SLACK_BYTES: usize = 256 << 10;

@@ -97,20 +97,33 @@ pub struct Compare {
     key: String,
     #[prost(int64, optional, tag = "5")]
     create_revision: Option<i64>,
+    #[prost(int64, optional, tag = "6")]
+    mod_revision: Option<i64>,
     #[prost(bytes = "bytes", optional, tag = "7")]
     value: Option<Bytes>,
 }
 
 impl Compare {
     const CREATE_REVISION: i32 = 1;
+    const MOD_REVISION: i32 = 2;
     const VALUE: i32 = 3;
 
     /// Holds if `key` has `value`, or for `None` if it does not exist.
     pub fn is(key: String, value: Option<Bytes>) -> Self {
         match value {
-            Some(_) => Self { target: Self::VALUE, key, create_revision: None, value },
-            None => Self { target: Self::CREATE_REVISION, key, create_revision: Some(0), value },
+            Some(_) => Self { target: Self::VALUE, key, value, ..Self::default() },
+            None => Self {
+                target: Self::CREATE_REVISION,
+                key,
+                create_revision: Some(0),
+                ..Self::default()
+            },
         }
+    }
+
+    /// Holds if `key` was last written at `revision`, or for zero if it does not exist.
+    pub fn last_changed_at(key: String, revision: i64) -> Self {
+        Self { target: Self::MOD_REVISION, key, mod_revision: Some(revision), ..Self::default() }
     }
 }
 

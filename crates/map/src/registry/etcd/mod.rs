@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use self::client::Client;
 use self::layout::Layout;
-use self::messages::Operation;
+use self::messages::{Compare, Operation};
 use super::{Position, Registry, Reply, Report, Snapshot, Tail};
 use crate::NodeId;
 
@@ -99,13 +99,14 @@ impl Registry for Etcd {
         Box::pin(self.give_up_lease(node))
     }
 
-    fn report(&self, node: NodeId, body: Option<Bytes>) -> Reply<'_, ()> {
+    fn report(&self, node: NodeId, replacing: Option<u64>, body: Option<Bytes>) -> Reply<'_, ()> {
         let keys = self.layout.reports(Some(node));
+        let unchanged = Compare::last_changed_at(keys.start.clone(), replacing.unwrap_or(0) as i64);
         let operation = match body {
             Some(body) => Operation::put(keys.start, body),
             None => Operation::delete(keys),
         };
-        Box::pin(self.client.transact(Vec::new(), vec![operation]))
+        Box::pin(self.client.transact(vec![unchanged], vec![operation]))
     }
 
     fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>> {
