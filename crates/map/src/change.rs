@@ -90,6 +90,9 @@ pub enum Change {
     /// A [majority](crate::Map::is_majority) of the nodes have vowed to keep to the history that
     /// leads through this epoch.
     Ratify { through: Epoch },
+    /// The devices of the node of that name have handed over all that the rebuilt map does not place
+    /// on them, but for the partitions in `except`. An operator says so for a node that is gone.
+    AnswerRollCall { node: String, rebuilt_at: Epoch, partition_count: u32, except: PartitionSet },
 
     /// Creates a bucket.
     CreateBucket { name: String, created_ms: u64, grouping_depth: u8, access: BucketAccess },
@@ -147,6 +150,7 @@ impl Change {
                 | Self::FinishRoundOfAll { .. }
                 | Self::Forgot { .. }
                 | Self::Seal { .. }
+                | Self::AnswerRollCall { .. }
         )
     }
 }

@@ -62,6 +62,16 @@ impl Landmark {
     pub(crate) fn new(epoch: Epoch, digest: u64) -> Self {
         Self { epoch, digest: Some(shorten(digest)) }
     }
+
+    /// Its digest as a number, for keeping beside the epoch. Zero stands for none.
+    pub fn digest_bits(self) -> u64 {
+        self.digest.map_or(0, |digest| 1 << 32 | u64::from(u32::from_le_bytes(digest)))
+    }
+
+    /// The inverse of [`digest_bits`](Self::digest_bits).
+    pub fn from_bits(epoch: Epoch, bits: u64) -> Self {
+        Self { epoch, digest: (bits != 0).then(|| shorten(bits)) }
+    }
 }
 
 #[cfg(test)]

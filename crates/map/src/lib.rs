@@ -28,6 +28,7 @@ pub mod placement;
 mod ratification;
 mod rebuilt;
 pub mod registry;
+mod roll_call;
 mod round;
 mod rule;
 mod tenant;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk_table::DiskTable;
 use crate::history::{Landmark, Trail};
 use crate::partition_table::PartitionTable;
+use crate::roll_call::RollCall;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
     PartitionId, Partitioner, Rule,
@@ -27,6 +28,7 @@ pub struct Map {
     pub(crate) trail: Trail,
     pub(crate) reshaped_at: Epoch,
     pub(crate) rebuilt_at: Epoch,
+    pub(crate) roll_call: RollCall,
     pub(crate) ratified: Epoch,
     /// Seats that count in no quorum until the given epoch is ratified.
     pub(crate) probation: OrdMap<(PartitionId, DiskId), Epoch>,
@@ -61,6 +63,7 @@ impl Map {
             trail: Trail::default(),
             reshaped_at: Epoch(0),
             rebuilt_at: Epoch(0),
+            roll_call: RollCall::new(),
             ratified: Epoch(0),
             probation: OrdMap::new(),
             placed_at: Epoch(0),

@@ -20,7 +20,7 @@ impl Map {
     pub fn grade(&self, id: PartitionId, disk: DiskId, sources: &[DiskId]) -> Option<Grade> {
         let partition = self.partition(id)?;
         let usable = |&it: &DiskId| partition.disks().any(|disk| disk == it) && self.shows(id, it);
-        if !usable(&disk) || !sources.iter().all(usable) {
+        if !usable(&disk) || !sources.iter().all(usable) || self.awaits_roll_call(id) {
             return None;
         }
         let took_part = |it: DiskId| it == disk || sources.contains(&it);

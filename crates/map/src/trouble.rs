@@ -8,6 +8,12 @@ use crate::{Disk, DiskId, Loss, Map, PartitionId, Presence};
 pub enum Trouble {
     #[error("no partitions are placed yet; start the cluster's first nodes")]
     Unplaced,
+    #[error(
+        "the registry was rebuilt, and partitions give errors until node {node} has handed over what \
+         it holds; start it with all its disks, declare the missing ones lost, or if it is gone for \
+         good run `cairn admin rebuild-registry --without {node}`"
+    )]
+    Unheard { node: String },
     #[error("{disk} is lost ({loss}); {partitions} partitions are to be rebuilt")]
     Lost { disk: DiskId, loss: Loss, partitions: usize },
     #[error("{disk} was away too long; {partitions} partitions are to be rebuilt")]
@@ -41,6 +47,7 @@ impl Map {
         if self.partitions.is_empty() {
             troubles.push(Trouble::Unplaced);
         }
+        troubles.extend(self.unheard().map(|node| Trouble::Unheard { node: node.into() }));
         if !self.doubted.is_empty() {
             troubles.push(Trouble::Doubted { partitions: self.doubted.len() });
         }

@@ -433,3 +433,39 @@ fn a_delta_with_one_refused_change_changes_nothing() {
     assert_eq!(map.apply(&changes), Err(Refusal::DiskInUse(B)));
     assert_eq!(map, before);
 }
+
+#[test]
+fn no_round_counts_under_a_rebuilt_map_until_every_node_has_answered_for_the_partition() {
+    let mut map = Cluster::new().0.rebuilt(Epoch(0)).with_roll_call(&[], &["stranger".into()]);
+    let answer = |map: &Map, node: &str, except: &[PartitionId]| Change::AnswerRollCall {
+        node: node.into(),
+        rebuilt_at: map.rebuilt_at(),
+        partition_count: map.partition_count(),
+        except: except.iter().copied().collect(),
+    };
+    let known: Vec<_> = map.nodes().map(|node| answer(&map, &node.name, &[])).collect();
+    map.apply(&known).unwrap();
+    map.apply(&[answer(&map, "stranger", &[P])]).unwrap();
+    let (stale, twin) = (answer(&map, "stranger", &[]), PartitionId(map.partition_count()));
+    map.apply(&[Change::Split { count: map.partition_count() }]).unwrap();
+    assert_eq!(map.apply(&[stale]), Err(Refusal::Overtaken));
+    assert_eq!([P, twin].map(|id| map.grade(id, A, &[B, C])), [None, None]);
+
+    map.apply(&[answer(&map, "stranger", &[twin])]).unwrap();
+    assert_eq!([P, twin].map(|id| map.grade(id, A, &[B, C])), [Some(Grade::Synced), None]);
+}
+
+#[test]
+fn a_dead_node_is_written_off_though_its_only_disk_was_declared_lost_before() {
+    let Cluster(mut map) = Cluster::new();
+    let (node, declare) = (map.seated(A).node, Change::LoseDisk { disk: A, loss: Loss::Declared });
+    let add = Change::AddDisk { node, path: "new".into(), capacity_bytes: 1 };
+    map.apply(&[declare.clone(), add]).unwrap();
+    let disk = map.disk_at(node, "new").unwrap().id;
+    let open = Change::OpenDisk { disk, path: "new".into(), stamp: 1, closed: None };
+    let lose = Change::LoseDisk { disk, loss: Loss::Blank };
+    map.apply(&[open, lose, Change::RemoveDisk { disk }]).unwrap();
+
+    map.apply(&[declare]).unwrap();
+    assert_eq!(map.node(node).unwrap().voter_role, cairn_map::VoterRole::WrittenOff);
+}

@@ -70,6 +70,11 @@ pub enum Command {
         #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
         #[serde(default)]
         without: Vec<String>,
+        /// Nodes that were added after the backups that other nodes have been restored from. No key
+        /// is served until they have handed over what they hold
+        #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+        #[serde(default)]
+        with: Vec<String>,
     },
     /// Starts verifying every byte on every disk now
     Scrub,

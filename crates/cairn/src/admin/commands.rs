@@ -50,7 +50,9 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             format!("No longer waiting for {target}.")
         }
         Command::DeclareLost(target) => {
-            host.operate(Operation::DeclareLost(live(target)?)).await?;
+            // A node whose disks are all lost still counts toward a majority until this is said.
+            let any_lost = || disks(&map, target, |_| true).map(|all| all[..1].to_vec());
+            host.operate(Operation::DeclareLost(live(target).or_else(|_| any_lost())?)).await?;
             format!("Declared {target} lost.")
         }
         Command::Forget(Target { node: name, disk: None }) => {
@@ -68,12 +70,14 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             host.operate(one.unwrap_or(Operation::AcceptSurvivors)).await?;
             "Accepted what survived.".into()
         }
-        Command::RebuildRegistry { without } => {
-            host.operate(Operation::RebuildRegistry { without: without.clone() }).await?;
+        Command::RebuildRegistry { without, with } => {
+            let gone: Vec<_> = without.iter().filter(|name| !with.contains(name)).collect();
+            let (without, with) = (without.clone(), with.clone());
+            host.operate(Operation::RebuildRegistry { without, with }).await?;
             // Until their disks are declared lost, nobody in their partitions gets a vote back.
-            if !without.is_empty() {
+            if !gone.is_empty() {
                 let map = host.node().refresh().await?;
-                let nodes = without.iter().filter_map(|name| map.node_named(name));
+                let nodes = gone.iter().filter_map(|name| map.node_named(name));
                 let dead = nodes.flat_map(|node| map.disks_of(node.id)).filter(|it| !it.is_lost());
                 host.operate(Operation::DeclareLost(dead.map(|disk| disk.id).collect())).await?;
             }

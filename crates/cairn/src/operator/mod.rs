@@ -165,7 +165,9 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             tables::doubts(status, *partition)
         ),
         Command::RebuildRegistry { .. } => "This replaces whatever the registry holds with the \
-            newest map that any node has. Every disk is then synced with its peers."
+            newest map that any node has. Every disk is then synced with its peers. If nodes have been \
+            restored from backups, name those that were added since with --with, or their writes are \
+            given up."
             .into(),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)

@@ -1,7 +1,5 @@
 //! What a node does about a registry that lacks changes which it has seen.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use bytes::Bytes;
 use cairn_map::Map;
 use cairn_map::registry::{Error, Position};
@@ -18,7 +16,7 @@ impl Follower {
             Ok(()) => Some(true),
             Err(Error::Unavailable(_)) => None,
             Err(Error::Diverged(head)) if ahead || self.log.lock().refused == Some(head) => {
-                self.disown(own, head).await;
+                self.disown(head).await;
                 Some(false)
             }
             Err(_) => Some(false),
@@ -29,24 +27,20 @@ impl Follower {
     ///
     /// A node that was away since the backup sees nothing wrong with the log, and would go on from
     /// it in a history of its own, where it is of no use to the rest. This stops it.
-    async fn disown(&self, own: Position, head: Position) {
-        if self.has_disowned.load(SeqCst) {
+    async fn disown(&self, head: Position) {
+        if self.log.lock().disowned == Some(head) {
             return;
         }
-        let ours = if head.lineage == own.lineage { Some(true) } else { self.is_ours().await };
-        let done = match ours {
-            Some(true) => self.env.registry.append(head, Bytes::new()).await.is_ok(),
-            Some(false) => true,
-            None => false,
+        let Ok(tail) = self.env.registry.read(None).await else { return };
+        // A log of another lineage is either from before a rebuild, or some other cluster's.
+        let map = tail.snapshot.as_ref().and_then(|it| Map::decode(&it.map).ok());
+        let is_ours = map.is_some_and(|map| map.cluster() == self.map().cluster());
+        let disowned = match is_ours && tail.entries.iter().all(|it| !it.delta.is_empty()) {
+            true => self.env.registry.append(head, Bytes::new()).await.ok(),
+            false => tail.end(),
         };
-        tracing::debug!(path = "registry-disowned", ?ours, done);
-        self.has_disowned.store(done, SeqCst);
-    }
-
-    /// A log of another lineage is either from before a rebuild, or some other cluster's.
-    async fn is_ours(&self) -> Option<bool> {
-        let snapshot = self.env.registry.read(None).await.ok()?.snapshot?;
-        Some(Map::decode(&snapshot.map).is_ok_and(|map| map.cluster() == self.map().cluster()))
+        tracing::debug!(path = "registry-disowned", is_ours, ?disowned);
+        self.log.lock().disowned = disowned;
     }
 }
 

@@ -8,7 +8,7 @@ mod relay;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use arc_swap::Guard;
@@ -38,7 +38,6 @@ pub(crate) struct Follower {
     last_read: tokio::sync::Mutex<(u64, Result<(), Error>)>,
     reads_begun: AtomicU64,
     problem: Mutex<Option<Error>>,
-    has_disowned: AtomicBool,
     proposals: propose::Queue,
     relay: Mutex<relay::Relay>,
 }
@@ -49,6 +48,8 @@ struct Log {
     vow: Option<Position>,
     /// Where the registry's log ended when it was last found to be of another history.
     refused: Option<Position>,
+    /// The head of a log that this node has found or made impossible to follow.
+    disowned: Option<Position>,
     /// Each with the position that it was appended to.
     recent: VecDeque<(Position, Entry)>,
     /// This node's id, once it has one.
@@ -74,6 +75,7 @@ impl Follower {
                 head,
                 vow,
                 refused: None,
+                disowned: None,
                 recent: VecDeque::new(),
                 own_id: None,
                 has_own_address: false,
@@ -82,7 +84,6 @@ impl Follower {
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
             problem: Mutex::new(None),
-            has_disowned: AtomicBool::new(false),
             proposals: propose::Queue::default(),
             relay: Mutex::default(),
         }))
@@ -249,7 +250,6 @@ impl Follower {
             let level = (self.problem().is_none() && vow.is_none() && watched.await)
                 || self.is_level().await == Some(true);
             if level {
-                self.has_disowned.store(false, SeqCst);
                 backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
             } else {
                 self.env.runtime.sleep(backoff.next_delay()).await;

@@ -43,7 +43,7 @@ pub(crate) enum Question {
     /// How good this node's map is for rebuilding the registry from. Gives [`Answer::Standing`].
     Standing,
     /// Rebuild the registry from this node's map. Gives [`Answer::Refounded`].
-    Refound { without: Vec<String> },
+    Refound(Roster),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +80,20 @@ impl Question {
 
     pub fn is_listing(&self) -> bool {
         matches!(self, Self::List { .. } | Self::LookUp { .. })
+    }
+}
+
+/// What an operator says of the nodes for a [rebuild](crate::Operation::RebuildRegistry).
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub without: Vec<String>,
+    pub with: Vec<String>,
+}
+
+impl Roster {
+    /// The nodes that nobody is to wait for.
+    pub fn gone(&self) -> impl Iterator<Item = &String> {
+        self.without.iter().filter(|name| !self.with.contains(name))
     }
 }
 

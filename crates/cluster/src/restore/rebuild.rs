@@ -4,7 +4,7 @@ use cairn_map::registry::{Error, Position, Snapshot};
 use cairn_map::{Epoch, Map, NodeId};
 use futures::future::join_all;
 
-use crate::message::{Answer, Question};
+use crate::message::{Answer, Question, Roster};
 use crate::{Env, OperationError, RestoreGuard};
 
 /// Starts a cluster with `map`. It is a [`Conflict`](Error::Conflict) if the registry has one.
@@ -18,30 +18,27 @@ fn founding(env: &Env, map: &Map) -> Snapshot {
 
 impl RestoreGuard {
     /// Has the registry rebuilt by the node with the best map.
-    pub(crate) async fn rebuild_registry(
-        &self,
-        without: Vec<String>,
-    ) -> Result<(), OperationError> {
-        let best = self.best_map(&without).await?;
+    pub(crate) async fn rebuild_registry(&self, roster: Roster) -> Result<(), OperationError> {
+        let (best, _) = self.best_map(&roster.without).await?;
         let limit = self.upkeep.work_timeout() * 3;
-        match self.node.ask_within(limit, best, Question::Refound { without }).await {
+        match self.node.ask_within(limit, best, Question::Refound(roster)).await {
             Some(Answer::Refounded(outcome)) => outcome,
             _ => Err(OperationError::unanswered(&self.node.map(), best)),
         }
     }
 
     /// Replaces what the registry holds by this node's map.
-    pub(crate) async fn refound(&self, without: &[String]) -> Result<(), OperationError> {
+    pub(crate) async fn refound(&self, roster: &Roster) -> Result<(), OperationError> {
         loop {
-            match self.try_refound(without).await {
-                // Each node moves the head once, by disowning it, and being asked may prompt that.
+            match self.try_refound(roster).await {
+                // A node moves the head by disowning it, and being asked may prompt that.
                 Err(OperationError::Registry(Error::Conflict)) => {}
                 outcome => return outcome,
             }
         }
     }
 
-    async fn try_refound(&self, without: &[String]) -> Result<(), OperationError> {
+    async fn try_refound(&self, roster: &Roster) -> Result<(), OperationError> {
         let (env, registry) = (&self.node.env, &self.node.env.registry);
         // Read first: if somebody else rebuilds it meanwhile, the swap fails.
         let replacing = match registry.read(None).await {
@@ -50,20 +47,23 @@ impl RestoreGuard {
             Err(error) => return Err(error.into()),
         };
         // This map may name nodes that the first node to be asked had never heard of.
-        if self.best_map(without).await? != self.node.id {
+        let (best, latest) = self.best_map(&roster.without).await?;
+        if best != self.node.id {
             return Err(cairn_map::Refusal::Overtaken.into());
         }
         let map = self.node.map();
-        let beyond = replacing.map_or(Epoch(0), |head| head.epoch);
-        registry.found(replacing, founding(env, &map.rebuilt(beyond))).await?;
+        let beyond = replacing.map_or(latest, |head| head.epoch.max(latest));
+        let rebuilt = map.rebuilt(beyond).with_roll_call(&roster.without, &roster.with);
+        registry.found(replacing, founding(env, &rebuilt)).await?;
         tracing::warn!(path = "registry-rebuilt", "rebuilt the registry from {}", map.epoch());
         self.node.follower.refresh().await?;
         Ok(())
     }
 
     /// The node whose map is ratified furthest, and then the newest. If there are two histories,
-    /// nobody has acted on a change of shape that this one lacks.
-    async fn best_map(&self, without: &[String]) -> Result<NodeId, OperationError> {
+    /// nobody has acted on a change of shape that this one lacks. Also gives the latest epoch of any
+    /// node, which may be another's: a node follows only a map that was rebuilt beyond its own.
+    async fn best_map(&self, without: &[String]) -> Result<(NodeId, Epoch), OperationError> {
         let map = self.node.map();
         let asked = map.nodes().filter(|node| !without.contains(&node.name)).map(|node| node.id);
         let standings = join_all(asked.map(|node| async move {
@@ -75,8 +75,11 @@ impl RestoreGuard {
             }
         }));
         let standings: Vec<_> = standings.await.into_iter().collect::<Result<_, _>>()?;
+        let latest = standings.iter().map(|&(_, epoch, ..)| epoch).max().unwrap_or_default();
         match standings.iter().max() {
-            Some(&(_, _, node, _)) if standings.iter().any(|&(.., level)| !level) => Ok(node),
+            Some(&(_, _, node, _)) if standings.iter().any(|&(.., level)| !level) => {
+                Ok((node, latest))
+            }
             _ => Err(OperationError::RegistryIsSound),
         }
     }

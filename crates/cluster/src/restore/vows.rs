@@ -19,7 +19,8 @@ impl RestoreGuard {
         self.node.catch_up(landmark.epoch).await;
         let _turn = self.vowing.lock().await;
         let (position, map) = self.node.follower.head();
-        if !map.has_passed(landmark) {
+        // A rebuilt map is beyond the epochs of every earlier history, but has only one of them.
+        if !map.has_passed(landmark) || landmark.epoch < map.rebuilt_at() {
             return Err(Refusal::Unreachable);
         }
         if self.vowed() < landmark.epoch {

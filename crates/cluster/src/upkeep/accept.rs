@@ -83,13 +83,22 @@ impl Host {
         partitions: &[PartitionId],
     ) -> Result<Vec<String>, Refusal> {
         let map = self.follower().refresh().await.map_err(|_| Refusal::Unreachable)?;
+        Ok(self.resume_hand_overs(&map, partitions))
+    }
+
+    /// The same, under a map that the caller has.
+    pub(super) fn resume_hand_overs(
+        self: &Arc<Self>,
+        map: &Map,
+        partitions: &[PartitionId],
+    ) -> Vec<String> {
         let paths: Vec<_> = self.slots.read(|slots| {
             let busy = slots
                 .iter()
-                .filter(|(_, slot)| partitions.iter().any(|&id| slot.is_handing_over(&map, id)));
+                .filter(|(_, slot)| partitions.iter().any(|&id| slot.is_handing_over(map, id)));
             busy.map(|(path, _)| path.clone()).collect()
         });
         paths.iter().for_each(|path| self.examine_again(path));
-        Ok(paths)
+        paths
     }
 }

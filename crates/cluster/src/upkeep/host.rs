@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use cairn_disk::Device;
-use cairn_map::{Change, DiskId, Epoch, NodeId, Refusal, Undecodable, registry};
+use cairn_map::{Change, DiskId, Epoch, Landmark, NodeId, Refusal, Undecodable, registry};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -78,8 +78,8 @@ pub struct Host {
     pub(super) ledger: Mutex<BTreeMap<DiskId, DiskReport>>,
     /// Why this node, as the controller, cannot place all partitions as it should.
     pub(super) shortfall: Mutex<Option<String>>,
-    /// The latest epoch that any of this node's disks has been found to know of.
-    pub(super) seen_by_disks: Mutex<Epoch>,
+    /// By path, what this node's disks have been found to know of that the registry lacked.
+    pub(super) seen_by_disks: Mutex<BTreeMap<String, Landmark>>,
     pub(super) copy_kib: Semaphore,
     pub(super) reach: Reach,
 }
@@ -230,6 +230,7 @@ impl Host {
                 self.guard.keep_archive(),
                 self.guard.keep_ratifying(),
                 self.keep_flush_counts(),
+                self.keep_answering_roll_calls(&enrolment.name),
                 self.stand_for_controller()
             );
         };

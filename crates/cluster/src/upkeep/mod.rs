@@ -16,6 +16,7 @@ mod peer;
 mod reach;
 mod readiness;
 mod report;
+mod roll_call;
 
 pub use disk::{DiskSpec, DiskState, Format, read_label};
 pub use host::{Host, Setup, StartError};

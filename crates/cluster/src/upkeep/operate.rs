@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Host;
-use crate::message::Question;
+use crate::message::{Question, Roster};
 use crate::{NodeReport, OperationError};
 
 /// An operator's command. Each only starts something, which the cluster then sees through.
@@ -35,10 +35,14 @@ pub enum Operation {
     /// Starts a scrub of every disk.
     Scrub,
     /// Founds the registry anew from the nodes' maps, after it lost its data or was restored from
-    /// a backup. Every node must answer, but for those named.
+    /// a backup. Every node must answer, but for those named. To repeat it stops the wait for a node
+    /// that has gone since.
     RebuildRegistry {
         /// Nodes that are gone for good. An id might mean another node in another's map.
         without: Vec<String>,
+        /// Nodes to wait for afterwards, though no saved map may know them. One that is also in
+        /// `without` is not gone, but cannot answer yet.
+        with: Vec<String>,
     },
 }
 
@@ -46,7 +50,17 @@ impl Host {
     /// Carries out a command, on any node. To repeat one is harmless, except for a split.
     pub async fn operate(&self, operation: Operation) -> Result<(), OperationError> {
         match operation {
-            Operation::RebuildRegistry { without } => self.guard.rebuild_registry(without).await,
+            Operation::RebuildRegistry { without, with } => {
+                let roster = Roster { without, with };
+                match self.guard.rebuild_registry(roster.clone()).await {
+                    Err(OperationError::RegistryIsSound)
+                        if self.excuse_from_roll_call(roster.gone()).await? =>
+                    {
+                        Ok(())
+                    }
+                    outcome => outcome,
+                }
+            }
             Operation::AcceptSurvivors => {
                 let doubted = self.follower().refresh().await?.doubted().collect();
                 self.accept(doubted).await

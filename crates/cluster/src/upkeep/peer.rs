@@ -64,12 +64,11 @@ impl Host {
                 let level = self.follower().is_level().await.ok_or(Refusal::Unreachable)?;
                 let map = self.node.map();
                 // If the folders have gone back too, only the disks remember.
-                let level = level && *self.seen_by_disks.lock() <= map.epoch();
+                let level =
+                    level && self.seen_by_disks.lock().values().all(|&it| map.has_passed(it));
                 Ok(Answer::Standing { level, ratified: map.ratified(), epoch: map.epoch() })
             }
-            Question::Refound { without } => {
-                Ok(Answer::Refounded(self.guard.refound(&without).await))
-            }
+            Question::Refound(roster) => Ok(Answer::Refounded(self.guard.refound(&roster).await)),
         }
     }
 

@@ -140,15 +140,20 @@ impl Map {
         let disk = self.disk(id).ok_or(Refusal::NoSuchDisk(id))?;
         let (partitions, was_lost, now) = (disk.partitions.clone(), disk.is_lost(), self.epoch);
         // A node may die after it has lost its disks, and an operator must still be able to say so.
-        let is_news = loss == Loss::Declared && disk.presence != Presence::Lost(loss);
+        // That goes for a disk that was declared lost before, too, if the node has had others since.
+        let node = disk.node;
+        let are_all_lost = self.disks_of(node).all(|it| it.id == id || it.is_lost());
+        let is_counted = self.node(node).is_some_and(|it| it.voter_role != VoterRole::WrittenOff);
+        let writes_off = loss == Loss::Declared && are_all_lost && is_counted;
+        let is_news =
+            writes_off || (loss == Loss::Declared && disk.presence != Presence::Lost(loss));
         require(!was_lost || is_news, Refusal::Lost(id))?;
         self.disk_mut(id).presence = Presence::Lost(loss);
         if !was_lost {
             self.disk_mut(id).fenced_at = now;
             partitions.iter().for_each(|partition| self.note_lost_member(partition, id));
         }
-        let node = self.seated(id).node;
-        if loss == Loss::Declared && self.disks_of(node).all(Disk::is_lost) {
+        if writes_off {
             self.set_voter_role(node, VoterRole::WrittenOff);
         }
         Ok(())

@@ -78,6 +78,9 @@ impl Map {
             Change::Reseat { partition, seats } => self.reseat(partition, seats),
             Change::AcceptSurvivor { partition } => self.accept_survivor(partition),
             Change::Ratify { through } => self.ratify(through),
+            Change::AnswerRollCall { ref node, rebuilt_at, partition_count, ref except } => {
+                self.answer_roll_call(node, rebuilt_at, partition_count, except)
+            }
             Change::CreateBucket { ref name, created_ms, grouping_depth, ref access } => {
                 self.create_bucket(name, created_ms, grouping_depth, access)
             }

@@ -52,6 +52,7 @@ impl Map {
         for id in self.disks().map(|disk| disk.id).collect::<Vec<_>>() {
             self.disk_mut(id).sets_mut().into_iter().for_each(|set| set.double(count));
         }
+        self.split_roll_call(count);
         for ((id, disk), since) in self.probation.clone() {
             self.probation.insert((PartitionId(id.0 + count), disk), since);
         }

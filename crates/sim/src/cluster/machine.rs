@@ -69,7 +69,8 @@ impl Machine {
         [Self::name(id), format!("zone{}", id.0 % layout.zones), Self::name(id)]
     }
 
-    pub(super) fn name(id: NodeId) -> String {
+    /// What the operator calls the node at that address.
+    pub fn name(id: NodeId) -> String {
         format!("n{}", id.0)
     }
 

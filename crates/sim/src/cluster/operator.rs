@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::Image;
-use cairn_map::{Loss, Presence};
+use cairn_map::{Loss, Presence, VoterRole};
 use futures::future::join_all;
 
 use super::machinery::executor;
@@ -35,12 +35,15 @@ pub(super) async fn attend(world: Rc<World>) {
     }
 }
 
-/// Does nothing unless the registry has lost its log, or the end of it.
+/// Does nothing unless the registry has lost its log, or the end of it, or waits for a dead node.
 pub(super) async fn rebuild_registry(world: &World) {
     let registry = &world.registry;
     let mut disks =
         world.machines().into_iter().filter_map(|it| it.host()).flat_map(|it| it.disks());
-    if !registry.has_amnesia() && !disks.any(|(_, it)| it.to_string().contains("seen a later map"))
+    let is_awaited = |it: &Rc<Machine>| world.map().is_unheard(&Machine::name(it.id));
+    if !registry.has_amnesia()
+        && !disks.any(|(_, it)| it.to_string().contains("seen a later map"))
+        && !world.machines().iter().filter(|it| it.is_dead()).any(is_awaited)
     {
         return;
     }
@@ -51,9 +54,18 @@ pub(super) async fn rebuild_registry(world: &World) {
         registry.execute(world.founding.clone()).ok();
         return;
     }
-    let absent = machines.iter().filter(|machine| is_absent(machine));
-    let without = absent.map(|machine| Machine::name(machine.id)).collect();
-    let (rebuild, restorations) = (Operation::RebuildRegistry { without }, registry.restorations());
+    let names = |chosen: &dyn Fn(&Machine) -> bool| {
+        machines.iter().filter(|it| chosen(it)).map(|it| Machine::name(it.id)).collect()
+    };
+    // One that an earlier rebuild has left out is as good as new, whatever map it has saved.
+    let cannot_start = |it: &Machine| {
+        let waits = it.life().is_some() && it.host().is_none();
+        waits && it.starts().last().is_some_and(|start| executor::now() > start.at + HOPE)
+    };
+    let (without, with) =
+        (names(&|it| is_absent(it) || cannot_start(it)), names(&|it| !it.is_dead()));
+    let rebuild = Operation::RebuildRegistry { without, with };
+    let restorations = registry.restorations();
     let outcome = world.operate(world.any_machine().id, rebuild).await;
     let still_so = registry.has_amnesia() && restorations == registry.restorations();
     if still_so && outcome == Err(OperationError::RegistryIsSound.to_string()) {
@@ -101,8 +113,12 @@ pub(super) async fn write_off_the_dead(world: &World) {
     for machine in world.machines().iter().filter(|machine| machine.is_dead()) {
         let map = world.map();
         let Some(node) = machine.id_in(&map) else { continue };
+        let is_counted = map.node(node).is_some_and(|it| it.voter_role != VoterRole::WrittenOff);
         let disks = map.disks_of(node).filter(|it| it.presence != Presence::Lost(Loss::Declared));
-        let disks: Vec<_> = disks.map(|disk| disk.id).collect();
+        let mut disks: Vec<_> = disks.map(|disk| disk.id).collect();
+        if disks.is_empty() && is_counted {
+            disks.extend(map.disks_of(node).next().map(|disk| disk.id));
+        }
         let operation = match map.disks_of(node).next() {
             None => Operation::ForgetNode(node),
             Some(_) if disks.is_empty() => continue,

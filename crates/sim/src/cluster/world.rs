@@ -43,7 +43,8 @@ pub struct World {
     /// All tags that were set, each with the value that it has been read with.
     pub(super) tags: RefCell<BTreeMap<Bytes, Option<Value>>>,
     machines: RefCell<Vec<Rc<Machine>>>,
-    pub(super) founding: Call,
+    /// What started the registry.
+    pub founding: Call,
     /// Each request in flight holds a clone.
     pub(super) requests: Rc<()>,
 }

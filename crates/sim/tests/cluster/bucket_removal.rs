@@ -84,7 +84,7 @@ fn a_delete_does_not_revert_when_the_registry_is_rebuilt_without_its_buckets_rem
             machine.start();
         }
         sleep(ms(500)).await;
-        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.order(REBUILD).await?;
         stage.until_whole().await?;
         let get = ask(&stage, READER, Request::Get).await;
         assert!(matches!(get, Err(Error::NoSuchKey | Error::NoSuchBucket)), "{get:?}");

@@ -9,7 +9,7 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, ms, script, until};
 use cairn_sim::{Campaign, Violation};
 
-use crate::stage::{A, B, C, D, KEY, PARTITION, Played, READER, Stage, WRITER, holds};
+use crate::stage::{A, B, C, D, KEY, PARTITION, Played, READER, REBUILD, Stage, WRITER, holds};
 
 fn disk_ids(stage: &Stage) -> [DiskId; 3] {
     [A, B, C].map(|node| stage.disk(node).id)
@@ -149,7 +149,7 @@ fn a_disk_that_goes_back_while_the_registry_is_lost_is_still_found_to_be_old() {
         stage.let_reports_pass().await;
         stage.bring_back(A, image);
         until("it runs", || stage.machine(A).host().is_some()).await?;
-        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.order(REBUILD).await?;
         until("that is on record", || stage.map().seated(disk).rolled_back.contains(PARTITION))
             .await
     });

@@ -21,6 +21,7 @@ mod rebuild;
 mod regressions;
 mod restored;
 mod roll_backs;
+mod roll_call;
 mod rules;
 mod scale;
 mod seeds;

@@ -9,8 +9,6 @@ use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
 
 use crate::stage::*;
 
-const REBUILD: Operation = Operation::RebuildRegistry { without: Vec::new() };
-
 /// It is the finale that demands the three.
 #[test]
 fn a_put_that_was_read_but_never_acknowledged_gets_three_copies() {

@@ -67,7 +67,7 @@ fn a_loss_after_a_rebuild_that_only_the_lost_registry_knew_of_gives_errors_and_n
         stage.wipe(B);
         stage.registry.restore(State::default());
         drop(deaf);
-        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.order(REBUILD).await?;
         stage.probe().await;
         Ok(())
     });
@@ -80,7 +80,7 @@ fn a_second_rebuild_from_a_copy_that_lacks_the_first_is_not_followed() {
     holds(async |stage| {
         let late = stage.map().rebuilt(Epoch(1000));
         stage.registry.restore(State::default());
-        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.order(REBUILD).await?;
         stage.until_whole().await?;
         stage.put().await?;
         stage.let_reports_pass().await;
@@ -126,7 +126,7 @@ fn of_two_nodes_that_got_one_id_in_two_histories_one_joins_anew() {
         assert_eq!(ids.filter(|&id| id == D).count(), 2);
 
         drop((first, second, deaf));
-        stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+        stage.order(REBUILD).await?;
         let serving = || stage.machines().iter().flat_map(|it| it.replicas()).count();
         until("both serve a disk of their own", || serving() == 5).await?;
         assert!(stage.map().disks().all(|disk| !disk.is_lost()));
@@ -151,7 +151,7 @@ fn a_registry_is_rebuilt_again_for_disks_that_remember_more_than_any_folder() {
         let folders: Vec<_> = stage.machines().iter().map(|it| it.folder().files()).collect();
         for _ in 0..2 {
             stage.registry.restore(State::default());
-            stage.order(Operation::RebuildRegistry { without: Vec::new() }).await?;
+            stage.order(REBUILD).await?;
             stage.until_whole().await?;
         }
 
@@ -159,6 +159,44 @@ fn a_registry_is_rebuilt_again_for_disks_that_remember_more_than_any_folder() {
         for (machine, files) in stage.machines().into_iter().zip(folders) {
             machine.crash(Crash::Power);
             machine.folder().replace(files);
+        }
+        Ok(())
+    });
+}
+
+/// The nodes are in a rebuilt history when the old log comes back, and a newcomer goes on from that.
+#[test]
+fn a_log_from_before_a_rebuild_is_ended_and_ratified_by_nobody_who_has_followed_the_rebuild() {
+    holds(async |stage| {
+        let (backup, founders) = (stage.registry.backup(), [A, B, C, WRITER, READER]);
+        stage.registry.restore(State::default());
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        let ratified = stage.map().ratified();
+
+        let deaf = stage.cut(REGISTRY, founders);
+        stage.registry.restore(backup);
+        stage.add_machine(1).start();
+        until("it has joined the old history", || stage.map().epoch() < ratified).await?;
+        sleep(ms(3000)).await;
+        assert!(stage.map().awaits_ratification());
+        drop(deaf);
+        Ok(())
+    });
+}
+
+/// The nodes have not been level with the registry since they ended its first log.
+#[test]
+fn a_registry_that_is_restored_twice_has_its_log_ended_twice() {
+    holds(async |stage| {
+        let backup = stage.registry.backup();
+        stage.put_without(C).await?;
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+        for _ in 0..2 {
+            stage.registry.restore(backup.clone());
+            until("its log is ended", || stage.registry.backup().head() != backup.head()).await?;
+            sleep(ms(5000)).await;
         }
         Ok(())
     });

@@ -23,6 +23,7 @@ pub const D: NodeId = NodeId(6);
 
 pub const KEY: &str = "key";
 pub const PARTITION: PartitionId = PartitionId(0);
+pub const REBUILD: Operation = Operation::RebuildRegistry { without: Vec::new(), with: Vec::new() };
 
 /// Seeds vary a script's timing, and what its crashes leave.
 const SEEDS: u64 = 24;

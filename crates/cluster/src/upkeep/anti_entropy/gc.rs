@@ -2,10 +2,11 @@
 //! that the disk has left, and deleted values that a roll-back has brought back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 
 use cairn_map::{Change, Disk, Epoch, Map, PartitionId};
 use cairn_store::{Key, Stat};
-use futures::future::try_join_all;
+use futures::future::{select, try_join_all};
 
 use super::HandOver;
 use crate::entry::counts;
@@ -26,7 +27,9 @@ impl Host {
         loop {
             // Leftovers take room and bar the disk from their partitions, but tombstones can wait.
             let leftovers = self.follower().until(has_leftovers);
-            self.node.env.runtime.within(self.upkeep.seal_every / 2, leftovers).await;
+            let (leftovers, strays) = (pin!(leftovers), pin!(disk.collect_now.notified()));
+            let due = select(leftovers, strays);
+            self.node.env.runtime.within(self.upkeep.seal_every / 2, due).await;
             self.sleep(backoff.next_delay()).await;
             let pass = async {
                 match self.forget(disk, &mut dropped).await {
@@ -41,6 +44,24 @@ impl Host {
                 backoff = self.upkeep.backoff();
             }
         }
+    }
+
+    /// The partitions of which a disk has keys that `map` does not place on it. It starts at once to
+    /// hand them over.
+    pub(in crate::upkeep) async fn strays(
+        &self,
+        disk: &ServingDisk,
+        map: &Map,
+    ) -> Option<Vec<PartitionId>> {
+        let entry = map.disk(disk.id()).filter(|it| !it.is_lost())?;
+        disk.replica.drain().await.ok()?;
+        let table = self.table_of(disk, map.partition_count()).await.ok()?;
+        let strays =
+            Vec::from_iter(table.occupied().into_iter().filter(|&id| is_surplus(entry, id)));
+        if !strays.is_empty() {
+            disk.collect_now.notify_one();
+        }
+        Some(strays)
     }
 
     /// One pass over the index, unless the digests show that it would find nothing. Says whether

@@ -56,7 +56,8 @@ impl DiskOpener<'_> {
 #[derive(Debug, Clone)]
 pub(super) enum Pending {
     All,
-    /// These out of so many, and any that have been put in doubt since the last pass began.
+    /// These out of so many, and any that have been put in doubt since the last pass began. After a
+    /// rebuild of the registry that is all, as the members may be others.
     These {
         began: Epoch,
         count: u32,
@@ -71,6 +72,7 @@ impl Pending {
             // Partitions may have split since, and a half keeps the low bits of its number.
             Self::These { began, count, partitions } => {
                 partitions.contains(&PartitionId(id.0 % count.max(&1)))
+                    || map.rebuilt_at() > *began
                     || map.partition(id).is_some_and(|it| it.doubt > Some(*began))
             }
         }

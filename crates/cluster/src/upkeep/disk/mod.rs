@@ -15,6 +15,7 @@ mod scrub;
 mod serving;
 mod stamp;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -116,6 +117,13 @@ pub(super) struct Slot {
 impl Slot {
     pub fn is_decided(&self) -> bool {
         self.state != DiskState::Opening
+    }
+
+    /// Whether it is known what the device holds: one of the `serving` disks, a disk that is handing
+    /// over, or nothing that can be read.
+    pub fn is_known<T>(&self, serving: &BTreeMap<DiskId, T>) -> bool {
+        let is_dealt_with = |disk| serving.contains_key(&disk) || self.handing_over.is_some();
+        self.examined && self.label.is_none_or(is_dealt_with)
     }
 
     /// Whether it can be read, and may have something of partition `id` that the members lack.

@@ -11,6 +11,9 @@ use super::stamp::Stamp;
 use super::{DiskSpec, Format, label};
 use crate::upkeep::Host;
 
+/// Ids start from one, so this is a member of nothing.
+const NO_DISK: DiskId = DiskId(0);
+
 /// Why a device is not serving.
 pub(super) enum OpenFailure {
     /// It will be tried again.
@@ -190,9 +193,8 @@ impl<'a> DiskOpener<'a> {
             Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
             stamp => stamp?,
         };
-        if stamp.seen > map.epoch() {
-            let mut seen = self.host.seen_by_disks.lock();
-            *seen = stamp.seen.max(*seen);
+        if !map.has_passed(stamp.seen) {
+            self.host.seen_by_disks.lock().insert(self.spec.path.clone(), stamp.seen);
             let reason = "it has seen a later map than the registry's; rebuild the registry";
             return Err(OpenFailure::Passing(reason.into()));
         }
@@ -200,6 +202,15 @@ impl<'a> DiskOpener<'a> {
             return self.retire(id, &store).await.map(Err);
         };
         if disk.node != self.host.id() {
+            // A history that was lost may have given the same id to this device.
+            if stamp.seen.epoch < map.rebuilt_at() {
+                self.hand_over(NO_DISK, &store).await.map_err(|_| {
+                    OpenFailure::Passing(format!(
+                        "it is {id} of {}, and is handing over",
+                        disk.node
+                    ))
+                })?;
+            }
             return Err(OpenFailure::Lasting(format!("it is {id} of {}; put it back", disk.node)));
         }
         let (found, mut opened_at) = (stamp.count(), disk.opened_at);
@@ -278,7 +289,7 @@ impl<'a> DiskOpener<'a> {
         let Candidate { store, opened, events } = candidate;
         let node = &self.host.node;
         let before = node.map().disk(disk).ok_or(Refusal::NoSuchDisk(disk))?.clone();
-        let count = stamp.raise(&store, || node.map().epoch()).await?;
+        let count = stamp.raise(&store, node).await?;
         let closed = (opened.tail == Tail::Clean).then_some(opened.flush_count);
         let path = self.spec.path.clone();
         let verdict = self.host.insist(Change::OpenDisk { disk, path, stamp: count, closed }).await;

@@ -24,6 +24,7 @@ pub(in crate::upkeep) struct ServingDisk {
     pub page_limiter: RateLimiter,
     pub partial_writes: PartialWrites,
     pub scrub_now: Notify,
+    pub collect_now: Notify,
     /// The highest flush count that has been sent to the registry.
     pub reported_flush_count: AtomicU64,
     pub turned_back: Notify,
@@ -53,7 +54,7 @@ impl ServingDisk {
 
     /// Makes durable all that the disk has accepted, and gives the stamp to tell the map.
     pub async fn raise_stamp(&self, node: &Node) -> Result<u64, Error> {
-        self.stamp.raise(&self.replica.store, || node.map().epoch()).await
+        self.stamp.raise(&self.replica.store, node).await
     }
 
     pub fn report(&self) -> DiskReport {
@@ -95,6 +96,7 @@ impl Host {
             page_limiter: RateLimiter::default(),
             partial_writes: PartialWrites::default(),
             scrub_now: Notify::new(),
+            collect_now: Notify::new(),
             reported_flush_count: AtomicU64::new(0),
             turned_back: Notify::new(),
             lacks_room: Mutex::default(),

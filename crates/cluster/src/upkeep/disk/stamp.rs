@@ -7,20 +7,24 @@
 //!
 //! It is the version of a tombstone, as those can be written to a full disk.
 
-use cairn_map::Epoch;
+use cairn_map::{Epoch, Landmark};
 use cairn_store::{Error, Handle, Key, Version};
 use parking_lot::Mutex;
 
+use crate::Node;
+
 pub(super) struct Stamp {
     count: Mutex<u64>,
-    /// The epoch of the node's map when it was last raised before this opening.
-    pub seen: Epoch,
+    /// Where the node's map was when it was last raised before this opening. The epoch alone would
+    /// not do, as a restored registry may have come as far by another way.
+    pub seen: Landmark,
 }
 
 impl Stamp {
     pub async fn read(store: &Handle) -> Result<Self, Error> {
         let version = store.stat(key()).await?.map(|stat| stat.version).unwrap_or_default();
-        Ok(Self { count: Mutex::new(version.counter), seen: Epoch(version.epoch) })
+        let seen = Landmark::from_bits(Epoch(version.epoch), version.writer);
+        Ok(Self { count: Mutex::new(version.counter), seen })
     }
 
     pub fn count(&self) -> u64 {
@@ -34,13 +38,15 @@ impl Stamp {
     }
 
     /// Flushes all that the store has accepted, and then a higher count, which it gives.
-    pub async fn raise(&self, store: &Handle, now: impl FnOnce() -> Epoch) -> Result<u64, Error> {
+    pub async fn raise(&self, store: &Handle, node: &Node) -> Result<u64, Error> {
         store.flush().await?;
         // Both under the lock: versions sort by epoch first, and the higher count must win.
         let version = {
             let mut count = self.count.lock();
             *count += 1;
-            Version { epoch: now().0, counter: *count, ..Version::default() }
+            let map = node.map();
+            let writer = map.landmark(map.epoch()).digest_bits();
+            Version { epoch: map.epoch().0, counter: *count, writer, ..Version::default() }
         };
         store.delete(key(), version).await.map(|_| version.counter)
     }

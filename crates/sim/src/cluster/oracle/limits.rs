@@ -184,7 +184,7 @@ impl<'a> Limits<'a> {
                 .iter()
                 .any(|it| it.disk.is_some_and(|it| disks.contains(&it.0))),
             Operation::ForgetNode(_) => timeline.machine.is_dead(),
-            Operation::RebuildRegistry { without } => {
+            Operation::RebuildRegistry { without, .. } => {
                 without.contains(&Machine::name(timeline.machine.id))
             }
             _ => false,

@@ -1,0 +1,77 @@
+//! Answering the roll call that follows a rebuild of the registry.
+//!
+//! The rebuilt map may not know where the latest writes are, so a node looks at what its devices
+//! really hold. Whatever the map does not place there is handed over in the usual ways. This only
+//! tells the map how far that has got.
+
+use std::sync::Arc;
+
+use cairn_map::{Change, Disk, Epoch, Map, PartitionSet};
+
+use super::Host;
+use crate::OperationError;
+use crate::jobs::Blocker;
+
+impl Host {
+    pub(super) async fn keep_answering_roll_calls(self: &Arc<Self>, name: &str) {
+        let job = self.node.job("roll-call", None, "times");
+        let is_called = |map: &Map| map.is_unheard(name) && map.partition_count() > 0;
+        loop {
+            job.set_left(0);
+            self.follower().until(is_called).await;
+            job.set_left(1);
+            self.retry_disks();
+            let mut backoff = self.upkeep.backoff();
+            while let Some(map) = Some(self.node.map()).filter(|map| is_called(map)) {
+                let except = job.wait(Blocker::Index, self.not_handed_over(&map)).await;
+                if let Some(except) = except.filter(|it| it.len() < map.partition_count() as usize)
+                {
+                    let answer = self.ensure(answer(&map, name, except));
+                    job.attempt(Blocker::Registry, answer).await.ok();
+                }
+                self.sleep(backoff.next_delay()).await;
+            }
+        }
+    }
+
+    /// The partitions of which this node's devices may have something that the members lack. `None`
+    /// if it cannot tell, as one of its disks is away.
+    async fn not_handed_over(self: &Arc<Self>, map: &Map) -> Option<PartitionSet> {
+        let serving = self.serving.lock().clone();
+        let is_away = |disk: &Disk| {
+            !disk.is_lost() && disk.opened_at > Epoch(0) && !serving.contains_key(&disk.id)
+        };
+        let are_known = self.slots.read(|slots| slots.values().all(|it| it.is_known(&serving)));
+        if !are_known || map.disks_of(self.id()).any(is_away) {
+            return None;
+        }
+        let all = map.partitions().map(|(id, _)| id);
+        let mut left: Vec<_> = self.slots.read(|slots| {
+            all.filter(|&id| slots.values().any(|slot| slot.is_handing_over(map, id))).collect()
+        });
+        self.resume_hand_overs(map, &left);
+        for disk in serving.values() {
+            left.extend(self.strays(disk, map).await?);
+        }
+        Some(left.into_iter().collect())
+    }
+
+    /// Stops waiting for those of `nodes` that have not answered, and says whether there were any.
+    pub(super) async fn excuse_from_roll_call(
+        &self,
+        nodes: impl Iterator<Item = &String>,
+    ) -> Result<bool, OperationError> {
+        let map = self.follower().refresh().await?;
+        let unheard = nodes.filter(|name| map.is_unheard(name));
+        let answers: Vec<_> =
+            unheard.map(|name| answer(&map, name, PartitionSet::default())).collect();
+        let are_any = !answers.is_empty();
+        self.follower().propose_each(answers).await?.into_iter().try_for_each(|it| it)?;
+        Ok(are_any)
+    }
+}
+
+fn answer(map: &Map, node: &str, except: PartitionSet) -> Change {
+    let (rebuilt_at, partition_count) = (map.rebuilt_at(), map.partition_count());
+    Change::AnswerRollCall { node: node.into(), rebuilt_at, partition_count, except }
+}

@@ -1,0 +1,76 @@
+//! Hearing from every node before anything is concluded under a rebuilt map.
+//!
+//! The copy that a registry is rebuilt from may be older than what the disks hold, since the nodes'
+//! folders can go back too. The latest writes may then be on disks that it has elsewhere, or does
+//! not have at all. So no round counts in a partition until each node has said that its devices
+//! have handed over all that they hold of it without being members.
+
+use imbl::OrdMap;
+
+use crate::{Epoch, Map, PartitionId, PartitionSet, Refusal};
+
+/// The nodes that are still awaited, each with the partitions that wait for it; `None` is all.
+/// They go by name, as a node that no saved map knows has no id until it has joined again.
+pub(crate) type RollCall = OrdMap<String, Option<PartitionSet>>;
+
+impl Map {
+    /// This map, which has just been rebuilt, waiting for its nodes but for those that it must do
+    /// `without`, and for those that it must do `with`.
+    pub fn with_roll_call(mut self, without: &[String], with: &[String]) -> Self {
+        let known = self.nodes().map(|node| &node.name).chain(self.roll_call.keys());
+        let awaited = known.filter(|name| !without.contains(name)).chain(with);
+        self.roll_call = awaited.map(|name| (name.clone(), None::<PartitionSet>)).collect();
+        self
+    }
+
+    /// The epoch at which the registry was last rebuilt; zero if it never was.
+    pub fn rebuilt_at(&self) -> Epoch {
+        self.rebuilt_at
+    }
+
+    /// The nodes that have yet to answer the roll call in full.
+    pub fn unheard(&self) -> impl Iterator<Item = &str> {
+        self.roll_call.keys().map(String::as_str)
+    }
+
+    /// Whether the node of that name is one of them.
+    pub fn is_unheard(&self, node: &str) -> bool {
+        self.roll_call.contains_key(node)
+    }
+
+    /// Whether some node may have keys of partition `id` that the map knows nothing of.
+    pub(crate) fn awaits_roll_call(&self, id: PartitionId) -> bool {
+        self.roll_call.values().any(|awaited| awaited.as_ref().is_none_or(|it| it.contains(id)))
+    }
+
+    pub(crate) fn answer_roll_call(
+        &mut self,
+        node: &str,
+        rebuilt_at: Epoch,
+        partition_count: u32,
+        except: &PartitionSet,
+    ) -> Result<(), Refusal> {
+        if (rebuilt_at, partition_count) != (self.rebuilt_at, self.partition_count()) {
+            return Err(Refusal::Overtaken);
+        }
+        let before = self.roll_call.get(node).ok_or(Refusal::AlreadySo)?;
+        let is_awaited = |&id: &_| before.as_ref().is_none_or(|it| it.contains(id));
+        let left: PartitionSet = except.iter().filter(is_awaited).collect();
+        if before.as_ref() == Some(&left) {
+            return Err(Refusal::AlreadySo);
+        }
+        match left.is_empty() {
+            true => self.roll_call.remove(node),
+            false => self.roll_call.insert(node.into(), Some(left)),
+        };
+        Ok(())
+    }
+
+    /// Has both halves of each partition wait, in a doubling from `count` partitions.
+    pub(crate) fn split_roll_call(&mut self, count: u32) {
+        for (node, mut awaited) in self.roll_call.clone() {
+            awaited.iter_mut().for_each(|it| it.double(count));
+            self.roll_call.insert(node, awaited);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! A registry that is rebuilt from maps which are older than what the disks hold.
+
+use cairn_cluster::Operation;
+use cairn_disk::Image;
+use cairn_map::registry::{Call, State};
+use cairn_map::{Change, NodeId};
+use cairn_sim::cluster::machinery::{executor::sleep, trace};
+use cairn_sim::cluster::{Crash, Files, Machine, ms, until};
+
+use crate::stage::*;
+
+/// The folders of the first five nodes, and the drives of the three members.
+struct Backup(Vec<Files>, [Image; 3]);
+
+async fn back_up(stage: &Stage) -> Backup {
+    stage.let_reports_pass().await;
+    let folders = [A, B, C, WRITER, READER].map(|node| stage.machine(node).folder().files());
+    Backup(folders.into(), [A, B, C].map(|node| stage.snapshot(node)))
+}
+
+/// Loses the registry, and puts back all that is in the backup.
+fn restore(stage: &Stage, Backup(folders, drives): Backup) {
+    stage.registry.restore(State::default());
+    for (machine, files) in stage.machines().into_iter().zip(folders) {
+        machine.crash(Crash::Power);
+        machine.folder().replace(files);
+    }
+    [A, B, C].into_iter().zip(drives).for_each(|(node, image)| stage.roll_back(node, 0, image));
+    [A, B, C, WRITER, READER].into_iter().for_each(|node| stage.machine(node).start());
+}
+
+/// Moves C's seat to the one spare disk, and makes a write that only that disk and A have.
+async fn write_after_a_move(stage: &Stage) -> Played {
+    let leaving = stage.disk(C).id;
+    stage.order(Operation::Drain(vec![leaving])).await?;
+    let has_ended = || !stage.holders(KEY).contains(&leaving) && !stage.map().awaits_ratification();
+    until("the move has ended", has_ended).await?;
+    stage.let_reports_pass().await;
+    let _rounds = stage.hold(B, [A, WRITER, D], "Compare");
+    stage.put_without(B).await?;
+    stage.machine(B).crash(Crash::Power);
+    Ok(())
+}
+
+/// Leaves the nodes down, and only their disks as they were.
+fn go_back_to_the_founding(stage: &Stage) {
+    for machine in stage.machines() {
+        machine.crash(Crash::Power);
+        machine.folder().replace(Files::default());
+    }
+    stage.registry.restore(State::default());
+    stage.registry.execute(stage.founding.clone()).expect("it is empty");
+}
+
+fn rebuild(without: &[NodeId], with: &[NodeId]) -> Operation {
+    let names = |nodes: &[NodeId]| nodes.iter().map(|&node| Machine::name(node)).collect();
+    Operation::RebuildRegistry { without: names(without), with: names(with) }
+}
+
+#[test]
+fn a_node_that_joined_after_every_saved_map_is_waited_for() {
+    holds(async |stage| {
+        let backup = back_up(&stage).await;
+        stage.add_newcomer().await?;
+        write_after_a_move(&stage).await?;
+        let _away = stage.isolate(D);
+        restore(&stage, backup);
+        stage.order(rebuild(&[], &[D])).await?;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_that_joined_after_every_saved_map_hands_over_before_any_key_is_served() {
+    holds(async |stage| {
+        let backup = back_up(&stage).await;
+        stage.machine(WRITER).add_drive();
+        until("it serves", || !stage.machine(WRITER).replicas().is_empty()).await?;
+        write_after_a_move(&stage).await?;
+        let _slow = stage.hold(WRITER, [A, B, C], "LookUp");
+        restore(&stage, backup);
+        stage.order(REBUILD).await?;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn so_does_a_disk_that_the_saved_maps_have_in_no_seat() {
+    holds(async |stage| {
+        stage.machine(WRITER).add_drive();
+        until("it serves", || !stage.machine(WRITER).replicas().is_empty()).await?;
+        stage.until_whole().await?;
+        assert!(stage.disk(WRITER).partitions.is_empty());
+        let backup = back_up(&stage).await;
+        write_after_a_move(&stage).await?;
+        let _slow = stage.hold(WRITER, [A, B, C], "LookUp");
+        restore(&stage, backup);
+        stage.order(REBUILD).await?;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+/// The cluster's first map is all that is left, and new disks get the ids of the old ones.
+#[test]
+fn partitions_that_are_placed_anew_wait_for_the_disks_of_the_first_placement() {
+    holds(async |stage| {
+        let _slow = [A, B, C].map(|node| stage.hold(node, [D, NodeId(7), NodeId(8)], "LookUp"));
+        go_back_to_the_founding(&stage);
+        (0..3).for_each(|_| drop(stage.add_machine(1)));
+        let unplaced = Vec::from_iter(stage.addresses().map(|it| stage.hold_change(it, "Place")));
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        drop(unplaced);
+        until("it is placed", || stage.map().partition_count() > 0).await?;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn no_disk_is_erased_while_there_are_no_partitions_to_hand_over_to() {
+    holds(async |stage| {
+        let formats = trace::counted("format");
+        go_back_to_the_founding(&stage);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        sleep(ms(5000)).await;
+        assert_eq!((stage.map().partition_count(), trace::counted("format")), (0, formats));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_notices_a_restored_registry_that_has_come_as_far_by_another_way() {
+    holds(async |stage| {
+        let (seen, name) = (stage.map().epoch(), Machine::name(WRITER));
+        go_back_to_the_founding(&stage);
+        for zone in 0..seen.0 {
+            let (name, zone, address) = (name.clone(), zone.to_string(), name.clone());
+            let delta = Change::encode(&[Change::PutNode { name, zone, address }]);
+            let after = stage.registry.backup().head().expect("it is founded");
+            stage.registry.execute(Call::Append { after, delta }).expect("nobody else writes");
+        }
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await
+    });
+}
+
+#[test]
+fn a_node_that_dies_before_it_has_answered_is_given_up_by_the_same_command() {
+    holds(async |stage| {
+        let answer = stage.hold_change(WRITER, "AnswerRollCall");
+        stage.registry.restore(State::default());
+        stage.order(REBUILD).await?;
+        stage.until_caught(&answer, 1).await?;
+        stage.machine(WRITER).die();
+        sleep(ms(3000)).await;
+        assert!(stage.client(READER).hanging_up_after(ms(500)).get(KEY).await.is_err());
+        stage.order(rebuild(&[WRITER], &[])).await?;
+        stage.until_whole().await
+    });
+}
