@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use cairn_cluster::{Replica, key};
-use cairn_map::{Disk, DiskId, Map};
+use cairn_map::{Disk, DiskId, Map, NodeId};
 use cairn_store::{Key, Version};
 
 use crate::cluster::World;
@@ -18,7 +18,8 @@ use crate::cluster::machinery::executor;
 /// The highest version that each disk has shown of each key.
 #[derive(Default)]
 pub(super) struct Versions {
-    disks: BTreeMap<DiskId, Marks>,
+    /// By machine too, as two histories may give one id to different disks.
+    disks: BTreeMap<(DiskId, NodeId), Marks>,
     /// How many of the registry's maps it has seen.
     reviewed: usize,
 }
@@ -33,7 +34,7 @@ struct Marks {
 impl Versions {
     /// Must see every map, or it would miss a disk that leaves a partition and joins it again.
     fn review(&mut self, map: &Map) {
-        for (&id, marks) in &mut self.disks {
+        for (&(id, _), marks) in &mut self.disks {
             let Some(disk) = map.disk(id) else { continue };
             let has_left = |it| disk.leftover.contains(it) || !disk.partitions.contains(it);
             marks.highest.retain(|key, _| !key::partition(map, key).is_some_and(has_left));
@@ -60,7 +61,7 @@ impl Versions {
                 |disk: &&Disk| Arc::ptr_eq(&world.map_for(world.machine_of(disk).id), &map);
             for disk in partition.disks().map(|disk| map.seated(disk)).filter(in_history) {
                 let Some(replica) = world.replica(disk) else { continue };
-                let marks = self.disks.entry(disk.id).or_default();
+                let marks = self.disks.entry((disk.id, world.machine_of(disk).id)).or_default();
                 let opening = Arc::downgrade(&replica);
                 let reopened =
                     !std::mem::replace(&mut marks.replica, opening.clone()).ptr_eq(&opening);
