@@ -1,10 +1,12 @@
 //! Runs a simulation on many seeds at once, and sums up what happened.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::panic::{self, AssertUnwindSafe, PanicHookInfo};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -22,6 +24,9 @@ pub struct Campaign {
     pub runs: u64,
     /// No run starts later than this after the first.
     pub duration: Duration,
+    /// A run that lasts longer is a violation. Nothing can stop its thread, so once the others have
+    /// finished, the summary is printed and the process ends.
+    pub run_timeout: Duration,
     /// How many runs go on at once.
     pub threads: NonZeroUsize,
     /// No run starts once this many have failed.
@@ -56,7 +61,8 @@ impl Campaign {
     /// `runs` seeds from `first_seed` on all cores, up to the first violation.
     pub fn new(first_seed: u64, runs: u64) -> Self {
         let threads = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        Self { first_seed, runs, duration: Duration::MAX, threads, max_violations: 1, trace: false }
+        let (duration, run_timeout) = (Duration::MAX, Duration::MAX);
+        Self { first_seed, runs, duration, run_timeout, threads, max_violations: 1, trace: false }
     }
 
     /// Runs `simulation` until the seeds or the time run out, or enough of them have failed.
@@ -65,7 +71,8 @@ impl Campaign {
         let started = Instant::now();
         let taken = AtomicU64::new(0);
         let summary = Arc::new(Mutex::new(Summary::default()));
-        let work = || {
+        let under_way = Mutex::new(BTreeMap::new());
+        let work = |_is_working: mpsc::Sender<()>| {
             while started.elapsed() < self.duration
                 && summary.lock().violations.len() < self.max_violations
             {
@@ -74,12 +81,32 @@ impl Campaign {
                     break;
                 }
                 let run = Run { seed: self.first_seed.wrapping_add(index), trace: self.trace };
+                under_way.lock().insert(run.seed, Instant::now());
                 let outcome = catching_panics(run.seed, &summary, || simulation(run));
                 summary.lock().record(run.seed, outcome);
+                under_way.lock().remove(&run.seed);
             }
         };
-        thread::scope(|scope| (0..self.threads.get()).for_each(|_| drop(scope.spawn(work))));
+        thread::scope(|scope| {
+            let (is_working, all_done) = mpsc::channel();
+            for is_working in std::iter::repeat_n(is_working, self.threads.get()) {
+                scope.spawn(move || work(is_working));
+            }
+            while all_done.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+                self.exit_if_all_hang(&under_way.lock(), &summary);
+            }
+        });
         std::mem::take(&mut summary.lock())
+    }
+
+    fn exit_if_all_hang(&self, under_way: &BTreeMap<u64, Instant>, summary: &Mutex<Summary>) {
+        let hangs = |began: &Instant| began.elapsed() > self.run_timeout;
+        if !under_way.is_empty() && under_way.values().all(hangs) {
+            let (mut summary, hang) = (summary.lock(), Violation("the run hangs".into()));
+            under_way.keys().for_each(|&seed| summary.record(seed, Err(hang.clone())));
+            println!("{summary}");
+            std::process::exit(1);
+        }
     }
 }
 
@@ -95,7 +122,11 @@ impl Summary {
         self.runs += 1;
         match outcome {
             Ok(counters) => self.counters.merge(&counters),
-            Err(violation) => self.violations.push((seed, violation)),
+            Err(violation) => {
+                // At once, in case the campaign is stopped before its summary.
+                eprintln!("{}", describe(seed, &violation));
+                self.violations.push((seed, violation));
+            }
         }
     }
 }
@@ -104,11 +135,15 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.counters)?;
         for (seed, violation) in &self.violations {
-            writeln!(f, "VIOLATION (replay it with --seed {seed}): {violation}")?;
+            writeln!(f, "{}", describe(*seed, violation))?;
         }
         let crashes = self.counters.get(Counters::CRASHES);
         write!(f, "{} runs, {crashes} crashes, {} violations", self.runs, self.violations.len())
     }
+}
+
+fn describe(seed: u64, violation: &Violation) -> String {
+    format!("VIOLATION (replay it with --seed {seed}): {violation}")
 }
 
 fn catching_panics(

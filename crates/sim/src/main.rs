@@ -8,6 +8,10 @@ use cairn_sim::{Campaign, Simulation};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgGroup, Parser};
 
+/// A run spends a tenth of its time in the system's allocator, and far less in this one.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Every simulation, by its name on the command line.
 const SIMULATIONS: &[(&str, Simulation)] = &[
     ("store", cairn_sim::store::simulate),
@@ -39,6 +43,9 @@ struct Arguments {
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Report a run that lasts this many seconds as hung.
+    #[arg(long, default_value_t = 600)]
+    run_timeout: u64,
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 1)]
     max_violations: usize,
@@ -61,6 +68,7 @@ impl Arguments {
         let usual = Campaign::new(first_seed, self.runs.unwrap_or(u64::MAX));
         Campaign {
             duration: self.seconds.map_or(usual.duration, Duration::from_secs),
+            run_timeout: Duration::from_secs(self.run_timeout),
             threads: self.threads.unwrap_or(usual.threads),
             max_violations: self.max_violations,
             ..usual

@@ -35,6 +35,7 @@ pub struct Machine {
 #[derive(Clone)]
 pub(super) struct Start {
     pub at: Duration,
+    pub ended_at: Option<Duration>,
     pub in_folder: FlushCounts,
     pub in_registry: FlushCounts,
 }
@@ -130,11 +131,16 @@ impl Machine {
         self.starts.borrow().clone()
     }
 
+    /// The states of `drive` from its node's last start before `time`, up to `time`.
+    pub(super) fn states_in_life(&self, drive: &Drive, time: Duration) -> Vec<Arc<Contents>> {
+        let start = self.starts.borrow().iter().map(|start| start.at).rfind(|&at| at <= time);
+        drive.between(start.unwrap_or(time), time)
+    }
+
     /// Whether, at `time`, its node had gone on writing to `drive` after a fault had struck that.
     /// It can then read what no autopsy finds.
     pub(super) fn writes_on_after_harm(&self, drive: &Drive, time: Duration) -> bool {
-        let start = self.starts.borrow().iter().map(|start| start.at).rfind(|&at| at <= time);
-        match &drive.between(start.unwrap_or(time), time)[..] {
+        match &self.states_in_life(drive, time)[..] {
             [first, between @ .., last] if !last.by_fault => {
                 last.lies > first.lies || between.iter().any(|it| it.by_fault)
             }
@@ -142,14 +148,19 @@ impl Machine {
         }
     }
 
-    /// Whether, at `time`, its node was still using a drive that had since become impossible to open.
-    pub(super) fn runs_on_a_wreck(&self, drive: &Drive, time: Duration) -> bool {
-        let start = self.starts.borrow().iter().map(|start| start.at).rfind(|&at| at <= time);
+    /// What `drive` held before a fault made it impossible to open, if at some time between two its
+    /// node was running on with that in memory.
+    pub(super) fn before_wreck(
+        &self,
+        drive: &Drive,
+        since: Duration,
+        until: Duration,
+    ) -> Option<Arc<Contents>> {
+        let end = self.starts.borrow().iter().rfind(|it| it.at <= until)?.ended_at;
         let opens = |it: &Arc<Contents>| it.autopsy().opened.is_ok();
-        match &drive.between(start.unwrap_or(time), time)[..] {
-            [.., before, last] => last.by_fault && opens(before) && !opens(last),
-            _ => false,
-        }
+        let [.., before, last] = &self.states_in_life(drive, until)[..] else { return None };
+        let is_wrecked = last.by_fault && opens(before) && !opens(last);
+        (is_wrecked && end.is_none_or(|end| end >= since)).then(|| before.clone())
     }
 
     /// Whether it will never start again.
@@ -207,7 +218,12 @@ impl Machine {
             return;
         }
         let (in_folder, in_registry) = (self.folder.flush_counts(), self.registry.flush_counts());
-        self.starts.borrow_mut().push(Start { at: executor::now(), in_folder, in_registry });
+        self.starts.borrow_mut().push(Start {
+            at: executor::now(),
+            ended_at: None,
+            in_folder,
+            in_registry,
+        });
         let (id, network, config) = (self.id, self.network.clone(), self.layout.config.clone());
         let [name, zone, address] = Self::identity(id, &self.layout);
         tracing::info!("{name} starts");
@@ -280,6 +296,7 @@ impl Machine {
 
     pub(super) fn end(&self, crash: Crash) {
         if let Some(life) = self.life.take() {
+            self.starts.borrow_mut().last_mut().expect("it lives").ended_at = Some(executor::now());
             self.network.hang_up(self.id);
             life.process.kill();
         }

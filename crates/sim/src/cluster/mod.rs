@@ -44,6 +44,9 @@ use crate::{Counters, Run, Violation};
 /// Patience is checked between attempts, so only this ends a run in which one never returns.
 const LONGEST_RUN: Duration = ms(3_600_000);
 
+/// A random run that needs more is going in circles, or its oracle is. It fails, and so names its seed.
+const MOST_STEPS: u64 = 100_000_000;
+
 /// How to draw a cluster and its clients.
 type Setting = (fn() -> Layout, fn() -> Workload);
 
@@ -86,6 +89,7 @@ fn weather(
         run,
         move || Layout { omit, from_birth: dice::chance(0.1), ..layout() },
         async move |world| {
+            executor::limit_steps(MOST_STEPS);
             let raging = Cell::new(true);
             let storm = async {
                 storm(world.clone()).await;

@@ -83,6 +83,7 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
             state.to_string().contains("put it back") && world.registry.restorations() > 0;
         if is_unreadable || is_disowned {
             tracing::info!(path = "an operator had to replace a drive");
+            world.wipes.borrow_mut().push((machine.id, executor::now()));
             world.roll_back(machine.id, slot, Image::default());
             machine.start();
         }

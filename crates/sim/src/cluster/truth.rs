@@ -9,7 +9,7 @@ use cairn_cluster::{Operation, key, read_label};
 use cairn_map::{Disk, DiskId, Map, REPLICAS};
 use cairn_store::{Key, Version};
 
-use super::machinery::{Autopsy, Drive, executor};
+use super::machinery::{Autopsy, Contents, Drive, executor};
 use super::oracle::Order;
 use super::{Machine, World};
 
@@ -69,24 +69,30 @@ impl World {
         self.orders.borrow()
     }
 
-    /// The drives that have failed or gone back under their nodes, and those whose nodes are down,
-    /// paused, or cannot count on reaching all others.
-    pub(super) fn out_of_reach(&self) -> Vec<Drive> {
-        let has_gone_back = |machine: &Machine, drive: &Drive| {
-            let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
-            let replica = slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?));
-            replica.filter(|_| drive.is_harmed()).is_some_and(|replica| {
-                let autopsy = drive.contents().autopsy();
-                self.disk_in(&autopsy) != Some(replica.disk)
-                    || autopsy
-                        .opened
-                        .as_ref()
-                        .is_ok_and(|it| it.flush_count < replica.store.flush_count())
-            })
-        };
-        let away =
-            self.drives().filter(|(it, drive)| self.is_away(it, drive) || has_gone_back(it, drive));
-        away.map(|(_, drive)| drive).collect()
+    /// The drives that have failed or been swapped under their nodes, and those whose nodes are
+    /// down, paused, or cannot count on reaching all others. Each comes with the time.
+    pub(super) fn out_of_reach(&self) -> Vec<(Duration, Drive)> {
+        let away = self
+            .drives()
+            .filter(|(it, drive)| self.is_away(it, drive) || self.is_swapped(it, drive));
+        away.map(|(_, drive)| (executor::now(), drive)).collect()
+    }
+
+    /// Whether the medium in `drive` is no longer the one that its running store opened.
+    fn is_swapped(&self, machine: &Machine, drive: &Drive) -> bool {
+        let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
+        let replica = slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?));
+        replica.filter(|_| drive.is_harmed()).is_some_and(|replica| {
+            let count = |it: &Contents| it.autopsy().opened.as_ref().ok().map(|it| it.flush_count);
+            let (now, own) = (drive.contents(), Some(replica.store.flush_count()));
+            let has_leapt_ahead = || {
+                let states = machine.states_in_life(drive, executor::now());
+                states.windows(2).any(|it| it[1].by_fault && count(&it[1]) > count(&it[0]))
+            };
+            self.disk_in(&now.autopsy()) != Some(replica.disk)
+                || count(&now) < own
+                || (count(&now) > own && has_leapt_ahead())
+        })
     }
 
     fn is_away(&self, machine: &Machine, drive: &Drive) -> bool {
@@ -111,8 +117,9 @@ impl World {
         if self.orders().iter().any(is_declaration) {
             let away = self.out_of_reach();
             for order in self.orders.borrow_mut().iter_mut().filter(|it| is_declaration(it)) {
-                order.out_of_reach.retain(|drive| !away.contains(drive));
-                order.out_of_reach.extend_from_slice(&away);
+                let new = away.iter().filter(|(now, drive)| !order.has_missed(drive, *now));
+                let new: Vec<_> = new.cloned().collect();
+                order.out_of_reach.extend(new);
             }
         }
     }

@@ -1,12 +1,10 @@
 //! A whole simulated cluster, and all that the simulator knows about it.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Operation, Replica};
 use cairn_disk::Image;
@@ -16,8 +14,8 @@ use cairn_store::Key;
 
 use super::layout::ms;
 use super::machinery::{Drive, Network, REGISTRY, SimRegistry, address_of, dice, executor};
-use super::oracle::{self, History, Order};
-use super::{Crash, Layout, Machine, Value};
+use super::oracle::{self, History, Order, Tags, Timelines};
+use super::{Crash, Layout, Machine};
 use crate::Violation;
 
 const BUCKET: &str = "photos";
@@ -40,8 +38,10 @@ pub struct World {
     pub(super) orders: RefCell<Vec<Order>>,
     /// Each time that a drive was seen to be out of reach.
     pub(super) absences: RefCell<Vec<(Duration, Drive)>>,
-    /// All tags that were set, each with the value that it has been read with.
-    pub(super) tags: RefCell<BTreeMap<Bytes, Option<Value>>>,
+    /// Where and when the operator wiped a drive.
+    pub(super) wipes: RefCell<Vec<(NodeId, Duration)>>,
+    pub(super) tags: Tags,
+    pub(super) timelines: Timelines,
     machines: RefCell<Vec<Rc<Machine>>>,
     /// What started the registry.
     pub founding: Call,
@@ -63,7 +63,8 @@ impl World {
         let founding = Call::Found { replacing: None, snapshot };
         registry.execute(founding.clone()).expect("it is empty");
 
-        let (history, orders, absences, tags, machines, requests) = Default::default();
+        let (history, orders, absences, wipes, tags, timelines, machines, requests) =
+            Default::default();
         let world = Rc::new(Self {
             layout,
             network,
@@ -72,7 +73,9 @@ impl World {
             history,
             orders,
             absences,
+            wipes,
             tags,
+            timelines,
             machines,
             requests,
             founding,

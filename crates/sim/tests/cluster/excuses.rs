@@ -1,10 +1,12 @@
 //! The oracle itself: each excuse is granted where its limit applies, and withheld just short of it.
 
+use std::time::Duration;
+
 use cairn_cluster::Operation;
 use cairn_map::{NodeId, Rule};
-use cairn_sim::Counters;
-use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Excuse, ms, until};
+use cairn_sim::cluster::machinery::executor::{limit_steps, sleep};
+use cairn_sim::cluster::{Crash, Excuse, ms, until, until_nothing};
+use cairn_sim::{Counters, Violation};
 
 use crate::stage::*;
 
@@ -101,4 +103,59 @@ fn an_object_that_rots_on_every_disk_may_give_errors() {
         Ok(())
     });
     assert_eq!(needed(&counters), [Excuse::NoIntactCopy]);
+}
+
+#[test]
+fn tags_that_every_disk_loses_unrecorded_are_seen_to_be_missing() {
+    let counters = holds_uncached(async |stage| {
+        stage.let_reports_pass().await;
+        let images = [A, B, C]
+            .map(|node| (node, stage.snapshot(node), stage.machine(node).folder().files()));
+        stage.client(WRITER).set_tags(KEY).await.expect("all are well");
+        for (node, image, files) in images {
+            stage.roll_back(node, 0, image);
+            stage.machine(node).folder().replace(files);
+            stage.machine(node).start();
+        }
+        until_nothing(async || Some(stage.client(READER).get_tags(KEY).await.err()?.to_string()))
+            .await
+    });
+    assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
+}
+
+#[test]
+fn a_later_medium_that_is_slipped_under_a_running_node_is_out_of_reach() {
+    let counters = holds_uncached(async |stage| {
+        let old = stage.snapshot(C);
+        // The store that opens the old medium must not reach the later one's flush count.
+        for _ in 0..200 {
+            stage.put().await?;
+        }
+        stage.let_reports_pass().await;
+        let later = stage.snapshot(C);
+        stage.bring_back(C, old);
+        stage.wipe_a_and_b();
+        until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+        sleep(ms(2000)).await;
+        stage.machine(C).drives()[0].disk().swap_medium(later);
+        stage.order(Operation::AcceptSurvivor(PARTITION)).await?;
+        stage.probe().await;
+        Ok(())
+    });
+    assert!(needed(&counters).contains(&Excuse::GivenUp));
+}
+
+#[test]
+fn a_run_that_goes_in_circles_fails() {
+    let summary = play(
+        |_| (),
+        async |_| {
+            limit_steps(10_000);
+            loop {
+                sleep(Duration::from_nanos(1)).await;
+            }
+        },
+    );
+    let is_named = |(_, it): &(u64, Violation)| it.0.contains("far too many steps");
+    assert_eq!(summary.violations.iter().filter(|it| is_named(it)).count() as u64, summary.runs);
 }

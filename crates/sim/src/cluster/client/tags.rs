@@ -4,17 +4,20 @@ use bytes::Bytes;
 use cairn_cluster::{ByteRange, Error};
 
 use super::Client;
-use crate::cluster::Value;
-use crate::cluster::machinery::{executor, trace};
+use crate::cluster::machinery::trace;
+use crate::cluster::{Value, World};
 
 impl Client {
     /// Gives whatever object `name` has tags that no other has.
     pub fn set_tags(&self, name: &str) -> impl Future<Output = Result<(), Error>> + use<> {
         let name = name.to_owned();
         self.ask(async move |client, node| {
-            let tags = Bytes::from(format!("tags of {name} at {}", client.world.history.tick()));
-            client.world.tags.borrow_mut().insert(tags.clone(), None);
-            node.set_tags(&client.bucket, &name, tags).await?;
+            let World { history, tags: record, .. } = &*client.world;
+            let start = history.tick();
+            let tags = Bytes::from(format!("tags of {name} at {start}"));
+            record.begin_write(client.key(&name), tags.clone(), start);
+            node.set_tags(&client.bucket, &name, tags.clone()).await?;
+            record.acknowledge(&tags, history.tick());
             trace::count("acknowledged tags");
             Ok(())
         })
@@ -32,13 +35,7 @@ impl Client {
             }
             let (object, tags) = read?;
             history.read(client.node, &key, start, Some(&object.info));
-            let Some(tags) = tags else { return Ok(()) };
-            let value = Value::of(&object.info);
-            let mut owners = client.world.tags.borrow_mut();
-            if owners.get_mut(&tags).is_none_or(|owner| *owner.get_or_insert(value) != value) {
-                executor::fail(format!("{value:?} was read with {tags:?}, which are not its own"));
-            }
-            trace::count("tags read");
+            client.world.tags.read(key, (start, history.tick()), Value::of(&object.info), tags);
             Ok(())
         })
     }

@@ -16,6 +16,9 @@ use super::{Autopsy, executor};
 /// How many autopsies are kept, in case they are wanted again.
 const KEPT_AUTOPSIES: usize = 1024;
 
+/// About how many polls of a task take as long as one autopsy.
+const STEPS_AN_AUTOPSY: u64 = 100;
+
 thread_local! {
     static RECENT: RefCell<VecDeque<Arc<Autopsy>>> = RefCell::default();
 }
@@ -47,6 +50,7 @@ impl Contents {
     pub fn autopsy(&self) -> Arc<Autopsy> {
         let mut known = self.autopsy.lock();
         known.as_ref().and_then(Weak::upgrade).unwrap_or_else(|| {
+            executor::spend(STEPS_AN_AUTOPSY);
             let autopsy = Arc::new(Autopsy::of(self.disk.clone()));
             *known = Some(Arc::downgrade(&autopsy));
             RECENT.with_borrow_mut(|recent| {

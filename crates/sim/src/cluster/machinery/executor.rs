@@ -78,6 +78,8 @@ struct Executor {
     timers: BTreeMap<TimerKey, Alarm>,
     last_serial: u64,
     polls_this_instant: u64,
+    /// How many more steps the run may take, if that is limited.
+    steps_left: Option<u64>,
     current: Option<Process>,
     verdict: Option<Result<(), Violation>>,
 }
@@ -139,6 +141,7 @@ fn step() -> Result<(), Violation> {
     let Some(id) = with(Executor::next_ready) else { return ring_next_alarm() };
     let Some((mut future, waker)) = with(|executor| executor.begin_poll(id)) else { return Ok(()) };
     trace::absorb(id.0);
+    spend(1);
     let done = future.poll_unpin(&mut Context::from_waker(&waker)).is_ready();
     let mut body = Some((future, waker));
     with(|executor| {
@@ -412,6 +415,22 @@ pub fn spawn(future: impl Future<Output = ()> + 'static) {
 pub fn fail(why: String) {
     let violation = Violation(format!("at {:.6?}: {why}", now()));
     with(|executor| executor.conclude(Err(violation)));
+}
+
+/// Makes the run fail once it has taken so many more steps. Each poll of a task is one.
+pub fn limit_steps(steps: u64) {
+    with(|executor| executor.steps_left = Some(steps));
+}
+
+/// Counts work that costs about as much as so many polls.
+pub(super) fn spend(steps: u64) {
+    let is_spent = with(|executor| {
+        executor.steps_left = executor.steps_left.map(|left| left.saturating_sub(steps));
+        executor.steps_left == Some(0)
+    });
+    if is_spent {
+        fail("the run takes far too many steps".into());
+    }
 }
 
 /// Applies from now on.

@@ -73,6 +73,8 @@ struct State {
     weather: Weather,
     /// How many faults cut the way from one to the other.
     cuts: FxHashMap<(NodeId, NodeId), u32>,
+    /// Until when somebody may be waiting for a message of each node's that the weather has struck.
+    struck_until: FxHashMap<NodeId, Duration>,
     servers: FxHashMap<NodeId, (Process, Arc<Node>)>,
     /// Indexed by [`Hold`].
     traps: Vec<Option<Trap>>,
@@ -96,8 +98,8 @@ pub struct Hold {
 impl Network {
     /// Wires with nobody listening.
     pub fn new(weather: Weather) -> Self {
-        let (cuts, servers, traps, forger) = Default::default();
-        Self(Arc::new(Mutex::new(State { weather, cuts, servers, traps, forger })))
+        let (cuts, struck_until, servers, traps, forger) = Default::default();
+        Self(Arc::new(Mutex::new(State { weather, cuts, struck_until, servers, traps, forger })))
     }
 
     /// Applies to what is sent from now on.
@@ -115,10 +117,11 @@ impl Network {
         *self.0.lock().cuts.get_mut(&(from, to)).expect("only a cut is mended") -= 1;
     }
 
-    /// Whether any way to or from `node` is cut, or the weather loses or holds up messages.
+    /// Whether any way to or from `node` is cut, or bad weather has just struck a message on one.
     pub fn is_unreliable(&self, node: NodeId) -> bool {
-        let State { cuts, weather, .. } = &*self.0.lock();
-        weather.loss_chance + weather.straggle_chance > 0.0
+        let State { cuts, weather, struck_until, .. } = &*self.0.lock();
+        let is_bad = weather.loss_chance + weather.straggle_chance > 0.0;
+        (is_bad && struck_until.get(&node) >= Some(&executor::now()))
             || cuts.iter().any(|(&(from, to), &count)| count > 0 && (from == node || to == node))
     }
 
@@ -171,6 +174,13 @@ impl Network {
         let mut delay = dice::within(weather.delay / 4..=weather.delay);
         if dice::chance(weather.straggle_chance) {
             delay += dice::up_to(weather.longest_straggle);
+        }
+        if (open() && !left) || delay > weather.delay {
+            let until = executor::now() + if left { delay } else { SILENCE };
+            for node in [from, to] {
+                let struck_until = &mut self.0.lock().struck_until;
+                struck_until.entry(node).and_modify(|it| *it = until.max(*it)).or_insert(until);
+            }
         }
         executor::sleep(delay).await;
         left && open()

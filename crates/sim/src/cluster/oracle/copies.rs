@@ -3,6 +3,8 @@
 //! It takes an autopsy of each state of each drive, so it is gathered only once something looks
 //! wrong.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,12 +24,17 @@ pub(super) const UNSEEN: Version =
 pub(super) struct Copies(pub Vec<Timeline>);
 
 /// The past of one key on one drive.
+#[derive(Clone)]
 pub(super) struct Timeline {
     pub machine: Rc<Machine>,
     pub drive: Drive,
     /// In order. The first is the blank drive.
-    states: Vec<State>,
+    states: Rc<Vec<State>>,
 }
+
+/// The timelines that have been gathered, so that no state is read twice for the same key.
+#[derive(Default)]
+pub struct Timelines(RefCell<BTreeMap<Key, Vec<Timeline>>>);
 
 #[derive(Clone, Copy)]
 pub(super) struct State {
@@ -98,13 +105,20 @@ impl fmt::Display for Timeline {
 
 impl Copies {
     pub fn of(world: &World, key: &Key) -> Self {
-        let timeline = |(machine, drive): (Rc<Machine>, Drive)| {
-            let states = drive.past().iter().map(|it| State::of(world, it, key)).collect();
-            let timeline = Timeline { machine, drive, states };
+        let mut known = world.timelines.0.borrow_mut();
+        let timelines = known.entry(key.clone()).or_default();
+        for (machine, drive) in world.drives() {
+            if timelines.iter().all(|it| it.drive != drive) {
+                timelines.push(Timeline { machine, drive, states: Rc::default() });
+            }
+        }
+        for timeline in timelines.iter_mut() {
+            let new = &timeline.drive.past()[timeline.states.len()..];
+            Rc::make_mut(&mut timeline.states)
+                .extend(new.iter().map(|it| State::of(world, it, key)));
             tracing::info!("{key:?} on {timeline}");
-            timeline
-        };
-        Self(world.drives().map(timeline).collect())
+        }
+        Self(timelines.clone())
     }
 
     /// Every entry that any drive had flushed by `time`, many times over.
@@ -114,7 +128,7 @@ impl Copies {
 
     /// When the first drive had flushed `version` or a higher one.
     pub fn first_flush(&self, version: Version) -> Option<Duration> {
-        let states = self.0.iter().flat_map(|timeline| &timeline.states);
+        let states = self.0.iter().flat_map(|timeline| timeline.states.iter());
         states.filter(|state| state.shows(version)).map(|state| state.since).min()
     }
 

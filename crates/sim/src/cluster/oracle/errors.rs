@@ -44,7 +44,7 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
     let is_well = |it: &&Timeline| !it.drive.is_harmed() && !it.machine.is_dead();
     let has_spoiled_it = |it: &Timeline| {
         let mut unbroken = it.until(now).iter().rev().take_while(|state| state.shows(newest));
-        unbroken.any(|state| state.holds(newest))
+        unbroken.any(|state| state.entry.is_some_and(|entry| !entry.is_damaged()))
     };
     if copies.0.iter().filter(is_well).any(has_spoiled_it) {
         return false;
@@ -55,6 +55,7 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
         world.disks_for(map, key).iter().filter(is_marked).count() > 1
     };
     let is_excused = match arrivals[..] {
+        [] => copies.0.iter().any(|it| it.drive.is_harmed()),
         [only] if acknowledged != Some(newest) => {
             world.registry.maps_since(only).iter().any(|map| has_no_witness(map))
         }

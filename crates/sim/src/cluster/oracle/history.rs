@@ -168,6 +168,17 @@ impl History {
         leaving_it.any(|it| it.end > last_start || it.action.outcome() == Some(Outcome::Unknown))
     }
 
+    /// Whether a client had put or read `value` under `key`, and been answered, by `time`.
+    pub(super) fn had_shown(&self, key: &Key, value: Value, time: u64) -> bool {
+        let shows_it = |action: Action| match action.outcome() {
+            Some(Outcome::Acknowledged) => action.value_put() == Some(value.id),
+            _ => action == Action::Get(Some(value.id)),
+        };
+        self.keys.borrow()[key]
+            .iter()
+            .any(|it| it.operation.end < time && shows_it(it.operation.action))
+    }
+
     /// Checks it against the reference model. Only if that fails are the limits looked into.
     pub fn check(&self, world: &World) -> Result<(), Violation> {
         for (key, entries) in self.keys.borrow().iter() {
@@ -177,7 +188,7 @@ impl History {
                     .map_err(|violation| Violation(format!("{key:?} is {violation}")))?;
             }
         }
-        Ok(())
+        world.tags.check(world)
     }
 }
 
@@ -217,7 +228,7 @@ impl Entry {
 }
 
 /// The end of the microsecond that the history calls `tick`.
-fn time(tick: u64) -> Duration {
+pub(super) fn time(tick: u64) -> Duration {
     Duration::from_nanos(tick * 1000 + 999)
 }
 

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::key::{self, Kind, Parsed};
-use cairn_map::{Disk, DiskId, Map};
-use cairn_store::{Key, OpenError, Stat};
+use cairn_map::{Change, Disk, DiskId, Map};
+use cairn_store::{Key, OpenError, Opened, Stat};
 
 use super::copies::Copies;
 use super::limits::{Limits, Write};
 use crate::Violation;
-use crate::cluster::machinery::{Autopsy, Contents, trace};
+use crate::cluster::machinery::{Autopsy, Contents, Drive, Revision, trace};
 use crate::cluster::{Machine, World};
 
 /// A drive with a long past is first compared at about so many points.
@@ -78,7 +78,9 @@ fn search(
         return search(world, machine, past, (middle, to));
     }
     let Some(disk) = world.disk_in(&before) else { return Ok(()) };
-    if last.by_fault || !is_deliberate(&before, &after) {
+    // An operator who wipes a drive because Cairn has no use for it is held to the same rule.
+    let is_accident = last.by_fault && !world.wipes.borrow().contains(&(machine.id, last.since));
+    if is_accident || !is_deliberate(&before, &after) {
         return Ok(());
     }
     for (key, &entry) in missing.filter(|(key, entry)| before.holds(key, entry.version)) {
@@ -109,6 +111,17 @@ fn is_deliberate(before: &Autopsy, after: &Autopsy) -> bool {
     }
 }
 
+/// Whether an autopsy at `time` sees all that the running store does. Rot that cuts the log short
+/// hides each flush that follows.
+fn shows_its_last_flush(drive: &Drive, time: Duration) -> bool {
+    let [.., before, last] = &drive.between(Duration::ZERO, time)[..] else { return false };
+    let (was, is) = (before.autopsy(), last.autopsy());
+    let is_next = |(was, is): (&Opened, &Opened)| is.flush_count == was.flush_count + 1;
+    !last.by_fault
+        && is.is_complete
+        && was.opened.as_ref().ok().zip(is.opened.as_ref().ok()).is_some_and(is_next)
+}
+
 impl Destruction<'_> {
     fn is_harmless(&self) -> bool {
         let maps = self.world.maps_followed_by(self.machine, self.at);
@@ -129,14 +142,16 @@ impl Destruction<'_> {
     /// flushed. Had the disk not gone back, that write would have replaced it there too.
     fn was_replaced_below_the_floor(&self, map: &Map) -> bool {
         let (version, partition) = (self.entry.version, key::partition(map, self.key));
-        partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0) && {
-            let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
-            self.world.members_for(map, self.key).into_iter().any(|member| {
-                let state = &self.world.drive(member).between(self.at, self.at)[0];
-                let theirs = state.autopsy().stat(self.key).map(|it| it.version);
-                Some(version) < theirs && theirs <= highest
-            })
-        }
+        partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0)
+            && self.past.iter().any(|it| it.since <= self.at && it.is_spoilt())
+            && {
+                let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
+                self.world.members_for(map, self.key).into_iter().any(|member| {
+                    let state = &self.world.drive(member).between(self.at, self.at)[0];
+                    let theirs = state.autopsy().stat(self.key).map(|it| it.version);
+                    Some(version) < theirs && theirs <= highest
+                })
+            }
     }
 
     /// Whether a fault put the entry on the drive while the node was running, and the store that
@@ -148,8 +163,12 @@ impl Destruction<'_> {
         let Some(arrival) = before.get(last + 1).filter(|it| it.by_fault) else { return false };
         let label = |it: &Contents| it.autopsy().opened.as_ref().ok().map(|it| it.label);
         let after = &self.past[before.len()];
-        let is_restarted = |at| arrival.since <= at && at <= self.at;
-        !self.machine.starts().iter().any(|start| is_restarted(start.at))
+        let is_meanwhile = |at| arrival.since <= at && at <= self.at;
+        let opens_it =
+            |it: &Change| matches!(it, Change::OpenDisk { disk, .. } if *disk == self.disk);
+        let is_reopened = |it: &Revision| is_meanwhile(it.at) && it.changes.iter().any(opens_it);
+        !self.machine.starts().iter().any(|start| is_meanwhile(start.at))
+            && !self.world.registry.revisions().iter().any(is_reopened)
             && label(after).is_some()
             && self.past[..=last].iter().any(|it| label(it) == label(after))
     }
@@ -196,8 +215,12 @@ impl Destruction<'_> {
             return true;
         }
         let (machine, drive) = (self.world.machine_of(member), self.world.drive(member));
-        let is_hidden =
-            machine.writes_on_after_harm(&drive, until) || machine.runs_on_a_wreck(&drive, until);
+        let in_memory = machine.before_wreck(&drive, since, until);
+        if in_memory.as_ref().is_some_and(holds) {
+            return true;
+        }
+        let is_hidden = !shows_its_last_flush(&drive, until)
+            && machine.writes_on_after_harm(&drive, in_memory.map_or(until, |it| it.since));
         is_hidden.then(|| trace::count("hand-overs that rot kept from being checked")).is_some()
     }
 

@@ -22,8 +22,15 @@ pub struct Order {
     pub at: Duration,
     /// What it was.
     pub operation: Operation,
-    /// The drives that some node could not have read just then.
-    pub out_of_reach: Vec<Drive>,
+    /// The drives that some node could not have read just then, or since when that was so.
+    pub out_of_reach: Vec<(Duration, Drive)>,
+}
+
+impl Order {
+    /// Whether `drive` had been out of its reach by `time`.
+    pub fn has_missed(&self, drive: &Drive, time: Duration) -> bool {
+        self.out_of_reach.iter().any(|(since, it)| it == drive && *since <= time)
+    }
 }
 
 /// Judges the writes of one key.
@@ -31,6 +38,8 @@ pub(super) struct Limits<'a> {
     world: &'a World,
     key: &'a Key,
     pub copies: Copies,
+    /// The few that lose a disk or accept a survivor. They are gone through at every moment.
+    revisions: Vec<Revision>,
 }
 
 /// A write that a client has been told of.
@@ -45,7 +54,11 @@ pub(super) struct Write {
 
 impl<'a> Limits<'a> {
     pub fn of(world: &'a World, key: &'a Key) -> Self {
-        Self { world, key, copies: Copies::of(world, key) }
+        let matters =
+            |it: &Change| matches!(it, Change::LoseDisk { .. } | Change::AcceptSurvivor { .. });
+        let mut revisions = world.registry.revisions();
+        revisions.retain(|it| it.changes.iter().any(matters));
+        Self { world, key, copies: Copies::of(world, key), revisions }
     }
 
     /// From when, and why, answers may be as if `write` had not happened.
@@ -116,8 +129,7 @@ impl<'a> Limits<'a> {
             let says_so = |it: &Revision| it.changes.contains(&Change::LoseDisk { disk, loss });
             let had_cause =
                 |at| timeline.drive.between(Duration::ZERO, at).iter().any(|it| it.is_spoilt());
-            let revisions = self.world.registry.revisions();
-            revisions.iter().any(|it| it.at <= now && says_so(it) && had_cause(it.at))
+            self.revisions.iter().any(|it| it.at <= now && says_so(it) && had_cause(it.at))
         })
     }
 
@@ -191,14 +203,13 @@ impl<'a> Limits<'a> {
         };
         let orders = self.world.orders();
         let mut orders = orders.iter().filter(|order| order.at <= now);
-        orders.any(|order| order.out_of_reach.contains(&timeline.drive) && names_it(order))
+        orders.any(|order| order.has_missed(&timeline.drive, now) && names_it(order))
     }
 
     /// Whether an operator accepted the key's partition when no drive within reach had the write.
     fn survivor_was_accepted(&self, write: Write, now: Duration) -> bool {
         let orders = self.world.orders();
-        let revisions = self.world.registry.revisions();
-        revisions.iter().filter(|it| write.began < it.at && it.at <= now).any(|revision| {
+        self.revisions.iter().filter(|it| write.began < it.at && it.at <= now).any(|revision| {
             let partition = cairn_cluster::key::partition(&revision.map, self.key);
             let accepts = |partition| Change::AcceptSurvivor { partition };
             let asks_for_it = |it: &&Order| match it.operation {
@@ -211,7 +222,7 @@ impl<'a> Limits<'a> {
                     || self.copies.0.iter().any(|it| it.had_flushed(write.version, revision.at)))
                 && order.is_some_and(|order| {
                     let mut holders = self.holders(write, revision.at);
-                    holders.all(|holder| order.out_of_reach.contains(&holder.drive))
+                    holders.all(|holder| order.has_missed(&holder.drive, now))
                 })
         })
     }

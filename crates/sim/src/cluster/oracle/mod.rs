@@ -10,15 +10,18 @@ mod history;
 mod last_copy;
 mod limits;
 mod marks;
+mod tags;
 mod versions;
 
 use std::rc::Rc;
 
+pub use copies::Timelines;
 pub use errors::{is_beyond_repair, may_be_in_doubt};
 pub use flushed::check_acknowledgement;
 pub use history::History;
 pub use last_copy::check_destructions;
 pub use limits::Order;
+pub use tags::Tags;
 
 use super::World;
 use super::layout::ms;

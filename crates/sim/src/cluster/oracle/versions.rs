@@ -10,10 +10,11 @@ use std::sync::{Arc, Weak};
 
 use cairn_cluster::{Replica, key};
 use cairn_map::{Disk, DiskId, Map, NodeId};
-use cairn_store::{Key, Version};
+use cairn_store::{Key, Stat};
 
+use super::copies::Copies;
 use crate::cluster::World;
-use crate::cluster::machinery::executor;
+use crate::cluster::machinery::{Drive, executor};
 
 /// The highest version that each disk has shown of each key.
 #[derive(Default)]
@@ -28,7 +29,7 @@ pub(super) struct Versions {
 struct Marks {
     /// The opening that they were last seen in.
     replica: Weak<Replica>,
-    highest: BTreeMap<Key, Version>,
+    highest: BTreeMap<Key, Stat>,
 }
 
 impl Versions {
@@ -71,20 +72,33 @@ impl Versions {
                 let Some(stat) = replica.store.peek(&key) else {
                     continue;
                 };
-                let (now, before) =
-                    (stat.map(|stat| stat.version), marks.highest.get(&key).copied());
-                let was_dropped = |it: Version| {
-                    (now.is_none() || partition.floor.0 <= it.born)
-                        && world.was_below_floor(&key, it)
-                };
-                if now < before && !before.is_some_and(was_dropped) && !disk.is_lost() {
+                let now = stat.map(|stat| stat.version);
+                if let Some(&before) = marks.highest.get(&key)
+                    && now < Some(before.version)
+                    && !disk.is_lost()
+                    && !((now.is_none() || partition.floor.0 <= before.version.born)
+                        && may_have_dropped(world, &world.drive(disk), &key, before))
+                {
+                    let (id, before) = (disk.id, before.version);
                     executor::fail(format!(
-                        "{key:?} went back on {}, from {before:?} to {now:?}",
-                        disk.id
+                        "{key:?} went back on {id}, from {before:?} to {now:?}"
                     ));
                 }
-                marks.highest.extend(now.map(|version| (key.clone(), version)));
+                marks.highest.extend(stat.map(|stat| (key.clone(), stat)));
             }
         }
     }
+}
+
+/// Whether the floor has passed `entry`, if that is a tombstone, or a tombstone that replaced it. One
+/// may come and go between two looks. A drive that went back may also drop values that it revived.
+fn may_have_dropped(world: &World, drive: &Drive, key: &Key, entry: Stat) -> bool {
+    let is_settled = |it: Stat| world.was_below_floor(key, it.version);
+    let deletes_it = |it: Stat| it.object.is_none() && it.version > entry.version && is_settled(it);
+    let past = drive.past();
+    let own = past.iter().rev().map(|it| it.autopsy().stat(key));
+    ((entry.object.is_none() || drive.is_harmed()) && is_settled(entry))
+        || own.take_while(|it| it.is_none_or(|it| it.version != entry.version)).flatten().any(deletes_it)
+        // It may have been dropped in the very flush that would have stored it.
+        || Copies::of(world, key).entries(executor::now()).any(deletes_it)
 }
