@@ -34,7 +34,7 @@ pub enum Limit {
     EveryCopyLost,
     /// An operator declared disks lost that had a write, or that are still serving.
     GivenUp,
-    /// Two nodes went back to a moment after their last reports.
+    /// Two nodes went back to a moment after their last reports, and both lost the newest write.
     TurnedBack,
 }
 
@@ -56,9 +56,12 @@ impl World {
     /// Why nothing is promised in this state.
     pub fn limit(&self) -> Option<Limit> {
         let past = &self.past;
-        if past.declarations > 1 {
+        let is_turned_back = |&disk: &Disk| {
+            self[disk].durable < past.acknowledged && past.acknowledged <= self[disk].lost
+        };
+        if past.declarations > 1 && self.stale.is_some() {
             Some(Limit::GivenUp)
-        } else if past.roll_backs > 1 {
+        } else if Disk::ALL.into_iter().filter(is_turned_back).count() > 1 {
             Some(Limit::TurnedBack)
         } else if past.roll_backs == 0 || self.holders().any(|it| !self.current.disk(it).is_lost())
         {

@@ -117,6 +117,8 @@ pub struct Replica {
     /// What was durable when it raised the stamp that the map has. Nobody would notice if it went
     /// back that far.
     pub(crate) stamped: Holding,
+    /// The newest write that it has lost to a roll-back that went unnoticed. Only the checks see it.
+    pub(crate) lost: Holding,
     /// The highest counter that a writer has reserved here since the disk opened.
     pub(crate) reserved: u8,
     pub(crate) stragglers: SmallVec<[Straggler; 1]>,

@@ -59,6 +59,7 @@ impl World {
             Fault::RollBack(disk) if self[disk].durable == self[disk].stamped => None,
             Fault::RollBack(disk) => {
                 self.past.roll_backs += 1;
+                self[disk].lost = self[disk].lost.max(self[disk].durable);
                 self[disk].durable = self[disk].stamped;
                 self.reopen(disk, None)
             }

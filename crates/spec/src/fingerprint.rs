@@ -87,7 +87,8 @@ impl<'a> Print<'a> {
         requests.extend(stragglers().map(|straggler| straggler.sent_in));
 
         let mut all = requests.clone();
-        let held = world.replicas.iter().flat_map(|it| [it.durable, it.unflushed, it.stamped]);
+        let held =
+            world.replicas.iter().flat_map(|it| [it.durable, it.unflushed, it.stamped, it.lost]);
         let records = held
             .chain(self::attempts(world).map(|attempt| attempt.record))
             .chain(rounds().map(|round| round.stamped))
@@ -172,7 +173,9 @@ impl<'a> Print<'a> {
         }
 
         self.requests.partition_point(|&epoch| epoch < replica.epoch).hash(out);
-        [replica.durable, replica.unflushed, replica.stamped].map(|it| self.holding(it)).hash(out);
+        [replica.durable, replica.unflushed, replica.stamped, replica.lost]
+            .map(|it| self.holding(it))
+            .hash(out);
         replica.reserved.hash(out);
         replica.stragglers.len().hash(out);
         for straggler in &replica.stragglers {

@@ -19,6 +19,7 @@ pub fn quick() -> Vec<Bounds> {
         Bounds::new(&[Put], &[MarkBehind, RollBack]),
         Bounds::new(&[Put], &[MarkBehind, LoseFlushes]),
         Bounds::new(&[Put], &[Restore, Restore]),
+        Bounds::new(&[Put], &[RollBack, RollBack]),
         Bounds::new(&[Delete], &[Seal, Restore]),
         Bounds::new(&[Put], &[MarkBehind, Lag]),
         Bounds::new(&[Put], &[Move, Lag]),
@@ -33,7 +34,7 @@ pub fn quick() -> Vec<Bounds> {
     ]
 }
 
-/// Those that `cairn-spec` runs: 33 million states, and three minutes of ten cores.
+/// Those that `cairn-spec` runs: 34 million states, and three minutes of ten cores.
 pub fn deep() -> Vec<Bounds> {
     vec![
         Bounds::new(&[Put, Delete], &[Crash]),
@@ -47,6 +48,8 @@ pub fn deep() -> Vec<Bounds> {
         Bounds::new(&[Put], &[Refound, Destroy, Destroy]),
         Bounds::new(&[Put], &[MarkBehind, RollBack, Destroy]),
         Bounds::new(&[Put], &[MarkBehind, Restore, Restore]),
+        Bounds::new(&[Put], &[MarkBehind, RollBack, RollBack]),
+        Bounds::new(&[Put, Get], &[RollBack, RollBack]),
         Bounds::new(&[Delete], &[Seal, Restore, Restore]),
         Bounds::new(&[Delete], &[Seal, Any]),
         Bounds::new(&[Delete], &[Seal, Destroy, Destroy]),
