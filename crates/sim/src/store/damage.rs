@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use cairn_disk::{Activity, Command, Harm, Image, Io};
+use cairn_disk::{Activity, Command, Faults, Harm, Image, Io, IoId, Priority, SimDisk};
 use cairn_store::Geometry;
 
 use super::noise::{self, TRACEABLE_BYTES};
@@ -37,6 +37,12 @@ pub struct Damage {
     hits: Vec<Hit>,
     /// How many of those came before this opening.
     earlier_hits: usize,
+    /// The last superblock that went to the second area, and so to both, and those after it.
+    superblocks: Vec<Bytes>,
+    /// Whether an opening, since the last that succeeded, has had none of those to start from.
+    lacked_superblock: bool,
+    /// What has been read since the reads were [watched](Self::watch_reads).
+    watched_reads: Option<Vec<Range<u64>>>,
 }
 
 struct Hit {
@@ -78,11 +84,24 @@ impl Damage {
             commits,
             hits,
             earlier_hits: 0,
+            superblocks: Vec::new(),
+            lacked_superblock: false,
+            watched_reads: None,
         }
     }
 
     pub fn note_request(&mut self, io: &Io) {
+        if let (Command::Read { .. }, Some(reads)) = (&io.command, &mut self.watched_reads) {
+            reads.extend(io.command.span());
+        }
         let Command::Write { offset, data } = &io.command else { return };
+        let [first_area, _, second_area, _] = self.superblock_offsets();
+        if *offset == second_area {
+            self.superblocks.clear();
+        }
+        if [first_area, second_area].contains(offset) {
+            self.superblocks.push(Bytes::copy_from_slice(&data[..SUPERBLOCK_COPY_BYTES as usize]));
+        }
         self.intended.write(*offset, Bytes::copy_from_slice(data));
         let Some(extent) = self.extent_of(*offset) else { return };
         match io.activity {
@@ -121,12 +140,31 @@ impl Damage {
         self.hits.push(Hit::new(harm.clone(), in_index, &self.intended));
     }
 
+    /// A store is about to start on `disk`.
+    pub fn note_start(&mut self, disk: &SimDisk) {
+        let mut disk = disk.clone();
+        disk.set_faults(Faults::default());
+        let is_current = |offset| {
+            let command = Command::Read { offset, len: SUPERBLOCK_COPY_BYTES as usize };
+            let (id, priority, activity) = (IoId(0), Priority::Foreground, Activity::Index);
+            disk.submit(Io { id, command, priority, activity });
+            disk.complete(id).result.is_ok_and(|copy| self.superblocks.contains(&copy))
+        };
+        self.lacked_superblock |= !self.superblock_offsets().into_iter().any(is_current);
+    }
+
+    /// From now on, or no longer, only a hit that a read meets can have cost a part of the index.
+    pub fn watch_reads(&mut self, is_on: bool) {
+        self.watched_reads = is_on.then(Vec::new);
+    }
+
     /// The store has started again, and its log with it.
     pub fn note_opening(&mut self) {
         self.batches.clear();
         self.commits.clear();
         self.hit_batches.clear();
         self.earlier_hits = self.hits.len();
+        self.lacked_superblock = false;
     }
 
     /// Whatever was hit has been written again.
@@ -157,8 +195,12 @@ impl Damage {
         let extent_bytes = u64::from(self.geometry.extent_bytes);
         // No leaf, and no piece of a directory or a manifest, is longer.
         let reach = extent_bytes / 6;
+        let was_read = |hit: &Hit| {
+            let reads = self.watched_reads.as_ref();
+            reads.is_none_or(|reads| reads.iter().any(|read| overlap(read, &hit.harm.span)))
+        };
         let counts = |&(nth, hit): &(usize, &Hit)| {
-            hit.in_index && (hit.harm.lasting || nth >= self.earlier_hits)
+            hit.in_index && (hit.harm.lasting || nth >= self.earlier_hits) && was_read(hit)
         };
         let hits: Vec<_> = self.hits.iter().enumerate().filter(counts).map(|it| it.1).collect();
         hits.iter().any(|first| {
@@ -170,20 +212,18 @@ impl Damage {
         })
     }
 
-    /// Whether two of the four superblocks were hit. A crash may tear the other two.
-    pub fn has_hit_superblocks(&self) -> bool {
-        let end = self.geometry.disk_bytes;
-        let copies = [
-            0,
-            SUPERBLOCK_COPY_BYTES,
-            end - 2 * SUPERBLOCK_COPY_BYTES,
-            end - SUPERBLOCK_COPY_BYTES,
-        ];
+    /// Whether none of the four superblocks was left. A crash can tear only two, so two were hit.
+    pub fn has_lost_superblocks(&self) -> bool {
         let lasting = || self.hits.iter().filter(|hit| hit.harm.lasting);
         let is_hit = |&at: &u64| {
             lasting().any(|hit| overlap(&hit.harm.span, &(at..at + SUPERBLOCK_COPY_BYTES)))
         };
-        copies.into_iter().filter(is_hit).count() >= 2
+        self.lacked_superblock && self.superblock_offsets().into_iter().filter(is_hit).count() >= 2
+    }
+
+    fn superblock_offsets(&self) -> [u64; 4] {
+        let (end, copy) = (self.geometry.disk_bytes, SUPERBLOCK_COPY_BYTES);
+        [0, copy, end - 2 * copy, end - copy]
     }
 
     fn extent_of(&self, offset: u64) -> Option<u64> {
@@ -202,7 +242,6 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use cairn_disk::{IoId, Priority};
     use rand::SeedableRng;
     use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -211,6 +250,44 @@ mod tests {
     fn write(offset: u64, data: &[u8], activity: Activity) -> Io {
         let command = Command::Write { offset, data: Bytes::copy_from_slice(data) };
         Io { id: IoId(0), command, priority: Priority::Foreground, activity }
+    }
+
+    #[test]
+    fn hits_on_superblocks_excuse_nothing_while_one_is_left() {
+        let geometry = Geometry::tiny(32);
+        let (mut damage, mut disk) =
+            (Damage::new(geometry), SimDisk::new(geometry.disk_bytes, 512, 0));
+        let offsets = damage.superblock_offsets();
+        let mut image = Image::default();
+        for area in [offsets[0], offsets[2]] {
+            damage.note_request(&write(area, &[1; 8192], Activity::Index));
+            image.write(area, vec![1; 8192].into());
+        }
+        disk.roll_back(image);
+        let excuses = offsets.map(|offset| {
+            disk.flip_bit(offset);
+            damage.note_harm(&Harm { span: offset..offset + 1, lasting: true });
+            damage.note_start(&disk);
+            damage.has_lost_superblocks()
+        });
+        assert_eq!(excuses, [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_lost_leaf_excuses_only_a_watched_request_that_read_both_of_its_copies() {
+        let mut damage = Damage::new(Geometry::tiny(32));
+        let copies = [0, 16 << 10].map(|half| FIRST_EXTENT_OFFSET + half);
+        for offset in copies {
+            damage.note_request(&write(offset, &[1; 1024], Activity::Index));
+            damage.note_harm(&Harm { span: offset..offset + 1, lasting: true });
+        }
+        damage.watch_reads(true);
+        let excuses = [copies[0] + 512, copies[1] + 512, copies[0], copies[1]].map(|offset| {
+            let command = Command::Read { offset, len: 512 };
+            damage.note_request(&Io { command, ..write(0, &[], Activity::Index) });
+            damage.has_hit_both_copies_of_index()
+        });
+        assert_eq!(excuses, [false, false, false, true]);
     }
 
     #[test]

@@ -101,6 +101,13 @@ impl Rig {
         self.0.lock().damage = Some(Damage::new(geometry));
     }
 
+    /// Adds to that record what a store that starts now will find.
+    pub(super) fn note_start(&self) {
+        if let State { damage: Some(damage), disk, .. } = &mut *self.0.lock() {
+            damage.note_start(disk);
+        }
+    }
+
     /// That record, if it is kept.
     pub(super) fn damage(&self) -> Option<MappedMutexGuard<'_, Damage>> {
         MutexGuard::try_map(self.0.lock(), |state| state.damage.as_mut()).ok()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cairn_disk::{Faults, Harm};
 use cairn_model::store::Value;
-use cairn_store::{Error, Handle, Key, Label, OpenError, Opened, Start, Stats, Tail};
+use cairn_store::{Error, Handle, Key, Label, OpenError, Opened, Sight, Start, Stats, Tail};
 use futures::FutureExt;
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
@@ -331,7 +331,7 @@ impl Conformance {
             let unconfirmed = self.rotted && opened.flush_count >= oracle.confirmed_count;
             let has_rotted = oracle.faults(|damage| {
                 damage.has_hit_batch(opened.flush_count + 1)
-                    || (is_rotting && damage.has_hit_superblocks())
+                    || (is_rotting && damage.has_lost_superblocks())
             });
             let cause = has_rotted && (is_rotting || unconfirmed);
             // With crashes in between, the opening that lost the tail may not be this one.
@@ -352,7 +352,7 @@ impl Conformance {
     fn allow_lost_disk(&self) -> bool {
         let mut oracle = self.oracle.borrow_mut();
         let causes = [
-            Damage::has_hit_superblocks,
+            Damage::has_lost_superblocks,
             Damage::has_hit_batch_and_echo,
             Damage::has_hit_both_copies_of_index,
         ];
@@ -364,6 +364,9 @@ impl Conformance {
     fn start(&self, start: Start, steps: u64) -> Option<Result<(Handle, Opened), OpenError>> {
         let (config, seed) = (self.setup.config.clone(), self.oracle.borrow_mut().rng.random());
         self.oracle.borrow_mut().forget_errors();
+        if matches!((&start, self.setup.hazard), (Start::Existing, Hazard::Rotting(_))) {
+            self.rig.note_start();
+        }
         let starting = Handle::start(self.rig.device(), start, config, seed, drop);
         self.rig.drive(starting, steps.min(MOST_STEPS))
     }
@@ -378,16 +381,15 @@ impl Conformance {
 
     /// Lists and reads every key, recounts the books, and mends what rot has taken.
     fn check_everything(&mut self) -> Checked {
-        let errors = |run: &Self| run.oracle.borrow().excused_errors;
-        let errors_before = errors(self);
-        self.run_task(|client| client.scan(Key::new(), None, 1000))?;
-        if errors(self) > errors_before {
-            // The store has failed already, so what survived the crash is still not known.
-            return Ok(());
-        }
+        let is_listed = self.succeeds(|client| client.scan(Key::new(), None, 1000))?;
         let keys: Vec<Key> = self.oracle.borrow().model.keys().cloned().collect();
-        keys.iter().for_each(|key| self.oracle.borrow_mut().model.settle(key));
-        if self.rotted {
+        for key in &keys {
+            // Where there is an error, what survived the crash is still not known.
+            if is_listed || self.is_found_alone(key)? {
+                self.oracle.borrow_mut().model.settle(key);
+            }
+        }
+        if self.rotted && is_listed {
             self.mend(&keys)?;
         }
         self.run_task(|client| {
@@ -396,6 +398,25 @@ impl Conformance {
         })?;
         self.apply(&Op::Audit)?;
         self.settle()
+    }
+
+    /// Asks for the version of `key` while nothing else is going on. So an error can be put down
+    /// only to the leaves that this very request reads.
+    fn is_found_alone(&mut self, key: &Key) -> Result<bool, Violation> {
+        self.rig.damage().iter_mut().for_each(|damage| damage.watch_reads(true));
+        let is_found = self.succeeds(|client| client.stat(key.clone(), Sight::Latest));
+        self.rig.damage().iter_mut().for_each(|damage| damage.watch_reads(false));
+        is_found
+    }
+
+    /// Runs `task`, and says whether it needed no excuse.
+    fn succeeds<F: Future<Output = Checked> + 'static>(
+        &mut self,
+        task: impl FnOnce(Client) -> F,
+    ) -> Result<bool, Violation> {
+        let errors_before = self.oracle.borrow().excused_errors;
+        self.run_task(task)?;
+        Ok(self.oracle.borrow().excused_errors == errors_before)
     }
 
     /// Does what a cluster would: scrubs, and puts again whatever is found damaged. After that

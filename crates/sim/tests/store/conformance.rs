@@ -34,6 +34,9 @@ const REGRESSIONS: &[u64] = &[
     10052,
     // It could not trace a short block that lay across the two parts.
     275024615722720,
+    9002041141,
+    9005020319,
+    9012055264,
 ];
 
 proptest! {
