@@ -107,6 +107,36 @@ def all_lose_power_and_a_bit_flips_in_the_last_commit_of_two_disks(rig, client, 
     flip_a_bit_in_the_last_commit(rig, client, [A, B], also_killed=[C])
 
 
+def rot_a_record_and_its_echo(rig, client, also_killed=()):
+    """On two disks. Neither opens again, and the third has every write."""
+    key = keys_on(rig, (A, B, C), [f"{BUCKET}/last-{n}-put" for n in range(300)])[0]
+    first_writes(rig)
+    rig.wait_whole()
+    insist(rig, lambda: client.put(C, key, 1000))
+    time.sleep(2)
+    later_writes(rig)
+    rig.wait_whole()
+    rig.kill(A, B, *also_killed)
+    for node in (A, B):
+        rig.expect("S", rig.rot(node, [key.split("/")[1].encode()]) >= 2, "the rot finds its aim")
+    rig.start(*rig.down)
+
+
+@scenario(nodes=5, production=True)
+def a_record_and_its_echo_rot_on_two_disks(rig, client, _seconds):
+    rot_a_record_and_its_echo(rig, client)
+    conclude(rig, client)
+
+
+@scenario(production=True)
+def a_record_and_its_echo_rot_on_two_disks_and_there_is_no_spare(rig, client, _seconds):
+    rot_a_record_and_its_echo(rig, client, also_killed=[C])
+    for node in (A, B):
+        replace = ("replace", rig.name(node), str(rig.disks(node)[0]), "--yes")
+        rig.wait_for("a disk that does not open is formatted", lambda: rig.operate(*replace))
+    conclude(rig, client)
+
+
 def outlast_the_rebuild_timeout(rig, client, afflicted):
     """Three nodes of five, so that the others are rebuilt onto, and then all. Nobody is restarted."""
     first_writes(rig)

@@ -40,6 +40,7 @@ that passed all its tests could still lose data.
 | Entry | Outcome |
 |---|---|
 | [Driving a disk](driving-a-disk.md) | `io_uring` is the default, and a fault layer makes a SIGKILL act as a power cut. **Later** [writes and flushes moved to plain threads](cpu-per-request.md#the-io-interface-again). |
+| [Opening a disk again](opening-a-disk-again.md) | A failed store is fenced off before the next one starts, and a disk that has left its path does not rejoin. |
 | [What a store costs](what-a-store-costs.md) | One flush for each batch beats a barrier for each dependency, and choosing victims by cost and benefit beats greed. |
 | [Finding what is live](finding-what-is-live.md) | One pass over the index serves many extents, so chunks need no headers. Only an exact count of zero resets an extent. |
 | [Rot in the index and the log](rot-in-the-index-and-the-log.md) | The index is written twice, and each batch repeats the records of the one before. |

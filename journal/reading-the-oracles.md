@@ -40,6 +40,7 @@ These can hide only a needless error, or leave a second check to do the work:
 **The store's oracle** accepts no wrong byte. But under rot, two superblocks of four excuse any lost tail, and a disk that does not open or opens old
 (`store/run.rs` 324, 334), though one superblock is enough. That can hide lost writes; the other two should have to be torn. One excused error in the scan after a
 crash skips the reading of every key (384). Two hits on the index excuse `Unknown` for any key (`store/oracle.rs` 242).
+[All three have since been narrowed](what-the-stores-oracle-excused.md#a-second-reading).
 
 **The model** stops at any second roll-back or declaration, whoever still has the write (`spec/src/checks.rs` 59).
 

@@ -12,8 +12,8 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8541000089, 8175000301, 8425002977 | Survivors were accepted while a disk with the last copy was in the middle of opening. | The last two pass; the first did with a like fix |
 | 8360002719, 8122002395 | The same, while the disk was closed only because the registry had not answered. | The runs part at the cause |
 | 8472002743 | Under an old map, one disk that was rolled back kept a deleted value on the word of another. | Weak: the run parts earlier |
-| 8402000150 | A disk that had a write error was opened again, and its manifest was then damaged. A write of the failed store ended very late, and is inferred to have landed on it. An opening now waits for such writes. | Weak: the seed passes, but its run parts two seconds earlier |
 | 8104000463 | A report that had been sent by 3.1 s arrived at 5.08 s, after two later ones and 11 ms before the restarted node read it. A report now names the one that it replaces. | `a_report_that_arrives_late_does_not_replace_a_later_one` failed on the old code |
+| 8402000150 | A disk that had a write error was opened again, and its manifest was then damaged. A write of the failed store ended very late, and is inferred to have landed on it. An opening now [waits for such writes](opening-a-disk-again.md). | Weak: the seed passes, but its run parts two seconds earlier. The wait has scenes of its own. |
 | 8081002217 | An upload whose record had reached one disk never expired. | The seed passes |
 | 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
 | `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |

@@ -58,3 +58,18 @@ With both fixes, 94,327 seeds from 1,000,000 on gave 1,692,396 crashes and no vi
 | A lost part of the index | 22 | 69 |
 
 The last is the loosest that is left: it asks that both copies were hit, but not that the leaf is the one of the key in question.
+
+## A second reading
+
+[A reader](reading-the-oracles.md) found three excuses that were too wide.
+
+- **Superblocks.** Two hits excused any lost tail or disk. Now the oracle reads the four copies before each opening, and excuses nothing if one is as new as the last that went to both areas.
+- **A scan that fails** skipped the reading of every key. Now each key is asked for by itself, and then read.
+- **`Unknown`** was excused for any key. In that pass it now is only if the request has itself read both of the copies that were hit. Parsing the leaves would say more, but the oracle cannot see where one ends.
+  Among concurrent requests the wider excuse remains, since a store that has lost a leaf refuses all writes with that error.
+
+None hid a fault in 21,157 short runs with heavy rot, of which 345 lost the disk, 158 part of the index and 1,637 a tail.
+
+**Four false alarms**, one in CI and three in 1.13 million seeds, were of a damaged object that no fault seemed to have hit. With barriers a batch's first sector is written last. In seed 275024615722720 the rest was misdirected,
+and with it seven bytes of a block of nine. The oracle traces so short a block by all of its bytes, and looked for them before it had seen the first two. It now looks again. The other three seeds were not traced, but have
+barriers and rot too, and pass with that change.

@@ -148,6 +148,11 @@ pub trait Device: Send + Sync {
         Duration::ZERO
     }
 
+    /// Whether the path by which it was opened still leads to it.
+    fn is_in_place(&self) -> bool {
+        true
+    }
+
     /// Starts `io` without blocking. Its completion goes to `sink` exactly once: never from inside
     /// this call, and with no lock of the device held, so that the sink may submit more.
     fn submit(&self, io: Io, sink: &Sink);

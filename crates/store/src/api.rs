@@ -241,7 +241,7 @@ pub enum OpenError {
     )]
     OtherFormat(u32),
     /// Rot hides which keys were written, so the disk can answer for none.
-    #[error("the disk's {0} is damaged beyond repair; rebuild the disk from its peers")]
+    #[error("the disk's {0} is damaged beyond repair; replace it")]
     Damaged(&'static str),
     /// The sizes asked for, or found, do not work.
     #[error("{0}")]

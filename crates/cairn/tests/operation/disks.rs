@@ -56,6 +56,26 @@ fn one_failed_disk_does_not_take_its_node_down_and_is_replaced_online() {
     assert_eq!(cluster.pid(0), pid);
 }
 
+/// Whatever it acknowledged would be gone when the node next started.
+#[test]
+fn a_failed_disk_that_has_left_its_path_does_not_rejoin_when_it_works_again() {
+    let cluster = Cluster::dev(&["--faults"]);
+    let disk = &cluster.manifest.nodes[0].disks[0];
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    fail_and_wait_for_the_rebuild(&cluster, disk);
+    assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
+
+    fs::remove_file(disk).unwrap();
+    Control::default().apply_to(disk).unwrap();
+    cluster.wait_for_status("the node to try it again", |status| {
+        says(status, disk, "no longer at this path")
+            || matches!(state(status, disk), Some((DiskState::Up, _)))
+    });
+    cluster.admin(&["replace", "n1", disk.to_str().unwrap(), "--yes"]).unwrap();
+    wait_until_in_service(&cluster, disk);
+    assert!(disk.exists());
+}
+
 #[test]
 fn outside_dev_a_disk_that_failed_and_works_again_rejoins_unerased_each_time() {
     let etcd = EtcdCluster::start();

@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Seek, SeekFrom};
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -46,6 +46,7 @@ pub enum OpenError {
 #[derive(Debug)]
 pub(super) struct DiskFile {
     file: File,
+    path: PathBuf,
     size_bytes: u64,
     direct: bool,
 }
@@ -90,7 +91,7 @@ impl DiskFile {
         }
         let len = file.seek(SeekFrom::End(0))?;
         let direct = bypass_page_cache(&file)?;
-        Ok(Self { file, size_bytes: len - len % SECTOR_BYTES as u64, direct })
+        Ok(Self { file, path: path.into(), size_bytes: len - len % SECTOR_BYTES as u64, direct })
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -99,6 +100,18 @@ impl DiskFile {
 
     pub fn is_direct(&self) -> bool {
         self.direct
+    }
+
+    /// Whether its path still leads to it.
+    pub fn is_in_place(&self) -> bool {
+        let (Ok(open), Ok(named)) = (self.file.metadata(), self.path.metadata()) else {
+            return false;
+        };
+        match open.file_type().is_block_device() {
+            // A device's node may be made anew, and be the same device.
+            true => open.rdev() == named.rdev(),
+            false => (open.dev(), open.ino()) == (named.dev(), named.ino()),
+        }
     }
 
     pub fn check(&self, command: &Command) -> Result<(), IoError> {

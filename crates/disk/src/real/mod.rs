@@ -85,7 +85,7 @@ pub enum Interface {
 /// Sinks run on its own threads. Once it is dropped, requests in flight still complete, and then
 /// the file is unlocked.
 pub struct Disk {
-    size_bytes: u64,
+    file: Arc<DiskFile>,
     driver: Arc<dyn Driver>,
     paced: Option<Paced>,
     description: String,
@@ -104,7 +104,7 @@ pub fn open(path: &Path, options: &Options) -> Result<Arc<Disk>, OpenError> {
     let size_bytes = file.size_bytes();
     let caching = if file.is_direct() { "direct" } else { "buffered" };
     let control = options.faults.then(|| Arc::new(ControlFile::beside(path)));
-    let (driver, interface) = drive(file, control.clone(), options).map_err(failed)?;
+    let (driver, interface) = drive(file.clone(), control.clone(), options).map_err(failed)?;
     let mut description = format!("{interface}, {caching}");
     let paced = match options.profile.write_policy() {
         None => None,
@@ -113,7 +113,7 @@ pub fn open(path: &Path, options: &Options) -> Result<Arc<Disk>, OpenError> {
             Some(Paced::start(driver.clone(), control, size_bytes, policy).map_err(failed)?)
         }
     };
-    Ok(Arc::new(Disk { size_bytes, driver, paced, description, opened_at: Instant::now() }))
+    Ok(Arc::new(Disk { file, driver, paced, description, opened_at: Instant::now() }))
 }
 
 fn drive(
@@ -169,7 +169,11 @@ impl Disk {
 
 impl Device for Disk {
     fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.file.size_bytes()
+    }
+
+    fn is_in_place(&self) -> bool {
+        self.file.is_in_place()
     }
 
     fn now(&self) -> Duration {
@@ -186,6 +190,6 @@ impl Device for Disk {
 
 impl std::fmt::Debug for Disk {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Disk({} bytes, {})", self.size_bytes, self.description)
+        write!(f, "Disk({} bytes, {})", self.size_bytes(), self.description)
     }
 }

@@ -7,7 +7,7 @@
 //!    └ blank or lost ─▶ record the loss ─▶ hand over ─▶ format under a new id
 //! ```
 
-mod drain;
+mod fence;
 mod kept;
 mod label;
 mod open;
@@ -24,6 +24,7 @@ use cairn_disk::Device;
 use cairn_map::{DiskId, Map, PartitionId};
 use cairn_store::Geometry;
 
+use self::fence::Fence;
 use self::kept::Pending;
 pub use self::label::read as read_label;
 use self::open::{DiskOpener, OpenFailure};
@@ -104,6 +105,8 @@ pub(super) struct Slot {
     handing_over: Option<Pending>,
     /// The device, if that disk has been left alone. It may yet come to have the last copy.
     spare: Option<DiskSpec>,
+    /// Outlasts tasks and devices, since another device here may be the same drive.
+    fence: Fence,
     /// Whether a task looks after it.
     pub has_task: bool,
     /// Whether that task should give up after the attempt that it is making.
@@ -194,6 +197,7 @@ impl Host {
                     label: None,
                     handing_over: None,
                     spare: None,
+                    fence: slots.get(&spec.path).map(|it| it.fence.clone()).unwrap_or_default(),
                     has_task: true,
                     released: false,
                     is_resting: false,

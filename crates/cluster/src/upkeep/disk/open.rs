@@ -1,18 +1,21 @@
 //! From a device to a disk whose opening is in the map.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use cairn_disk::IoError;
 use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Presence, Refusal, Rule};
 use cairn_store::{Error, Event, Handle, OpenError, Opened, Start, Tail};
 use tokio::sync::mpsc;
 
-use super::drain::Counted;
 use super::stamp::Stamp;
 use super::{DiskSpec, Format, label};
 use crate::upkeep::Host;
 
 /// Ids start from one, so this is a member of nothing.
 const NO_DISK: DiskId = DiskId(0);
+/// A drive that takes longer than this to end a write is reported, and treated as one that fails.
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a device is not serving.
 pub(super) enum OpenFailure {
@@ -67,17 +70,11 @@ pub(super) struct DiskOpener<'a> {
     pub spec: &'a DiskSpec,
     /// What may be overwritten now. An operator's leave ends when the disk opens.
     pub format: Format,
-    device: Arc<Counted>,
 }
 
 impl<'a> DiskOpener<'a> {
     pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Format) -> Self {
-        Self {
-            host,
-            spec,
-            format: spec.format.max(leave),
-            device: Counted::new(spec.device.clone()),
-        }
+        Self { host, spec, format: spec.format.max(leave) }
     }
 
     pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
@@ -159,11 +156,16 @@ impl<'a> DiskOpener<'a> {
 
     async fn start(&self, start: Start) -> Result<Candidate, OpenError> {
         let (sender, events) = mpsc::unbounded_channel();
-        let DiskSpec { store, .. } = self.spec.clone();
-        self.device.drained().await;
-        let seed = self.host.node.env.runtime.random();
+        let DiskSpec { path, device, store, .. } = self.spec.clone();
+        let fence = self.host.slots.read(|slots| slots[&path].fence.clone());
+        let runtime = &self.host.node.env.runtime;
+        let Some(device) = runtime.within(LAST_WRITE_TIMEOUT, fence.admit(device)).await else {
+            let reason = "a write from before it failed has yet to end; check its drive";
+            return Err(OpenError::Io(IoError(reason.into())));
+        };
+        let seed = runtime.random();
         let tell = move |event| drop(sender.send(event));
-        let (store, opened) = Handle::start(self.device.clone(), start, store, seed, tell).await?;
+        let (store, opened) = Handle::start(device, start, store, seed, tell).await?;
         Ok(Candidate { store, opened, events })
     }
 
@@ -286,6 +288,12 @@ impl<'a> DiskOpener<'a> {
         disk: DiskId,
         stamp: Stamp,
     ) -> Result<ReadyDisk, OpenFailure> {
+        // Whatever it acknowledged would be missing when the node next starts.
+        if !self.spec.device.is_in_place() {
+            let reason =
+                "the disk that was opened is no longer at this path; put it back or replace it";
+            return Err(OpenFailure::Passing(reason.into()));
+        }
         let Candidate { store, opened, events } = candidate;
         let node = &self.host.node;
         let before = node.map().disk(disk).ok_or(Refusal::NoSuchDisk(disk))?.clone();

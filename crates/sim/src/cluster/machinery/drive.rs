@@ -44,6 +44,8 @@ struct State {
     slowdown: u32,
     /// A flush that is submitted meanwhile does not complete until then.
     flushes_stuck_until: Duration,
+    /// How much longer than usual the next write takes.
+    next_write_delay: Duration,
     /// Every store numbers its requests from the start, and a closed one may have some in flight.
     last_id: u64,
     usage: Usage,
@@ -117,6 +119,7 @@ impl Drive {
             timing,
             slowdown: 1,
             flushes_stuck_until,
+            next_write_delay: Duration::ZERO,
             last_id: 0,
             usage,
         };
@@ -187,6 +190,11 @@ impl Drive {
     pub fn stick_flushes(&self, duration: Duration) {
         self.0.lock().flushes_stuck_until = executor::now() + duration;
     }
+
+    /// Keeps the next write from landing for `duration`, while later requests go on.
+    pub fn delay_next_write(&self, duration: Duration) {
+        self.0.lock().next_write_delay = duration;
+    }
 }
 
 impl Cable {
@@ -198,7 +206,11 @@ impl Cable {
         if matches!(io.command, Command::Flush) {
             executor::sleep(stuck_until.saturating_sub(executor::now())).await;
         }
-        executor::sleep(price * slowdown).await;
+        let delay = match io.command {
+            Command::Write { .. } => std::mem::take(&mut self.drive.0.lock().next_write_delay),
+            _ => Duration::ZERO,
+        };
+        executor::sleep(price * slowdown + delay).await;
         let mut completion = {
             let mut state = self.drive.0.lock();
             let completion = state.disk.complete(io.id);

@@ -1,0 +1,80 @@
+//! Disks that no longer open, and so cannot hand over what they have.
+
+use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, ms};
+
+use crate::stage::*;
+
+const NAME: &str = "a key that occurs once";
+
+/// Puts [`NAME`], and enough after it that its batch and the next are confirmed.
+async fn put_and_confirm(stage: &Stage) {
+    for name in [NAME, "second", "third"] {
+        stage.client(WRITER).put(name, 10).await.expect("two are well");
+        sleep(ms(50)).await;
+    }
+}
+
+/// Cuts the power, and flips a bit in the record of [`NAME`] and another in its echo.
+fn rot_record_and_echo(stage: &Stage, node: NodeId) {
+    stage.machine(node).crash(Crash::Power);
+    let drive = stage.machine(node).drives()[0].clone();
+    let bytes = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
+    for (offset, window) in (0..).zip(bytes.windows(NAME.len())) {
+        if window == NAME.as_bytes() {
+            drive.disk().flip_bit(offset);
+        }
+    }
+    assert!(drive.contents().autopsy().opened.is_err());
+    stage.machine(node).start();
+}
+
+/// Spoils the disks of A and B, while C has every write and may lose power too.
+async fn spoil_two(stage: &Stage, does_c_crash: bool) {
+    put_and_confirm(stage).await;
+    if does_c_crash {
+        stage.machine(C).crash(Crash::Power);
+    }
+    [A, B].into_iter().for_each(|node| rot_record_and_echo(stage, node));
+    stage.machine(C).start();
+}
+
+async fn expect_healing(stage: &Stage) -> Played {
+    sleep(ms(2000)).await;
+    stage.until_whole().await?;
+    assert!(matches!(stage.client(READER).get(NAME).await, Ok(Some(_))));
+    Ok(())
+}
+
+#[test]
+fn two_disks_that_do_not_open_are_formatted_and_copy_the_third() {
+    for does_c_crash in [false, true] {
+        holds(async move |stage| {
+            spoil_two(&stage, does_c_crash).await;
+            expect_healing(&stage).await
+        });
+    }
+}
+
+#[test]
+fn where_nothing_is_formatted_unasked_spare_disks_take_their_seats() {
+    for does_c_crash in [false, true] {
+        holds_in_production(async move |stage| {
+            stage.add_newcomer().await?;
+            stage.add_newcomer().await?;
+            spoil_two(&stage, does_c_crash).await;
+            expect_healing(&stage).await
+        });
+    }
+}
+
+#[test]
+fn with_no_spare_they_are_formatted_when_an_operator_asks() {
+    holds_in_production(async |stage| {
+        spoil_two(&stage, true).await;
+        sleep(ms(5000)).await;
+        [A, B].into_iter().for_each(|node| stage.machine(node).offer_drives());
+        expect_healing(&stage).await
+    });
+}
