@@ -201,3 +201,43 @@ fn a_registry_that_is_restored_twice_has_its_log_ended_twice() {
         Ok(())
     });
 }
+
+/// Epochs are used again, so the lost write has a later one than the doubt.
+#[test]
+fn a_doubt_covers_a_write_that_was_lost_in_a_later_epoch_of_another_history() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        let drives = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        stage.put().await?;
+        stage.let_reports_pass().await;
+        let folders: Vec<_> = stage.machines().iter().map(|it| it.folder().files()).collect();
+        let backup = stage.registry.backup();
+        for _ in 0..8 {
+            stage.restart(C);
+            stage.until_whole().await?;
+        }
+        stage.let_reports_pass().await;
+        let deaf = stage.cut(REGISTRY, stage.addresses());
+        stage.registry.restore(backup);
+        sleep(ms(10)).await;
+        stage.put().await?;
+        let written_in = stage.map().epoch();
+
+        drives.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        for (machine, files) in stage.machines().into_iter().zip(folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        drop(deaf);
+        stage.registry.pass_for_current();
+        stage.machines().iter().for_each(|machine| machine.start());
+        until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+        let disk = vec![stage.disk(C).id];
+        while stage.map().epoch() <= written_in {
+            stage.order(Operation::GiveUp(disk.clone())).await?;
+            sleep(ms(500)).await;
+        }
+        assert!(stage.client(READER).get(KEY).await.is_err());
+        Ok(())
+    });
+}

@@ -5,6 +5,7 @@
 //! for such luck.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cairn_cluster::key;
 use cairn_map::{DiskId, Map, Member, Members, REPLICAS};
@@ -28,6 +29,7 @@ pub(super) async fn watch(world: &World) {
             let map = world.map();
             for (key, write) in world.history.newest_acknowledged() {
                 if !lapsed.contains(&write.version)
+                    && !is_doubted_since(world, &map, &key, write.told)
                     && let Some(breach) = breach(world, &map, &key, write.version)
                 {
                     match Limits::of(world, &key).lapse(write) {
@@ -39,6 +41,13 @@ pub(super) async fn watch(world: &World) {
         }
         executor::sleep(world.history.time_to_look() * 4).await;
     }
+}
+
+/// Whether the key's partition is in a doubt that was cast after `time`. Epochs cannot tell, since a
+/// restored registry uses them again.
+fn is_doubted_since(world: &World, map: &Map, key: &Key, time: Duration) -> bool {
+    let doubt = |map: &Map| map.partition(key::partition(map, key)?)?.doubt;
+    doubt(map).is_some_and(|epoch| !world.registry.map_at(time).has_passed(map.landmark(epoch)))
 }
 
 fn breach(world: &World, map: &Map, key: &Key, version: Version) -> Option<String> {
