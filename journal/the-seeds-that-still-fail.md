@@ -14,6 +14,9 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8472002743 | Under an old map, one disk that was rolled back kept a deleted value on the word of another. | Weak: the run parts earlier |
 | 8104000463 | A report that had been sent by 3.1 s arrived at 5.08 s, after two later ones and 11 ms before the restarted node read it. A report now names the one that it replaces. | `a_report_that_arrives_late_does_not_replace_a_later_one` failed on the old code |
 | 8402000150 | A disk that had a write error was opened again, and its manifest was then damaged. A write of the failed store ended very late, and is inferred to have landed on it. An opening now [waits for such writes](opening-a-disk-again.md). | Weak: the seed passes, but its run parts two seconds earlier. The wait has scenes of its own. |
+| 8226001981, `forks` 8595001960 | A rebuilt map did not know the disks that had the write. [A roll call](a-roll-call-after-a-rebuild.md) now waits for them. | Five scenes in `roll_call.rs` fail without it |
+| 8056002172, 8275003502, `forks` 8612000829 | Stuck in or after a rebuild, for [three reasons](a-roll-call-after-a-rebuild.md#three-ways-to-get-stuck). The last was the simulated operator's. | Tests of the first two fail without the fixes |
+| 8474001099 | The oracle's: a restored registry used epochs again, so a lost write looked newer than the doubt that covered it. | A scene fails without the correction |
 | 8081002217 | An upload whose record had reached one disk never expired. | The seed passes |
 | 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
 | `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |
@@ -26,10 +29,7 @@ a seed that passes after a fix proves little if its run now goes another way bef
 |---|---|
 | 8236000610, 8030004066, `swarm` 8584003282 | After a move two members lost a write, and the third was silently rolled back or behind. They were believed while a former member still had the write. |
 | 8355000657, 8440001493, 8524001690, 8210000734 | The registry and nodes' folders went back, and the rebuilt registry lacks a bucket. |
-| 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. |
-| 8226001981 | The registry was rebuilt from before the first placement, and placed a partition with no doubt while a lost disk was still kept. |
-| `forks` 8595001960 | A rebuild of the registry left out a node that had joined later, and held the write. |
-| 8275003502, 8056002172, `forks` 8612000829 | Stuck in or after a rebuild of the registry. The causes are not established. |
+| 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. [That looks exactly like a power cut](a-roll-call-after-a-rebuild.md#what-is-left). |
 
 ## Open, and perhaps the oracle's
 
@@ -39,5 +39,4 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8185001462 | No version went back: a higher tombstone came and went between two looks. |
 | 8167003940 | An upload's record reached two disks, but was probably never acknowledged. |
 | 8423001359, 8305003024 | A medium with the write was swapped in under a running node, and counts as within reach. |
-| 8474001099 | A registry that went back used epochs again, so a write looked newer than a doubt. |
 | 8317001635, 8335002782 | Arguably within the first limit. |

@@ -1,0 +1,46 @@
+# A roll call after a rebuild
+
+**The problem.** A rebuild of the registry took the best saved map, marked every disk, and let the members of each partition merge. That is right if the
+map knows who the members are, which rested on the nodes' folders never going back. The simulator puts folders back too, and two runs in 1.8 million
+(`forks` 8595001960 and 8226001981, at cc30367) ended with members that were believed while a disk outside the map had the write. The scripted scenes had
+all lost the registry and kept the folders, or lost the folders without a move in between. Staged, the fault showed on 24 seeds of 24.
+
+**Options.** Only the last was built; the others fell to reasoning.
+
+| | Why not |
+|---|---|
+| Put every partition in doubt after every rebuild. | The usual rebuild loses nothing, and would teach operators to accept survivors without thinking. |
+| Do so only if a disk has seen a later shape than the best map. | The disks must be opened before the rebuild, while no roll-back can be recorded. It also needs an operator where the cluster could heal. |
+| Keep the whole map on the disks as well. | The same opening, and megabytes on full disks. A node that nobody remembers would still not be asked. |
+| Have each round ask all nodes whether they are still handing over. | Every disk calls every node, and one that does not answer must either block all or be passed over. |
+| **Have the rebuilt map list the nodes, and count no round until each has answered.** | Chosen. |
+
+The hand-over already existed, for lost disks and for keys in the wrong place. All that was missing was to wait for it. A node answers partition by
+partition, so one that cannot be handed over holds up no other.
+
+**What it costs.** One more change to the map for each node. A disk that is away stops the whole cluster after a rebuild until it is declared lost, even if the
+map has it in no partition, because that is just what the map may have wrong. An operator is at hand then, and `status` names the node.
+
+**What the scenes found.** One scene could not even get its rebuild, on any seed. New nodes had carried the restored log past the epoch in the old disks' stamps,
+so those no longer noticed anything. A stamp now has the digest of its epoch too.
+
+## Three ways to get stuck
+
+I expected one cause for the three seeds. There were three, and one of them was more than a hang.
+
+- **8056002172.** The nodes had followed a rebuild when the old log came back, and a newcomer went on from it. A rebuilt map has no digests from before the rebuild, so it
+  "had passed" every old epoch, and its nodes *ratified the newcomer's history*. The next rebuild then started from that, not far enough beyond their own epoch for them
+  to follow. Nor did they end its log, as each remembered having ended one already. Now a node vows for nothing from before its map's rebuild, a rebuild starts
+  beyond every node's epoch, and a node looks at the log itself to see whether it has been ended.
+- **8275003502.** A dead node's only disk had been declared lost long before, and the node had had another since. Declaring it again was refused as no news, so the node counted toward
+  every majority for ever.
+- **`forks` 8612000829.** The simulated operator's mistake. A node was waiting to join, and was not named because its folder had an old map that knew it.
+
+## What is left
+
+- A node that no saved map knows, and that the operator does not name, is not waited for. It hands over when it joins, but reads may be old until then, and what a
+  floor has passed meanwhile is dropped. Nothing that survives has any trace of it.
+- A device that no saved map knows and that cannot be read during the roll call is treated in the same way.
+- **8546000412 has no rebuild in it, and is not mended.** The registry and every machine went back to a moment at which a put had reached one disk and was not yet acknowledged.
+  That is exactly what a power cut at that moment leaves, and after one the other two members must serve without the third. No rule can tell the two apart.
+  The only cure is that two members which crashed never merge while the third is away, at [its price](keeping-the-last-copy.md#what-is-still-open).
