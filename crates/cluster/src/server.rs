@@ -94,15 +94,15 @@ impl Service for Server {
             Request::Clock => {
                 Box::pin(async move { Ok(Reply::Clock(self.node.env.runtime.wall_ms())) })
             }
-            // A node without upkeep makes no reports, and so has none to have forgotten.
-            Request::Upkeep(question)
-                if matches!(*question, Question::Confirm { .. }) && self.upkeep.get().is_none() =>
-            {
-                Box::pin(async { Ok(Reply::Done) })
-            }
             Request::Upkeep(question) => Box::pin(async move {
-                let answer = self.upkeep.get().ok_or(Refusal::Unreachable)?(*question);
-                answer.await.map(|answer| Reply::Upkeep(answer.into()))
+                let answer = match (self.upkeep.get(), *question) {
+                    (Some(answer), question) => answer(question).await?,
+                    // A node without upkeep makes no reports, and so has none to have forgotten.
+                    (None, Question::Confirm { .. }) => Answer::Done,
+                    (None, Question::SyncCatalog { under }) => Answer::Shape(under),
+                    (None, _) => return Err(Refusal::Unreachable),
+                };
+                Ok(Reply::Upkeep(answer.into()))
             }),
         }
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccessKey, BucketAccess, BucketId, DiskId, Epoch, Grant, Loss, NodeId, PartitionId,
-    PartitionSet, Presence, REPLICAS,
+    AccessKey, BucketAccess, BucketId, CatalogEntry, DiskId, Epoch, Grant, Loss, NodeId,
+    PartitionId, PartitionSet, Presence, REPLICAS,
 };
 
 /// One step from a map to the next. Several may share an epoch.
@@ -112,6 +112,8 @@ pub enum Change {
     Grant { id: String, grant: Grant },
     /// Revokes an access key.
     RemoveAccessKey { id: String },
+    /// Puts back what a disk remembers and the map has forgotten.
+    Recall(CatalogEntry),
 }
 
 impl Change {
@@ -132,6 +134,18 @@ impl Change {
                 | Self::PutAccessKey(_)
                 | Self::Grant { .. }
                 | Self::RemoveAccessKey { .. }
+                | Self::Recall(_)
+        )
+    }
+
+    /// Whether it changes the [catalog](crate::Map::catalog).
+    pub fn changes_catalog(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateBucket { .. }
+                | Self::RemoveBucket { .. }
+                | Self::RemoveAccessKey { .. }
+                | Self::Recall(_)
         )
     }
 

@@ -11,6 +11,7 @@
 
 mod access;
 mod apply;
+mod catalog;
 mod change;
 mod codec;
 mod disk;
@@ -35,6 +36,7 @@ mod tenant;
 mod trouble;
 
 pub use access::{AccessKey, Grant};
+pub use catalog::CatalogEntry;
 pub use change::{Change, Grade, Refusal, Shortfall, Synced};
 pub use codec::Undecodable;
 pub use disk::{Disk, Loss, Node, Presence};

@@ -50,6 +50,9 @@ pub struct Map {
     pub(crate) bucket_names: OrdMap<String, BucketId>,
     pub(crate) removed_buckets: OrdSet<BucketId>,
     pub(crate) access_keys: OrdMap<String, Arc<AccessKey>>,
+    /// How often the access key of each id has been revoked.
+    pub(crate) revocations: OrdMap<String, u64>,
+    pub(crate) catalog_changed_at: Epoch,
 }
 
 impl Map {
@@ -80,6 +83,8 @@ impl Map {
             bucket_names: OrdMap::new(),
             removed_buckets: OrdSet::new(),
             access_keys: OrdMap::new(),
+            revocations: OrdMap::new(),
+            catalog_changed_at: Epoch(0),
         }
     }
 

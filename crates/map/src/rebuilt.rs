@@ -18,7 +18,7 @@ impl Map {
             Self { epoch: now, fenced_at: now, reshaped_at: now, rebuilt_at: now, ..self.clone() };
         map.last_node.0 += ID_MARGIN;
         map.last_disk.0 += ID_MARGIN;
-        map.last_bucket.0 += u64::from(ID_MARGIN);
+        map.catalog_changed_at = now;
         let renewed = self.partitions().map(|(_, mut partition)| {
             partition.reseated(now);
             // Members may have dropped tombstones since, under a floor that is forgotten.

@@ -35,6 +35,8 @@ pub enum Rule {
     SoleWitnessesConfirm,
     /// A replica acknowledges a write only once its node cannot forget the map that it rests on.
     Vows,
+    /// A disk gives the map the buckets, removals and revocations that the map has forgotten.
+    Catalogs,
     /// The end of a move changes who makes a quorum only once it is ratified.
     Probation,
     /// A quorum of voters knows a write's version before anything is written under it.
@@ -63,7 +65,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 28] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -79,6 +81,7 @@ impl Rule {
         Self::HandOver,
         Self::SoleWitnessesConfirm,
         Self::Vows,
+        Self::Catalogs,
         Self::Probation,
         Self::Reservations,
         Self::Claims,

@@ -21,7 +21,7 @@ pub struct Bucket {
     /// None of its keys is older.
     pub created_at: Epoch,
     /// When it was created or last reopened. It takes no requests until this epoch is ratified, as
-    /// in another history of the map its id could name another bucket, or its removal go through.
+    /// in another history of the map its name could go to another bucket, or its removal go through.
     pub opened_at: Epoch,
     /// Keys that share this many leading path segments share a partition. Zero spreads every key.
     pub grouping_depth: u8,
@@ -31,6 +31,20 @@ pub struct Bucket {
     pub access: BucketAccess,
     /// Its rules for browsers, as the front door encodes them. Empty if it has none.
     pub cors: Bytes,
+}
+
+impl Bucket {
+    /// One that is open from `created_at` on, and that has granted nothing.
+    pub(crate) fn new(
+        id: BucketId,
+        name: String,
+        created_ms: u64,
+        grouping_depth: u8,
+        created_at: Epoch,
+    ) -> Self {
+        let (opened_at, (closing, access, cors)) = (created_at, Default::default());
+        Self { id, name, created_ms, created_at, opened_at, grouping_depth, closing, access, cors }
+    }
 }
 
 /// What may be done with a bucket. Each right includes those before it.

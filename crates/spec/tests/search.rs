@@ -59,6 +59,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::SoleWitnessesConfirm => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
+        // The model has no buckets. The simulator's `catalogs` tests miss this.
+        Rule::Catalogs => return None,
     })
 }
 

@@ -1,8 +1,8 @@
 //! Buckets and access keys, which live in the map.
 //!
 //! A node's map may lag. What it has is used at once; what it lacks is asked of the registry before
-//! it is denied. A bucket that it wrongly still has is caught by the replicas, because removing one
-//! fences every partition.
+//! it is denied, and a bucket that the registry lacks too is asked of most nodes. A bucket that it
+//! wrongly still has is caught by the replicas, because removing one fences every partition.
 
 use std::sync::Arc;
 
@@ -26,13 +26,24 @@ impl Coordinator {
 
     /// A bucket, to pass to a request on its objects.
     pub async fn bucket(self: &Arc<Self>, name: &str) -> Result<Arc<Bucket>, Error> {
-        self.look_up(|map| map.bucket_named(name).cloned().ok_or(Error::NoSuchBucket)).await?
+        let find = |map: &Map| map.bucket_named(name).cloned().ok_or(Error::NoSuchBucket);
+        match self.look_up(find).await? {
+            Err(_) => find(&*Box::pin(self.confirmed_map()).await?),
+            found => found,
+        }
     }
 
-    /// Every bucket, in order of name, as the registry has them. While it is down nothing changes,
-    /// so this node's map serves instead.
-    pub async fn buckets(self: &Arc<Self>) -> Vec<Arc<Bucket>> {
-        self.latest_map().await.unwrap_or_else(|_| self.node.map()).buckets().cloned().collect()
+    /// A map that lacks no bucket, even if the registry has been restored from a backup.
+    pub async fn confirmed_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
+        self.guard.confirm_catalog().await.map_err(|_| Error::Unavailable)?;
+        Ok(self.node.map())
+    }
+
+    /// Every bucket, in order of name. While the registry is down nothing changes, so the nodes'
+    /// maps serve instead.
+    pub async fn buckets(self: &Arc<Self>) -> Result<Vec<Arc<Bucket>>, Error> {
+        self.latest_map().await.ok();
+        Ok(self.confirmed_map().await?.buckets().cloned().collect())
     }
 
     /// Creates a bucket. Keys that share `grouping_depth` path segments will share a partition.
@@ -42,6 +53,10 @@ impl Coordinator {
         grouping_depth: u8,
         access: BucketAccess,
     ) -> Result<(), Error> {
+        // A restored registry would give away a name that is taken.
+        if self.latest_map().await?.bucket_named(name).is_none() {
+            self.confirmed_map().await?;
+        }
         let created_ms = self.node.env.runtime.wall_ms();
         let create = Change::CreateBucket { name: name.into(), created_ms, grouping_depth, access };
         self.change(create).await.map(drop)
@@ -96,7 +111,9 @@ impl Coordinator {
         let Some(bucket) = map.bucket(id) else {
             // The caller found the id by name, and by now that may be a newer bucket's name.
             let succeeded = map.buckets().any(|bucket| bucket.id > id);
-            return Err(if succeeded { Error::Unavailable } else { Error::NoSuchBucket });
+            // A bucket that is missing and was not removed is about to be recalled from the disks.
+            let is_gone = map.removed_buckets().contains(&id) && !succeeded;
+            return Err(if is_gone { Error::NoSuchBucket } else { Error::Unavailable });
         };
         let (Some(closing), Access::Write) = (bucket.closing, access) else {
             return Ok(bucket.closing);

@@ -32,6 +32,9 @@ pub(crate) enum Question {
     /// Check with the registry that this node has not been turned back, and that `disk` has served
     /// without a break since that epoch. Gives [`Answer::Done`].
     Confirm { disk: DiskId, since: Epoch },
+    /// Reach this epoch, and bring the catalogs of the map and of every disk level. Gives
+    /// [`Answer::Shape`].
+    SyncCatalog { under: Landmark },
     /// Try now to open the disks that would be tried again later. Gives [`Answer::Done`].
     RetryDisks,
     /// Which disks have yet to hand over their keys of these partitions. Gives [`Answer::Paths`].
@@ -57,6 +60,8 @@ pub(crate) enum Answer {
     /// Where the next stretch begins, if there is more.
     Verified(Option<u64>),
     Paths(Vec<String>),
+    /// The last change of shape in the node's map.
+    Shape(Landmark),
     Report(NodeReport),
     /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.
     Standing {

@@ -27,6 +27,7 @@ use crate::counters::Event;
 use crate::entry::counts;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::policy::{CopyThrottle, Direction, DiskQueue};
+use crate::restore::Catalog;
 use crate::route::Route;
 use crate::turns::Turns;
 use crate::{Node, RestoreGuard, key};
@@ -39,6 +40,7 @@ pub struct Replica {
     pub store: Handle,
     node: Arc<Node>,
     guard: Arc<RestoreGuard>,
+    pub(crate) catalog: Catalog,
     fence: fence::Fence,
     noted_flush_count: Mutex<u64>,
     copy_throttle: CopyThrottle,
@@ -64,6 +66,7 @@ impl Replica {
     ) -> Self {
         Self {
             disk,
+            catalog: Catalog::new(node.clone(), store.clone()),
             store,
             node: node.clone(),
             guard: guard.clone(),
@@ -150,6 +153,12 @@ impl Handler<'_> {
             Op::Release { .. } | Op::Lock { .. } | Op::Unlock { .. } => None,
             op => Some(replica.queue.enter(length(op.blocks()), began).ok_or(Refusal::Busy)?),
         };
+        // An object is of no use without its bucket, which everything but the disks may forget.
+        if let Op::Commit { key, .. } | Op::Pull { key, .. } | Op::HandOver { key, .. } = &op
+            && let Some(bucket) = key::bucket_of(key).filter(|&id| !replica.catalog.has(id))
+        {
+            Box::pin(replica.catalog.add(bucket)).await?;
+        }
         // Most requests are votes. The rest are boxed, so that a vote does not carry their state.
         let reply = match op {
             Op::Stat { key } => Reply::Stat(self.vote(&key).await?),

@@ -5,8 +5,13 @@
 //! [ratified](ratify) it. Each node also [archives](archive) the map, so that the registry can be
 //! [rebuilt](rebuild). Refusing the log of another history is part of following it, and is in
 //! `follower/divergence.rs`.
+//!
+//! The nodes' folders can go back too, so each disk keeps a [catalog] of the buckets, and a node
+//! [confirms](confirm) its own with most others before it says that there is no such bucket.
 
 mod archive;
+mod catalog;
+mod confirm;
 mod ratifier;
 mod ratify;
 mod rebuild;
@@ -20,8 +25,9 @@ use cairn_map::{Epoch, Map};
 use tokio::sync::Mutex;
 
 pub use self::archive::{Archive, FlushCounts};
+pub(crate) use self::catalog::Catalog;
 pub use self::rebuild::found;
-use crate::{Node, Upkeep};
+use crate::{Instant, Node, Upkeep};
 
 /// A node's archive, and how far it is known to go.
 pub struct RestoreGuard {
@@ -38,6 +44,8 @@ pub struct RestoreGuard {
     archived: Mutex<Epoch>,
     /// Whether this node has lately failed to find a majority for a change.
     lacks_majority: AtomicBool,
+    /// When the last confirmation began that succeeded. Held during one.
+    catalog_confirmed_at: Mutex<Instant>,
 }
 
 impl RestoreGuard {
@@ -59,6 +67,7 @@ impl RestoreGuard {
             vowing: Mutex::default(),
             archived: Mutex::default(),
             lacks_majority: AtomicBool::new(false),
+            catalog_confirmed_at: Mutex::default(),
         })
     }
 

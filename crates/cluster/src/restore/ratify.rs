@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{Change, Map, Presence};
-use futures::StreamExt;
+use cairn_map::{Change, Map, NodeId, Presence};
+use futures::{FutureExt, StreamExt};
 
 use crate::message::Request;
 use crate::{ProposeError, RestoreGuard};
@@ -15,9 +15,13 @@ const NODES_AT_ONCE: usize = 256;
 impl RestoreGuard {
     /// Makes a change of shape, and gives a map that has it once no rebuilt registry can lack it.
     pub async fn reshape(&self, change: Change) -> Result<Arc<Map>, ProposeError> {
+        let changes_catalog = change.changes_catalog();
         let map = self.node.propose(change).await?;
         self.ratify(self.node.config.quorum_timeout / 2).await;
         self.secure(map.shape()).await.map_err(|_| ProposeError::Unratified)?;
+        if changes_catalog {
+            self.confirm_catalog().await.map_err(|_| ProposeError::Unratified)?;
+        }
         Ok(map)
     }
 
@@ -34,18 +38,27 @@ impl RestoreGuard {
 
     async fn collect_vows(&self, map: &Map, timeout: Duration) -> bool {
         let landmark = map.shape();
-        let mut nodes: Vec<_> = map.node_ids().collect();
-        nodes.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
-        let ask = |id| {
+        let vows = |id| async move {
             let answer = self.node.call(id, Request::Vow(landmark));
-            async move { self.node.env.runtime.within(timeout, answer).await?.ok().map(|_| id) }
+            matches!(self.node.env.runtime.within(timeout, answer).await, Some(Ok(_)))
         };
-        let mut answers = futures::stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
-        let mut vowed = BTreeSet::new();
-        while !map.is_majority(|node| vowed.contains(&node)) {
-            let Some(answer) = answers.next().await else { return false };
-            vowed.extend(answer);
-        }
-        true
+        canvass(map, vows).await
     }
+}
+
+/// Asks the nodes of `map` until a majority has agreed, and says whether one did.
+pub(super) async fn canvass<F: Future<Output = bool>>(
+    map: &Map,
+    ask: impl Fn(NodeId) -> F,
+) -> bool {
+    let mut nodes: Vec<_> = map.node_ids().collect();
+    nodes.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
+    let ask = |id| ask(id).map(move |agrees| agrees.then_some(id));
+    let mut answers = futures::stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
+    let mut agreed = BTreeSet::new();
+    while !map.is_majority(|node| agreed.contains(&node)) {
+        let Some(answer) = answers.next().await else { return false };
+        agreed.extend(answer);
+    }
+    true
 }

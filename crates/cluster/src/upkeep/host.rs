@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use cairn_disk::Device;
-use cairn_map::{Change, DiskId, Epoch, Landmark, NodeId, Refusal, Undecodable, registry};
+use cairn_map::{Change, DiskId, Epoch, Landmark, Map, NodeId, Refusal, Undecodable, registry};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -240,6 +240,10 @@ impl Host {
     pub(super) fn has_started(&self) -> bool {
         self.phase.read(|phase| *phase == Phase::Running)
             && self.slots.read(|slots| slots.values().all(Slot::is_decided))
+    }
+
+    pub(super) fn disks_have_seen_more_than(&self, map: &Map) -> bool {
+        self.seen_by_disks.lock().values().any(|&seen| !map.has_passed(seen))
     }
 
     pub(super) fn id(&self) -> NodeId {

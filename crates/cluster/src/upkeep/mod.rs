@@ -6,6 +6,7 @@
 
 mod accept;
 mod anti_entropy;
+mod catalog;
 mod controller;
 mod disk;
 mod enrol;

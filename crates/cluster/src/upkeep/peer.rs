@@ -48,6 +48,11 @@ impl Host {
                     .then_some(Answer::Done)
                     .ok_or(Refusal::Unreachable)
             }
+            Question::SyncCatalog { under } => {
+                let (runtime, limit) = (&self.node.env.runtime, self.node.config.quorum_timeout);
+                let shape = runtime.within(limit, self.sync_catalogs(under)).await.flatten();
+                shape.map(Answer::Shape).ok_or(Refusal::Unreachable)
+            }
             Question::RetryDisks => {
                 self.retry_disks();
                 Ok(Answer::Done)
@@ -64,8 +69,7 @@ impl Host {
                 let level = self.follower().is_level().await.ok_or(Refusal::Unreachable)?;
                 let map = self.node.map();
                 // If the folders have gone back too, only the disks remember.
-                let level =
-                    level && self.seen_by_disks.lock().values().all(|&it| map.has_passed(it));
+                let level = level && !self.disks_have_seen_more_than(&map);
                 Ok(Answer::Standing { level, ratified: map.ratified(), epoch: map.epoch() })
             }
             Question::Refound(roster) => Ok(Answer::Refounded(self.guard.refound(&roster).await)),

@@ -23,6 +23,7 @@ impl Map {
 
     pub(super) fn remove_access_key(&mut self, id: &str) -> Applied {
         self.access_keys.remove(id).ok_or(Refusal::NoSuchAccessKey)?;
+        *self.revocations.entry(id.into()).or_default() += 1;
         let granted = self.buckets().filter(|bucket| bucket.access.grants.contains_key(id));
         for bucket in granted.map(|bucket| bucket.id).collect::<Vec<_>>() {
             self.access_to(bucket)?.grants.remove(id);

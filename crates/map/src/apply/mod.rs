@@ -1,6 +1,7 @@
 //! Applying changes. Every node does this, to the same deltas, and must get the same map.
 
 mod access;
+mod catalog;
 mod disks;
 mod rounds;
 mod seats;
@@ -31,6 +32,9 @@ impl Map {
         self.make(change)?;
         if change.reshapes() {
             self.reshaped_at = self.epoch;
+        }
+        if change.changes_catalog() {
+            self.catalog_changed_at = self.epoch;
         }
         Ok(())
     }
@@ -97,6 +101,7 @@ impl Map {
             }
             Change::Grant { ref id, grant } => self.grant(id, grant),
             Change::RemoveAccessKey { ref id } => self.remove_access_key(id),
+            Change::Recall(ref entry) => self.recall(entry),
         }
     }
 

@@ -1,8 +1,10 @@
 //! Changes to buckets.
 
+use std::hash::Hasher;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use siphasher::sip::SipHasher13;
 
 use super::{Applied, require};
 use crate::{Bucket, BucketAccess, BucketId, Epoch, Map, Refusal};
@@ -15,23 +17,20 @@ impl Map {
         grouping_depth: u8,
         access: &BucketAccess,
     ) -> Applied {
-        require(self.bucket_named(name).is_none(), Refusal::BucketExists)?;
-        self.last_bucket.0 += 1;
-        let id = self.last_bucket;
-        let (access, opened_at) = (access.clone(), self.epoch);
-        let bucket = Bucket {
-            id,
-            name: name.into(),
-            created_ms,
-            created_at: opened_at,
-            opened_at,
-            grouping_depth,
-            closing: None,
-            access,
-            cors: Bytes::new(),
-        };
-        self.buckets.insert(id, Arc::new(bucket));
-        self.bucket_names.insert(name.into(), id);
+        // Another history of the map may have counted as far. The low half tells the two apart.
+        let mut hasher = SipHasher13::new();
+        hasher.write(&[&created_ms.to_le_bytes(), &[grouping_depth][..], name.as_bytes()].concat());
+        let count = (self.last_bucket.0 >> u32::BITS) + 1;
+        let id = BucketId(count << u32::BITS | hasher.finish() >> u32::BITS);
+        let bucket = Bucket::new(id, name.into(), created_ms, grouping_depth, self.epoch);
+        self.add_bucket(Bucket { access: access.clone(), ..bucket })
+    }
+
+    pub(super) fn add_bucket(&mut self, bucket: Bucket) -> Applied {
+        require(self.bucket_named(&bucket.name).is_none(), Refusal::BucketExists)?;
+        self.last_bucket = self.last_bucket.max(bucket.id);
+        self.bucket_names.insert(bucket.name.clone(), bucket.id);
+        self.buckets.insert(bucket.id, Arc::new(bucket));
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cairn_cluster::{Coordinator, Error};
 use cairn_map::{AccessKey, Bucket, Map, Right};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 use crate::error::{OrS3Error, from_cluster};
 
@@ -48,7 +48,12 @@ impl Application<'_> {
             // registry is down nothing changes, and this node's map serves.
             let _ = Box::pin(coordinator.node().refresh()).await;
         }
-        coordinator.look_up(|map| self.judge(map)).await.or_s3_error()?
+        match coordinator.look_up(|map| self.judge(map)).await.or_s3_error()? {
+            Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => {
+                self.judge(&*Box::pin(coordinator.confirmed_map()).await.or_s3_error()?)
+            }
+            judged => judged,
+        }
     }
 
     fn judge(&self, map: &Map) -> S3Result<Permit> {

@@ -88,9 +88,9 @@ impl Operations {
 
     /// Asks the registry. Requests for objects need not: the replicas notice a deleted bucket.
     async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
-        let buckets = self.coordinator.buckets().await;
-        let exists = buckets.iter().any(|bucket| bucket.name == name);
-        exists.then_some(()).ok_or(Error::NoSuchBucket).or_s3_error()
+        // While the registry is down nothing changes, and this node's map serves.
+        let _ = self.coordinator.node().refresh().await;
+        self.coordinator.bucket(name).await.map(drop).or_s3_error()
     }
 
     pub(super) async fn list_buckets(
@@ -106,7 +106,7 @@ impl Operations {
             ));
         };
         let region = &self.config.region;
-        let mut found = self.coordinator.buckets().await;
+        let mut found = self.coordinator.buckets().await.or_s3_error()?;
         let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {

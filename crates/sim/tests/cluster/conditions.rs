@@ -232,7 +232,10 @@ fn making_a_rotten_failed_put_void_does_not_undo_a_conditional_write() {
         let _lost = stage.hold(READER, [B, C], "Commit");
         stage.client(READER).hanging_up_after(ms(100)).put(KEY, 200).await.ok();
         stage.machine(READER).crash(Crash::Power);
-        let spreading = stage.hold(A, [B, C], "Pull { key: b\"\\0\\0\\0\\0\\0\\0\\0\\x01\\0\\0key");
+        let spreading = stage.network.hold(|message: &Message| {
+            let is_of_key = |text: String| text.starts_with("Pull") && text.contains("\\0key\"");
+            message.from == A && [B, C].contains(&message.to) && is_of_key((message.text)())
+        });
         rot_at_a(&stage).await;
         stage.machine(READER).start();
         stage.order(Operation::Scrub).await?;

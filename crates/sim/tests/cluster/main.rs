@@ -3,6 +3,7 @@
 mod answered_writes;
 mod availability;
 mod bucket_removal;
+mod catalogs;
 mod catching_up;
 mod clocks;
 mod commands;

@@ -6,6 +6,7 @@ use cairn_map::{DiskId, Epoch, Map, PartitionId};
 use cairn_store::{Error, Handle, Key};
 
 use super::open::{DiskOpener, OpenFailure};
+use crate::restore::Catalog;
 use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES};
 
 impl DiskOpener<'_> {
@@ -18,6 +19,10 @@ impl DiskOpener<'_> {
     ) -> Result<bool, OpenFailure> {
         let host = self.host;
         host.update_slot(&self.spec.path, |slot| _ = slot.handing_over.get_or_insert(Pending::All));
+        match Catalog::new(host.node.clone(), store.clone()).recall().await {
+            Ok(_) | Err(Error::Unknown) => {}
+            Err(error) => return Err(error.into()),
+        }
         let map = host.node.map();
         // Or a rebuilt registry might lack the members that are about to be relied on.
         host.guard.secure(map.shape()).await.map_err(|_| OpenFailure::Kept(disk))?;

@@ -129,6 +129,12 @@ impl Slot {
         self.examined && self.label.is_none_or(is_dealt_with)
     }
 
+    /// Whether it serves, or does not for a reason of its own.
+    pub fn has_been_tried(&self) -> bool {
+        let awaits_registry = self.has_task && self.awaits_registry && self.state.is_problem();
+        self.is_decided() && !awaits_registry
+    }
+
     /// Whether it can be read, and may have something of partition `id` that the members lack.
     pub fn is_handing_over(&self, map: &Map, id: PartitionId) -> bool {
         match self.state {

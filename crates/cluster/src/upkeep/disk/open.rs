@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 
 use super::stamp::Stamp;
 use super::{DiskSpec, Format, label};
+use crate::restore::Catalog;
 use crate::upkeep::Host;
 
 /// Ids start from one, so this is a member of nothing.
@@ -225,6 +226,10 @@ impl<'a> DiskOpener<'a> {
             stamp.skip_to(self.host.node.map().disk(id).map_or(0, |disk| disk.stamp));
         }
 
+        match Catalog::new(self.host.node.clone(), store.clone()).recall().await {
+            Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
+            recalled => recalled?,
+        };
         let opened = self.open(candidate, id, stamp).await;
         // The rot may lie where only the first write looks, and would stop every attempt there.
         if opened.is_err() && store.flush().await == Err(Error::Unknown) {

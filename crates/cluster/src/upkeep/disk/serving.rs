@@ -166,6 +166,7 @@ impl Host {
             self.keep_sealing(disk).boxed(),
             self.keep_collecting_garbage(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),
+            disk.replica.catalog.keep_synced().boxed(),
             ticks.boxed(),
         ];
         // Each job has a waker of its own in this set, so one's progress does not poll the rest.

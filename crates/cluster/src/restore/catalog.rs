@@ -1,0 +1,136 @@
+//! A disk's own copy of the map's [catalog](cairn_map::CatalogEntry).
+//!
+//! A disk acknowledges a write only once it has flushed the entry of its bucket, and gives the map
+//! whatever entries that lacks before it serves. So an object can be found for as long as any disk
+//! has it, whatever becomes of the registry and the nodes' folders.
+//!
+//! Each entry is the key of a tombstone, as those can be written to a full disk.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cairn_map::{BucketId, CatalogEntry, Change, Epoch, Map, Rule};
+use cairn_store::{Error, Handle, Key, Version};
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+
+use crate::message::Refusal;
+use crate::{Node, key};
+
+const PREFIX: &[u8] = b"catalog/";
+const PAGE_ENTRIES: usize = 1024;
+
+/// The catalog on one disk.
+pub(crate) struct Catalog {
+    node: Arc<Node>,
+    store: Handle,
+    /// Buckets whose entries are known to be flushed.
+    flushed: RwLock<BTreeSet<BucketId>>,
+    /// The map's last change to its catalog that the disk is level with. Held during a sync.
+    synced: tokio::sync::Mutex<Option<Epoch>>,
+}
+
+impl Catalog {
+    pub fn new(node: Arc<Node>, store: Handle) -> Self {
+        Self { node, store, flushed: RwLock::default(), synced: Default::default() }
+    }
+
+    pub fn has(&self, bucket: BucketId) -> bool {
+        self.flushed.read().contains(&bucket)
+    }
+
+    /// Flushes the entry of a bucket that some node has seen ratified.
+    pub async fn add(&self, id: BucketId) -> Result<(), Refusal> {
+        let mut map = self.node.map();
+        while map.bucket(id).is_none() {
+            let next = Epoch(map.epoch().0 + 1);
+            if map.removed_buckets().contains(&id) {
+                return Err(Refusal::Stale(map.epoch()));
+            } else if !self.node.catch_up(next).await {
+                return Err(Refusal::Unreachable);
+            }
+            map = self.node.map();
+        }
+        Ok(self.write(map.bucket(id).map(|bucket| bucket.catalog_entry())).await?)
+    }
+
+    /// Gives the map the entries that it lacks, and returns all that the disk has. It waits for the
+    /// registry only if there are any.
+    pub async fn recall(&self) -> Result<BTreeSet<CatalogEntry>, Error> {
+        let entries = self.read().await?;
+        let map = self.node.map();
+        let lacking = entries.iter().filter(|it| map.lacks(it) && map.obeys(Rule::Catalogs));
+        let changes: Vec<_> = lacking.cloned().map(Change::Recall).collect();
+        for change in &changes {
+            tracing::warn!(path = "recalled", "a disk knows what the map had lost: {change:?}");
+        }
+        while self.node.follower.propose_each(changes.clone()).await.is_err() {
+            self.node.env.runtime.sleep(self.node.config.quorum_timeout / 2).await;
+        }
+        Ok(entries)
+    }
+
+    /// Done when the disk and this node's map have the same catalog.
+    pub async fn sync(&self) -> Result<(), Error> {
+        let mut synced = self.synced.lock().await;
+        if *synced == Some(self.node.peek_map().catalog_changed_at()) {
+            return Ok(());
+        }
+        let (held, map) = loop {
+            let rebuilt_at = self.node.peek_map().rebuilt_at();
+            let held = self.recall().await?;
+            // What is not ratified may be undone, and the disk would then bring it back.
+            let is_ratified = |map: &Map| map.catalog_changed_at() <= map.ratified();
+            let map = self.node.map_where(is_ratified).await;
+            if map.rebuilt_at() == rebuilt_at {
+                break (held, map);
+            }
+        };
+        let wanted: BTreeSet<_> = map.catalog().collect();
+        self.write(wanted.difference(&held).cloned()).await?;
+        *self.flushed.write() = map.buckets().map(|bucket| bucket.id).collect();
+        let outdated = held.difference(&wanted).filter(|entry| !map.lacks(entry));
+        let forget = |entry| self.store.forget(key_of(entry), Version::default());
+        try_join_all(outdated.map(forget)).await?;
+        *synced = Some(map.catalog_changed_at());
+        Ok(())
+    }
+
+    /// Syncs after each change, until the disk fails.
+    pub async fn keep_synced(&self) {
+        loop {
+            let changed_at = self.node.peek_map().catalog_changed_at();
+            if self.sync().await.is_err() {
+                return;
+            }
+            self.node.map_where(|map| map.catalog_changed_at() != changed_at).await;
+        }
+    }
+
+    async fn write(&self, entries: impl IntoIterator<Item = CatalogEntry>) -> Result<(), Error> {
+        let write = async |entry| {
+            self.store.delete(key_of(&entry), Version::default()).await?;
+            if let CatalogEntry::Created { id, .. } = entry {
+                self.flushed.write().insert(id);
+            }
+            Ok(())
+        };
+        try_join_all(entries.into_iter().map(write)).await.map(drop)
+    }
+
+    async fn read(&self) -> Result<BTreeSet<CatalogEntry>, Error> {
+        let prefix = key::local(PREFIX);
+        let decode = |key: &Key| postcard::from_bytes(&key[prefix.len()..]).ok();
+        let (mut entries, mut next) = (BTreeSet::<CatalogEntry>::new(), Some(prefix.clone()));
+        while let Some(start) = next {
+            let page = self.store.scan(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
+            entries.extend(page.entries.iter().filter_map(|(key, _)| decode(key)));
+            next = page.next;
+        }
+        Ok(entries)
+    }
+}
+
+fn key_of(entry: &CatalogEntry) -> Key {
+    key::local(&postcard::to_extend(entry, PREFIX.to_vec()).expect("a vector takes any length"))
+}

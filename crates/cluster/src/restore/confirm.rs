@@ -1,0 +1,36 @@
+//! Checking with most nodes that this node's map has the whole catalog.
+//!
+//! The registry's word is not enough to deny that a bucket exists, since it may have been restored
+//! from before the bucket was created. A change to the catalog is answered only when the disks of
+//! most nodes have it, and any two majorities share a node.
+
+use super::ratify::canvass;
+use crate::RestoreGuard;
+use crate::message::{Answer, Question, Refusal};
+
+impl RestoreGuard {
+    /// Done when most nodes have flushed this node's catalog to their disks, and this node's map has
+    /// all that they and their disks knew. Callers share one round of calls.
+    pub(crate) async fn confirm_catalog(&self) -> Result<(), Refusal> {
+        let (node, asked_at, limit) =
+            (&self.node, self.node.now(), self.node.config.quorum_timeout);
+        let confirm = async {
+            let mut confirmed_at = self.catalog_confirmed_at.lock().await;
+            if *confirmed_at <= asked_at {
+                let (began_at, map) = (node.now(), node.map());
+                let under = map.landmark(map.epoch());
+                let agrees = |id| async move {
+                    let question = Question::SyncCatalog { under };
+                    let answer = node.ask_within(limit, id, question).await;
+                    let Some(Answer::Shape(shape)) = answer else { return false };
+                    node.catch_up(shape.epoch).await && node.peek_map().has_passed(shape)
+                };
+                canvass(&map, agrees).await.then_some(())?;
+                *confirmed_at = began_at;
+            }
+            Some(())
+        };
+        let confirmed = node.env.runtime.within(limit, confirm).await;
+        confirmed.flatten().ok_or(Refusal::Unreachable)
+    }
+}

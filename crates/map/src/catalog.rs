@@ -1,0 +1,103 @@
+//! The facts about buckets and access keys of which every disk keeps a copy.
+//!
+//! The registry and the nodes' folders can all go back to before a bucket was created, while its
+//! objects stay on the disks. Each of these facts stays true once it is ratified, so copies of any
+//! age can be merged into a map, in any order.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Bucket, BucketId, Epoch, Map};
+
+/// Something that no map may forget.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of a bucket or an access key")]
+pub enum CatalogEntry {
+    /// A bucket was removed. These sort first, as each frees a name.
+    Removed(BucketId),
+    /// A bucket was created. This is all that it takes to find its objects.
+    Created { id: BucketId, name: String, created_ms: u64, grouping_depth: u8 },
+    /// An access key has been revoked so many times. It may have been added again since.
+    Revoked { id: String, times: u64 },
+}
+
+impl Bucket {
+    /// The entry that says that it was created.
+    pub fn catalog_entry(&self) -> CatalogEntry {
+        let &Self { id, ref name, created_ms, grouping_depth, .. } = self;
+        CatalogEntry::Created { id, name: name.clone(), created_ms, grouping_depth }
+    }
+}
+
+impl Map {
+    /// What each disk is to keep.
+    pub fn catalog(&self) -> impl Iterator<Item = CatalogEntry> {
+        let removed = self.removed_buckets.iter().copied().map(CatalogEntry::Removed);
+        let revoked = self.revocations.iter();
+        let revoked = revoked.map(|(id, &times)| CatalogEntry::Revoked { id: id.clone(), times });
+        removed.chain(self.buckets().map(|bucket| bucket.catalog_entry())).chain(revoked)
+    }
+
+    /// The last epoch in which that changed.
+    pub fn catalog_changed_at(&self) -> Epoch {
+        self.catalog_changed_at
+    }
+
+    /// Whether `entry` is news to this map.
+    pub fn lacks(&self, entry: &CatalogEntry) -> bool {
+        match entry {
+            CatalogEntry::Removed(id) => {
+                !self.removed_buckets.contains(id)
+                    && self.bucket(*id).is_none_or(|it| !it.name.ends_with(&recovered_suffix(*id)))
+            }
+            CatalogEntry::Created { id, .. } => {
+                self.bucket(*id).is_none() && !self.removed_buckets.contains(id)
+            }
+            CatalogEntry::Revoked { id, times } => self.revocations.get(id) < Some(times),
+        }
+    }
+}
+
+/// The name of a bucket that cannot have its own, and whose keys must not be destroyed.
+pub(crate) fn recovered_name(name: &str, id: BucketId) -> String {
+    const MAX_NAME_CHARS: usize = 63;
+    let suffix = recovered_suffix(id);
+    name.chars().take(MAX_NAME_CHARS - suffix.len()).chain(suffix.chars()).collect()
+}
+
+fn recovered_suffix(id: BucketId) -> String {
+    format!("-recovered-{:x}", id.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, ClusterId};
+
+    fn with_bucket(name: &str, created_ms: u64) -> Map {
+        let (mut map, access) = (Map::new(ClusterId(1), (2, 3)), Default::default());
+        let create =
+            Change::CreateBucket { name: name.into(), created_ms, grouping_depth: 0, access };
+        map.apply(&[create]).expect("it is the first");
+        map
+    }
+
+    #[test]
+    fn buckets_that_got_one_name_in_two_histories_are_both_kept() {
+        let name = "n".repeat(63);
+        let (mut map, other) = (with_bucket(&name, 1), with_bucket(&name, 2));
+        let (ours, theirs) = (map.last_bucket, other.last_bucket);
+        map.apply(&other.catalog().map(Change::Recall).collect::<Vec<_>>()).unwrap();
+        assert_eq!(map.bucket_named(&name).unwrap().id, ours);
+        let recovered = &map.bucket(theirs).unwrap().name;
+        assert!(recovered.len() <= 63 && recovered.contains("-recovered-"));
+    }
+
+    #[test]
+    fn a_forgotten_removal_frees_the_name_once_and_destroys_nothing() {
+        let mut map = with_bucket("photos", 1);
+        let removal = CatalogEntry::Removed(map.last_bucket);
+        map.apply(&[Change::Recall(removal.clone())]).unwrap();
+        assert!(map.bucket_named("photos").is_none() && !map.lacks(&removal));
+        assert!(map.bucket(map.last_bucket).is_some() && map.removed_buckets().is_empty());
+    }
+}

@@ -1,0 +1,168 @@
+//! The registry and every node's folder go back, and only the disks remember a bucket or a key.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use cairn_cluster::{Error, Operation};
+use cairn_map::registry::State;
+use cairn_map::{AccessKey, Bucket, Change, NodeId, Rule};
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::REGISTRY;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, Files, ms, until, until_nothing};
+use futures::future::select;
+
+use crate::stage::*;
+
+const NAME: &str = "albums";
+
+/// All that a cluster has but its disks.
+struct Backup {
+    registry: State,
+    folders: Vec<Files>,
+}
+
+impl Backup {
+    async fn of(stage: &Stage) -> Self {
+        stage.let_reports_pass().await;
+        let folders = stage.machines().iter().map(|it| it.folder().files()).collect();
+        Self { registry: stage.registry.backup(), folders }
+    }
+
+    /// Leaves every node down.
+    fn restore(self, stage: &Stage) {
+        for (machine, files) in stage.machines().into_iter().zip(self.folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        stage.registry.restore(self.registry);
+    }
+
+    /// Restores the folders, and has the registry rebuilt from them.
+    async fn rebuild(self, stage: &Stage) -> Played {
+        Self { registry: State::default(), ..self }.restore(stage);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(Operation::RebuildRegistry { without: Vec::new(), with: Vec::new() }).await
+    }
+}
+
+async fn create(stage: &Stage) -> Arc<Bucket> {
+    stage.client(WRITER).find_or_create_bucket(NAME).await.expect("all is well")
+}
+
+async fn put_into(stage: &Stage, bucket: &Arc<Bucket>) {
+    stage.client(WRITER).in_bucket(bucket.clone()).put(KEY, 100).await.expect("all is well");
+}
+
+async fn find(stage: &Stage, through: NodeId) -> Result<Arc<Bucket>, Error> {
+    let machine = stage.machine(through);
+    let found = machine.perform(async |host| host.coordinator().bucket(NAME).await).await;
+    found.unwrap_or(Err(Error::Unavailable))
+}
+
+/// Asks until there is an answer, which must be that [`NAME`] is `bucket`.
+async fn expect(stage: &Stage, bucket: &Bucket) -> Played {
+    until_nothing(async || {
+        (find(stage, READER).await == Err(Error::Unavailable)).then(|| "no answer".into())
+    })
+    .await?;
+    match find(stage, READER).await.map(|found| found.id) {
+        found if found == Ok(bucket.id) => Ok(()),
+        found => Err(Violation(format!("the cluster went back on creating {NAME}: {found:?}"))),
+    }
+}
+
+async fn reshape(stage: &Stage, change: Change) {
+    let machine = stage.machine(WRITER);
+    let made = machine.perform(async |host| host.restore_guard().reshape(change).await).await;
+    made.expect("it runs").expect("all is well");
+}
+
+#[test]
+fn a_registry_that_is_rebuilt_from_old_folders_gets_its_bucket_from_the_disks() {
+    holds_thanks_to(Rule::Catalogs, async |stage| {
+        let backup = Backup::of(&stage).await;
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        backup.rebuild(&stage).await?;
+        expect(&stage, &bucket).await
+    });
+}
+
+#[test]
+fn a_restored_registry_neither_denies_a_bucket_nor_gives_its_name_away() {
+    holds(async |stage| {
+        let backup = Backup::of(&stage).await;
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        backup.restore(&stage);
+        [WRITER, READER].into_iter().for_each(|node| stage.machine(node).start());
+        sleep(ms(500)).await;
+        assert_eq!(find(&stage, READER).await, Err(Error::Unavailable));
+
+        [A, B, C].into_iter().for_each(|node| stage.machine(node).start());
+        let machine = stage.machine(WRITER);
+        let again = machine.perform(async |host| {
+            host.coordinator().create_bucket(NAME, 0, Default::default()).await
+        });
+        assert!(matches!(again.await, Some(Err(Error::BucketExists | Error::Unavailable))));
+        expect(&stage, &bucket).await
+    });
+}
+
+/// The replicas have not heard that the creation is ratified, and its client has had no answer.
+#[test]
+fn a_disk_records_a_bucket_before_it_takes_the_first_write() {
+    holds(async |stage| {
+        let backup = Backup::of(&stage).await;
+        let record = stage.hold_change(WRITER, "Ratify");
+        let rivals = [A, B, C, READER].map(|node| stage.hold_change(node, "Ratify"));
+        let mut creation = pin!(stage.client(WRITER).find_or_create_bucket(NAME));
+        select(&mut creation, pin!(stage.until_caught(&record, 1))).await;
+        sleep(ms(20)).await;
+        let deaf = stage.cut(REGISTRY, [A, B, C]);
+        let unasked = stage.hold(WRITER, [A, B, C], "SyncCatalog");
+        record.release();
+        until("it is ratified", || !stage.map().awaits_ratification()).await?;
+        let bucket = stage.map().bucket_named(NAME).expect("it was made").clone();
+        put_into(&stage, &bucket).await;
+
+        Backup { registry: State::default(), ..backup }.restore(&stage);
+        drop((deaf, unasked, rivals));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_name_stays_with_the_bucket_that_was_created_after_a_removal() {
+    holds(async |stage| {
+        let removed = create(&stage).await;
+        let backup = Backup::of(&stage).await;
+        stage.client(WRITER).in_bucket(removed).remove_bucket().await.expect("it is empty");
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        backup.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        expect(&stage, &bucket).await
+    });
+}
+
+#[test]
+fn a_revoked_key_stays_revoked() {
+    holds(async |stage| {
+        let key = AccessKey {
+            id: "leaked".into(),
+            secret: "secret".into(),
+            name: "backups".into(),
+            all_buckets: None,
+            creates_buckets: false,
+        };
+        reshape(&stage, Change::PutAccessKey(key)).await;
+        let backup = Backup::of(&stage).await;
+        reshape(&stage, Change::RemoveAccessKey { id: "leaked".into() }).await;
+        backup.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.map().access_key("leaked"), None);
+        Ok(())
+    });
+}
