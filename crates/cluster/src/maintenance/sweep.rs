@@ -36,7 +36,7 @@ impl Maintenance {
             let page = self.replica.store.scan(start, None, PAGE_ENTRIES).await?;
             next = page.next;
             let map = self.node.map();
-            let mut removed = Vec::new();
+            let (mut removed, mut claims) = (Vec::new(), Vec::new());
             let mut last_upload = None;
             for (key, stat) in page.entries {
                 let Some(parsed) = Parsed::of(&key) else { continue };
@@ -50,7 +50,7 @@ impl Maintenance {
                     }
                 } else if parsed.kind == Kind::Claim {
                     if stat.object.is_some() {
-                        self.coordinator.settle_claim(key::as_kind(&key, Kind::Object)).await.ok();
+                        claims.push((key, stat.version));
                     }
                 } else if parsed.kind == Kind::Tags {
                     if stat.object.is_some() {
@@ -62,6 +62,22 @@ impl Maintenance {
                 }
             }
             self.drop_removed(&map, removed).await?;
+            self.settle_abandoned(claims).await?;
+        }
+        Ok(())
+    }
+
+    /// Settles those of `claims` that stand still for a while. To finish a write whose coordinator
+    /// is still at work can leave that coordinator unable to tell its client the outcome.
+    async fn settle_abandoned(&self, claims: Vec<(Key, Version)>) -> Result<(), Refusal> {
+        if !claims.is_empty() {
+            self.node.env.runtime.sleep(self.node.config.lock_term()).await;
+        }
+        for (claim, version) in claims {
+            let now = self.replica.store.stat(claim.clone()).await?;
+            if now.is_some_and(|it| it.version == version && it.object.is_some()) {
+                self.coordinator.settle_claim(key::as_kind(&claim, Kind::Object)).await.ok();
+            }
         }
         Ok(())
     }

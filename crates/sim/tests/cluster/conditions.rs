@@ -183,6 +183,21 @@ fn with_a_member_away_a_conditional_write_is_refused_only_where_a_put_has_failed
     }
 }
 
+/// The sweep queues at another disk than the client, so the lock does not keep them apart.
+#[test]
+fn the_sweep_leaves_a_claim_alone_whose_coordinator_is_at_work() {
+    let often = |layout: &mut cairn_sim::cluster::Layout| layout.config.sweep_every = ms(20);
+    let counters = holds_with(often, async |stage| {
+        let _away = stage.cut(READER, [A]);
+        for name in ["a", "b", "c", "d", "e", "f"] {
+            let put = stage.client(READER).put_if(name, 300, Condition::Absent).await;
+            put.expect("two members are there");
+        }
+        Ok(())
+    });
+    assert_eq!(counters.get("adopted_claims"), 0);
+}
+
 #[test]
 fn voters_that_have_restarted_do_not_deny_a_failed_put_that_they_have_forgotten() {
     holds(async |stage| {
