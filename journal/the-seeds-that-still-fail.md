@@ -8,6 +8,7 @@ a seed that passes after a fix proves little if its run now goes another way bef
 
 | Seeds | Cause | Evidence of the fix |
 |---|---|---|
+| 8355000657, 8440001493, 8524001690, 8210000734 | The rebuilt registry lacked a bucket. [The disks now keep a catalog](buckets-on-the-disks.md). | The scenes of `catalogs.rs` |
 | 8206000438 | A second try of the search for failed puts kept the voters' bounds, but not what they held. A failed put undid a conditional write. | The run parts at the cause |
 | 8541000089, 8175000301, 8425002977 | Survivors were accepted while a disk with the last copy was in the middle of opening. | The last two pass; the first did with a like fix |
 | 8360002719, 8122002395 | The same, while the disk was closed only because the registry had not answered. | The runs part at the cause |
@@ -28,7 +29,6 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | Seeds | What was seen |
 |---|---|
 | 8236000610, 8030004066, `swarm` 8584003282 | After a move two members lost a write, and the third was silently rolled back or behind. They were believed while a former member still had the write. |
-| 8355000657, 8440001493, 8524001690, 8210000734 | The registry and nodes' folders went back, and the rebuilt registry lacks a bucket. |
 | 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. [That looks exactly like a power cut](a-roll-call-after-a-rebuild.md#what-is-left). |
 
 ## Open, and perhaps the oracle's

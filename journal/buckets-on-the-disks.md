@@ -1,0 +1,44 @@
+# Buckets on the disks
+
+**The problem.** In 4 of 1.8 million simulated runs a rebuilt registry lacked a bucket, and acknowledged objects that were still on their disks read
+as absent (8355000657, 8440001493, 8524001690 and 8210000734, at cc30367). A key names its bucket only by an id. The name was in the registry and in the nodes'
+folders, and nowhere else.
+
+We had written this down as needing a folder that goes back. That was wrong: in 8524001690 the registry was restored after a power cut, and the best saved map was one epoch short of the bucket. A
+bucket takes puts as soon as it is ratified, and ratifying saves only a vow, which says that something is missing but not what. The creation's own answer waited for a saved
+map, but another client's put did not.
+
+**Why the checks missed it.** Every scene with a restored registry used the bucket that the cluster was founded with. The random runs do create buckets, but the window is short.
+
+**Options.** Only the last was built; the others fell to reasoning.
+
+| | Why not |
+|---|---|
+| A replica saves the map before its first write to a new bucket. | It leaves the runs in which folders go back. |
+| The vow is kept on the disks too. | It finds the loss out, and has nothing to repair it from. |
+| The whole map is kept on every disk. | Megabytes on each disk for each change of shape, which a full disk cannot take, and the keys' secrets on every drive. And if a disk turns up after most nodes have gone on from an older map, there are two ratified maps and no way to merge them. |
+| The rebuild asks the disks which bucket ids they have. | An id is not a name. And a restored registry that every node follows is never rebuilt. |
+| **Each disk keeps a catalog of facts that never stop being true.** | Chosen. |
+
+Creations, removals and revocations only accumulate, so copies of any age merge in any order, and a disk that returns after a month needs no case of its own.
+[healing.md](../docs/healing.md#the-catalog) has the rules.
+
+**What thinking found.**
+
+- Getting the bucket back is not enough. Until its disks have opened, a node would still say that there is no such bucket, and let the name be taken. So that answer needs most nodes.
+- Ids came from a counter, so a restored registry could give one to a second bucket, whose owner would see the first one's objects. They now have a hash in their low half.
+- My first plan was to carry out a removal that a disk remembers. But the bucket may have taken acknowledged writes since it came back, and that would destroy them. It is renamed instead.
+
+**Each part is needed.** The scenes of `catalogs.rs` run on 24 seeds each. Without the recall, all five fail on every seed. Without the check with most nodes, two do. Without
+the flush before a disk's first write, one does. That scene at first passed without it, because the controller ratified the bucket behind the script's back and the disks recorded it unasked.
+
+**What it costs.** A write looks its bucket up in a set. Each disk has one index entry for each bucket that there has been, and each revoked key. Creating or removing a bucket, revoking a key,
+listing the buckets and `NoSuchBucket` each take calls to most nodes, and fail without them; requests that arrive together share the calls. None of this was timed.
+
+**What is left.** Grants, CORS rules and new access keys are not in the catalog, as they can be taken back and would need an order between histories. If the registry and the folders all go back, they do too. A revoked key
+works from such a rebuild until the first disk opens. And if most nodes go back whole, disks and all, with the registry, they cannot tell that from the day of the backup until a disk that knows better opens.
+
+## Found on the way
+
+The new ids moved the timing of one scene, in which the sweep then finished a conditional write whose coordinator was still at work. The client got an error for a write that had
+succeeded. With a sweep every 20 ms, 18 of 24 seeds failed. The sweep now settles only claims that have stood still for the term of a lock.
