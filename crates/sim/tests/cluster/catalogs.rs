@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use cairn_cluster::{Error, Operation};
+use cairn_cluster::Error;
 use cairn_map::registry::State;
 use cairn_map::{AccessKey, Bucket, Change, NodeId, Rule};
 use cairn_sim::Violation;
@@ -42,7 +42,7 @@ impl Backup {
     async fn rebuild(self, stage: &Stage) -> Played {
         Self { registry: State::default(), ..self }.restore(stage);
         stage.machines().iter().for_each(|machine| machine.start());
-        stage.order(Operation::RebuildRegistry { without: Vec::new(), with: Vec::new() }).await
+        stage.order(REBUILD).await
     }
 }
 
