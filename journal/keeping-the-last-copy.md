@@ -66,6 +66,18 @@ four events on one key in one order, and the random runs had not produced them.
 | Accepting survivors lost a write that a joining disk had. | Only a loss cancelled the move, and two roll-backs are none. | Doubt cancels it. |
 | The same, with a lost disk that still sat in its node. | It had been redundant once, and was never looked at again. | Accepting has it hand over again. |
 
+## A former member is a witness too
+
+Three runs of 1.8 million had one shape. A move ended, the disk that left still had a write, and then every member lost or lacked it: one on record, one
+by being behind or on record too, and one unnoticed. The last was believed, because every member had taken part in its round. The rule had been written as "hear every
+disk that may have a copy", and the list had joiners but not the disk that they replace. The model could have shown it, but needs four faults, and its searches stop at three.
+
+| Option | Outcome |
+|---|---|
+| Wait for former members that are within reach, where one member stands alone | Passed one of the three seeds. A former member may be away, and the silent member need not be the only one without a record. |
+| Always wait for them, as for former joiners | Not built. Every failed disk is a former member until somebody declares it lost, so after a rebuild of the registry, when all members are marked, hundreds of healthy partitions would give errors. |
+| Wait for them once a member is known to have lost its writes | Chosen. Until then each write is on two members, and one silent loss cannot hide it. It needs no new state, as the map already lists what each disk has left over. |
+
 ## What is still open
 
 Two members come back from a power cut without a write that they had flushed, and with no record of it in their folders or the registry. The third, which

@@ -21,6 +21,7 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8081002217 | An upload whose record had reached one disk never expired. | The seed passes |
 | 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
 | `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |
+| 8236000610, 8030004066, `swarm` 8584003282 | After a move every member lost or missed a write, one of them silently. They were believed while a former member still had it. | `a_former_member_is_heard_before_a_member_that_crashed_is_believed` |
 | 8387000843, 8512001384 | The oracle's: a delete that was born before a conditional write replaced it, and was rightly dropped. | The seeds pass |
 | 8480003628, 8530002575, 8243002054 | The oracle's: swapped drives left no good copy, so the error was right. | Read by a second person |
 
@@ -28,7 +29,6 @@ a seed that passes after a fix proves little if its run now goes another way bef
 
 | Seeds | What was seen |
 |---|---|
-| 8236000610, 8030004066, `swarm` 8584003282 | After a move two members lost a write, and the third was silently rolled back or behind. They were believed while a former member still had the write. |
 | 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. [That looks exactly like a power cut](a-roll-call-after-a-rebuild.md#what-is-left). |
 
 ## Open, and perhaps the oracle's

@@ -60,7 +60,25 @@ impl Map {
                 .map(|_| Grade::Doubtful);
         }
         let mut joiners = partition.former_joiners.iter().copied().chain(joiner);
-        (joiners.all(is_heard) || !self.obeys(Rule::JoinersAreHeard)).then_some(complete)
+        let joiners_are_heard = joiners.all(is_heard) || !self.obeys(Rule::JoinersAreHeard);
+        (joiners_are_heard && self.awaited_former_members(id).next().is_none()).then_some(complete)
+    }
+
+    /// The former members of a partition that must hand over before members which have all crashed
+    /// or fallen behind are believed.
+    ///
+    /// Each write is on two members. Once one of those is known to have lost it, the other may have
+    /// lost it too, unnoticed, and then only a disk that has left can tell.
+    pub fn awaited_former_members(&self, id: PartitionId) -> impl Iterator<Item = DiskId> {
+        let partition = self.placed(id);
+        let has_lost = |seat| self.has_lost_writes(&partition, id, seat);
+        let is_at_risk =
+            partition.seats.into_iter().any(has_lost) && self.obeys(Rule::FormerMembersAreHeard);
+        let is_former = move |it: &&Disk| {
+            let has_left = it.leftover.contains(id) && !it.partitions.contains(id);
+            has_left && !it.is_lost() && !partition.former_joiners.contains(&it.id)
+        };
+        is_at_risk.then(|| self.disks()).into_iter().flatten().filter(is_former).map(|it| it.id)
     }
 
     /// Whether a round of `disk` with `sources` would have only members that have crashed to believe,

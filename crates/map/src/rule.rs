@@ -23,6 +23,8 @@ pub enum Rule {
     CompleteRounds,
     /// A disk that was joining counts among those that may have the last copy of a write.
     JoinersAreHeard,
+    /// So does a former member that has yet to hand over, once a member has lost its writes.
+    FormerMembersAreHeard,
     /// Commits with versions from sealed epochs are refused.
     Seal,
     /// A disk that lacks something that it was known to hold is put on record as rolled back.
@@ -75,6 +77,7 @@ impl Rule {
         Self::ReadsNeedEverySeat,
         Self::CompleteRounds,
         Self::JoinersAreHeard,
+        Self::FormerMembersAreHeard,
         Self::Seal,
         Self::OldDisks,
         Self::DeletedValuesAreDropped,

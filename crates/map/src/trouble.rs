@@ -85,8 +85,9 @@ impl Map {
             let is_stuck = |&disk: &DiskId| {
                 self.seated(disk).unsynced.contains(id) && self.grade(id, disk, &present).is_none()
             };
-            partition.disks().chain(partition.former_joiners).any(|disk| disk == absent.id)
-                && present.iter().any(is_stuck)
+            let former = self.awaited_former_members(id).chain(partition.former_joiners.clone());
+            present.iter().any(is_stuck)
+                && partition.disks().chain(former).any(|it| it == absent.id)
         };
         absent
             .partitions

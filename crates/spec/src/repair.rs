@@ -19,7 +19,9 @@ impl World {
         }
         let leftover = |&disk: &Disk| view.disk(disk).leftover.contains(view.partition);
         actions.extend(view.live().filter(leftover).map(Action::DropDeleted));
-        actions.extend(view.entry.former_joiners.iter().map(|&it| Action::HandOver(Disk::of(it))));
+        let former = view.map.awaited_former_members(view.partition);
+        let former = former.chain(view.entry.former_joiners.iter().copied()).map(Disk::of);
+        actions.extend(former.collect::<Disks>().iter().map(Action::HandOver));
         let given_up = |&disk: &Disk| view.disk(disk).presence == Presence::GivenUp;
         actions.extend(view.usable.iter().filter(given_up).map(Action::Return));
         let behind = |&disk: &Disk| view.disk(disk).catching_up_since.is_none();

@@ -43,7 +43,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::OldDisks => Bounds::new(&[Put], &[Restore, Restore]),
         Rule::DeletedValuesAreDropped => Bounds::new(&[Delete], &[Seal, Restore]),
         // These take four faults or more, too many for a quick search. `stories.rs` misses them.
-        Rule::JoinersAreHeard | Rule::HandOver => return None,
+        Rule::JoinersAreHeard | Rule::FormerMembersAreHeard | Rule::HandOver => return None,
         // These are missed in `conditional.rs`, and the last in the simulator's `conditions` tests.
         Rule::Claims
         | Rule::ConfirmedClaims

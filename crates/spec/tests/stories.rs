@@ -163,6 +163,19 @@ fn a_disk_whose_move_is_cancelled_is_heard_before_the_members_are_believed() {
 }
 
 #[test]
+fn a_former_member_is_heard_before_the_members_are_believed() {
+    let story = |omitted| {
+        let moving = [Move(A, D), MarkBehind(C)].map(Fault);
+        let story = Story::writing(Request::Put, omitted).then(moving).then([Refresh(0)]);
+        let moved = story.then([A, B, D].map(|disk| Store(0, disk))).round(D, &[B, C]);
+        moved.then([RollBack(B), Destroy(D)].map(Fault))
+    };
+    assert!(story(None).refuses(StartRound(B, set(&[C]))));
+    story(None).ends_with(NEW);
+    story(Some(Rule::FormerMembersAreHeard)).round(B, &[C]).goes_wrong(None);
+}
+
+#[test]
 fn a_disk_whose_move_is_cancelled_does_not_forget_the_last_copy() {
     let story = |omitted| {
         put_during_a_move(omitted).then([Fault(Destroy(A)), Fault(Destroy(B)), HandOver(D)])

@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use cairn_cluster::{DiskReport, ListQuery, NodeReport, Operation};
-use cairn_map::Rule;
 use cairn_map::registry::Call;
+use cairn_map::{Rule, Trouble};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message, REGISTRY, trace};
@@ -67,6 +67,52 @@ fn a_disk_whose_move_is_cancelled_is_heard_before_a_member_that_crashed_is_belie
         sleep(ms(3000)).await;
         stage.probe().await;
         stage.order(Operation::Undrain(vec![stage.disk(C).id])).await
+    });
+}
+
+/// D takes A's seat, and A is cut off before it has handed over. Of a put that C missed, B then
+/// loses its copy unnoticed, and D is wiped.
+async fn leave_the_last_copy_on_a_former_member(stage: &Stage) -> Result<Cut, Violation> {
+    stage.add_newcomer().await?;
+    let (no_join, rounds) = (stage.hold(D, [A, B, C], "Probe"), stage.hold_rounds(C));
+    let _no_hand_over = stage.hold(A, [B, C, D], "LookUp");
+    stage.order(Operation::Drain(vec![stage.disk(A).id])).await?;
+    until("the move begins", || stage.holders(KEY).len() == 4).await?;
+    stage.let_reports_pass().await;
+    let (image, folder) = (stage.snapshot(B), stage.machine(B).folder().files());
+    let unreported = stage.cut(B, [REGISTRY]);
+    stage.put_without(C).await?;
+    drop(no_join);
+    until("the move ends", || stage.holders(KEY).len() == 3 && !stage.map().awaits_ratification())
+        .await?;
+    let away = stage.isolate(A);
+    stage.roll_back(B, 0, image);
+    stage.machine(B).folder().replace(folder);
+    stage.wipe(D);
+    drop((unreported, rounds));
+    stage.machine(B).start();
+    Ok(away)
+}
+
+#[test]
+fn a_former_member_is_heard_before_a_member_that_crashed_is_believed() {
+    holds_thanks_to(Rule::FormerMembersAreHeard, async |stage| {
+        let _away = leave_the_last_copy_on_a_former_member(&stage).await?;
+        sleep(ms(3000)).await;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_former_member_that_is_waited_for_is_named_and_can_be_declared_lost() {
+    holds(async |stage| {
+        let _away = leave_the_last_copy_on_a_former_member(&stage).await?;
+        let disk = stage.disk(A).id;
+        let awaited = Trouble::Awaited { disk, partitions: 1 };
+        until("it is named", || stage.map().troubles().contains(&awaited)).await?;
+        stage.order(Operation::DeclareLost(vec![disk])).await?;
+        until("B has its vote", || stage.disk(B).is_unmarked(PARTITION)).await
     });
 }
 
