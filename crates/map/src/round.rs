@@ -186,6 +186,19 @@ impl Map {
         seats.filter(|&seat| self.seated(seat).is_lost()).count()
     }
 
+    /// Whether the members of a partition may have lost something since the map was `earlier`: one of
+    /// them, then or now, has been lost or has opened again, or the partition has been put in doubt.
+    pub fn may_have_lost_since(&self, earlier: &Self, id: PartitionId) -> bool {
+        // A half of a partition that has split keeps the low bits of its number.
+        let before = earlier.partition(PartitionId(id.0 % earlier.partition_count().max(1)));
+        let Some((before, now)) = before.zip(self.partition(id)) else { return true };
+        let was_lost = |disk| earlier.disk(disk).is_some_and(Disk::is_lost);
+        let is_intact =
+            |disk| self.disk(disk).is_some_and(|it| !it.is_lost() && it.opened_at <= earlier.epoch);
+        let mut seats = before.seats.into_iter().chain(now.seats);
+        now.doubt > Some(earlier.epoch) || !seats.all(|seat| was_lost(seat) || is_intact(seat))
+    }
+
     /// Whether a lost disk that cannot be read may be erased. It cannot hand over its keys, so each
     /// partition that it was in must have members that are known to have every write.
     pub fn may_erase(&self, disk: DiskId) -> bool {

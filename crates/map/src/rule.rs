@@ -33,6 +33,8 @@ pub enum Rule {
     DeletedValuesAreDropped,
     /// A disk forgets its keys, or is erased, only once the members have them.
     HandOver,
+    /// Just before that it reads the map, to see that nothing has happened to those members since.
+    HandOversAreRechecked,
     /// A member whose word a read rests on alone first checks that it has not been turned back.
     SoleWitnessesConfirm,
     /// A replica acknowledges a write only once its node cannot forget the map that it rests on.
@@ -67,7 +69,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 30] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -82,6 +84,7 @@ impl Rule {
         Self::OldDisks,
         Self::DeletedValuesAreDropped,
         Self::HandOver,
+        Self::HandOversAreRechecked,
         Self::SoleWitnessesConfirm,
         Self::Vows,
         Self::Catalogs,

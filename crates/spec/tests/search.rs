@@ -55,6 +55,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::FailedPutsFirst
         | Rule::RenewedReservations
         | Rule::ClaimedVoids => return None,
+        // In the model a disk hands over and forgets in one step. The simulator's `erasing` tests miss this.
+        Rule::HandOversAreRechecked => return None,
         // No machine of the model is turned back. The simulator's `roll_backs` tests miss this.
         Rule::SoleWitnessesConfirm => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.

@@ -9,6 +9,7 @@ mod clocks;
 mod commands;
 mod conditions;
 mod counterexamples;
+mod erasing;
 mod excuses;
 mod failed_puts;
 mod full_disks;

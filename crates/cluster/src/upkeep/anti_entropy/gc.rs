@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
-use cairn_map::{Change, Disk, Epoch, Map, PartitionId};
+use cairn_map::{Change, Disk, Epoch, Map, PartitionId, Rule};
 use cairn_store::{Key, Stat};
 use futures::future::{select, try_join_all};
 
@@ -95,7 +95,18 @@ impl Host {
                 let floor = table.partition_of(key).and_then(|id| floors.get(&id));
                 floor.is_some_and(|&floor| !counts(stat, floor))
             });
+            let asked_about = leftovers.iter().filter_map(|(key, _)| table.partition_of(key));
+            let mut vouched_for: BTreeSet<_> = asked_about.collect();
             let mut released = hand_over.release(leftovers).await;
+
+            // This goes for the values that stay, too. The member whose word kept one here may have
+            // been rolled back itself, and have brought the same value back.
+            if !vouched_for.is_empty() && map.obeys(Rule::HandOversAreRechecked) {
+                let latest = self.map_before_erasing(disk.id()).await.ok()?;
+                let in_question =
+                    vouched_for.extract_if(.., |&id| latest.may_have_lost_since(&map, id));
+                hand_over.unfinished.extend(in_question);
+            }
 
             // An earlier word that they were forgotten may have reached the map only now, and the
             // disk have joined again. Whatever it took in since shows under a map that says so.
@@ -104,8 +115,8 @@ impl Host {
             if latest.partition_count() != map.partition_count() {
                 return None;
             }
-            released
-                .retain(|(key, _)| table.partition_of(key).is_some_and(|id| is_surplus(now, id)));
+            let may_go = |id| vouched_for.contains(&id) && is_surplus(now, id);
+            released.retain(|(key, _)| table.partition_of(key).is_some_and(may_go));
             let forget = |(key, stat): (Key, Stat)| {
                 tracing::trace!(path = "entry-forgotten");
                 store.forget(key, stat.version)
@@ -114,18 +125,6 @@ impl Host {
             from = page.next;
         }
         *dropped = floors;
-
-        // A member whose word kept a value here may have been rolled back itself, and brought the
-        // same value back, in a later epoch than this pass knew of.
-        let stays_in = |id: &PartitionId| entry.partitions.contains(*id);
-        if entry.leftover.iter().any(|id| stays_in(&id)) {
-            let latest = self.follower().refresh().await.ok()?;
-            let is_unsure = |id: &PartitionId| {
-                let has_reopened = |it| latest.disk(it).is_none_or(|it| it.opened_at > map.epoch());
-                map.settled_members(*id).any(has_reopened)
-            };
-            hand_over.unfinished.extend(entry.leftover.iter().filter(stays_in).filter(is_unsure));
-        }
 
         let done = entry.leftover.iter().filter(|id| !hand_over.unfinished.contains(id));
         let partitions: Vec<_> = done.collect();

@@ -4,14 +4,18 @@
 //! looked up at the members, and given to them if they lack it. Nothing is concluded from what they
 //! are given. A partition that is in doubt stays so, but has the newest value that any disk had.
 //!
+//! What the members said is out of date as soon as one of them is lost or opens again. So the last
+//! step before anything is destroyed is to [read the map again](Host::map_before_erasing).
+//!
 //! Below the floor it is the other way round: a version that a settled member lacks there has been
 //! replaced or deleted. A member that was rolled back past the floor finds its deleted values by the
 //! same look-ups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_map::{DiskId, Epoch, Map, PartitionId, Presence, REPLICAS, Rule};
+use cairn_map::{DiskId, Epoch, Map, PartitionId, Presence, REPLICAS, Rule, registry};
 use cairn_store::{Handle, Key, Span, Stat, Version};
 use futures::future::join_all;
 
@@ -342,6 +346,18 @@ impl<'a> HandOver<'a> {
             }
             offset = end;
         }
+    }
+}
+
+impl Host {
+    /// The newest map, which decides whether `disk` may destroy what it has handed over. Nothing but
+    /// the destruction may be awaited after this.
+    pub(in crate::upkeep) async fn map_before_erasing(
+        &self,
+        disk: DiskId,
+    ) -> Result<Arc<Map>, registry::Error> {
+        tracing::debug!(path = "hand-over-rechecked", erasing = disk.0);
+        self.follower().refresh().await
     }
 }
 

@@ -1,22 +1,23 @@
 //! A lost disk is left as it is for as long as it may have the last copy of anything.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cairn_map::{DiskId, Epoch, Map, PartitionId};
+use cairn_map::{DiskId, Map, PartitionId, Rule};
 use cairn_store::{Error, Handle, Key};
 
 use super::open::{DiskOpener, OpenFailure};
+use crate::key;
 use crate::restore::Catalog;
 use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES};
 
 impl DiskOpener<'_> {
     /// Gives the members whatever they lack of the keys in `store`, which is that of the lost `disk`.
-    /// False if its index cannot be read to the end.
     pub(super) async fn hand_over(
         &self,
         disk: DiskId,
         store: &Handle,
-    ) -> Result<bool, OpenFailure> {
+    ) -> Result<Pass, OpenFailure> {
         let host = self.host;
         host.update_slot(&self.spec.path, |slot| _ = slot.handing_over.get_or_insert(Pending::All));
         match Catalog::new(host.node.clone(), store.clone()).recall().await {
@@ -28,6 +29,7 @@ impl DiskOpener<'_> {
         host.guard.secure(map.shape()).await.map_err(|_| OpenFailure::Kept(disk))?;
         let mut hand_over = HandOver::new(host, disk, store, &map);
         let (mut next, mut is_readable) = (Some(Key::new()), true);
+        let mut partitions = BTreeSet::new();
         while let Some(start) = next.take() {
             match store.scan(start, None, PAGE_ENTRIES).await {
                 Err(Error::Unknown) => is_readable = false,
@@ -37,23 +39,57 @@ impl DiskOpener<'_> {
                     if map.partition_count() == 0 && !page.entries.is_empty() {
                         return Err(OpenFailure::Kept(disk));
                     }
+                    let keys = page.entries.iter().map(|(key, _)| key);
+                    partitions.extend(keys.filter_map(|key| key::partition(&map, key)));
                     hand_over.release(page.entries).await;
                     next = page.next;
                 }
             }
         }
-        let is_done = hand_over.unfinished.is_empty();
-        let pending = Pending::These {
-            began: map.epoch(),
-            count: map.partition_count(),
-            partitions: hand_over.unfinished,
-        };
+        let unfinished = hand_over.unfinished;
+        let pass = Pass { disk, began: map, partitions, unfinished, is_readable };
+        let pending = Pending::After(pass.clone());
         host.update_slot(&self.spec.path, |slot| slot.handing_over = Some(pending));
-        if !is_done {
+        if !pass.frees_the_disk(&host.node.map()) {
             return Err(OpenFailure::Kept(disk));
         }
         tracing::info!(path = "lost-disk-redundant", "the members have all of {disk}");
-        Ok(is_readable)
+        Ok(pass)
+    }
+}
+
+/// What came of one pass over a lost disk.
+#[derive(Debug, Clone)]
+pub(super) struct Pass {
+    pub disk: DiskId,
+    began: Arc<Map>,
+    /// Those of which it has keys.
+    partitions: BTreeSet<PartitionId>,
+    /// Those of which it could not hand over every key.
+    unfinished: BTreeSet<PartitionId>,
+    /// Whether its index could be read to the end.
+    is_readable: bool,
+}
+
+impl Pass {
+    /// Whether the disk may be erased, if `map` is the newest.
+    pub fn frees_the_disk(&self, map: &Map) -> bool {
+        // Partitions may have split since, and a half keeps the low bits of its number.
+        let step = self.began.partition_count() as usize;
+        let pieces =
+            |id: &PartitionId| (id.0..map.partition_count()).step_by(step).map(PartitionId);
+        !self.partitions.iter().flat_map(pieces).any(|id| self.leaves_pending(map, id))
+            && (self.is_readable || map.may_erase(self.disk))
+    }
+
+    fn leaves_pending(&self, map: &Map, id: PartitionId) -> bool {
+        let whole = PartitionId(id.0 % self.began.partition_count().max(1));
+        let is_in_question =
+            || map.may_have_lost_since(&self.began, id) && map.obeys(Rule::HandOversAreRechecked);
+        // After a rebuild of the registry the members may be others.
+        map.rebuilt_at() > self.began.epoch()
+            || self.unfinished.contains(&whole)
+            || (self.partitions.contains(&whole) && is_in_question())
     }
 }
 
@@ -61,41 +97,44 @@ impl DiskOpener<'_> {
 #[derive(Debug, Clone)]
 pub(super) enum Pending {
     All,
-    /// These out of so many, and any that have been put in doubt since the last pass began. After a
-    /// rebuild of the registry that is all, as the members may be others.
-    These {
-        began: Epoch,
-        count: u32,
-        partitions: BTreeSet<PartitionId>,
-    },
+    /// Those that this pass did not finish, and those whose members may have lost something since.
+    After(Pass),
 }
 
 impl Pending {
     pub fn includes(&self, map: &Map, id: PartitionId) -> bool {
         match self {
             Self::All => true,
-            // Partitions may have split since, and a half keeps the low bits of its number.
-            Self::These { began, count, partitions } => {
-                partitions.contains(&PartitionId(id.0 % count.max(&1)))
-                    || map.rebuilt_at() > *began
-                    || map.partition(id).is_some_and(|it| it.doubt > Some(*began))
-            }
+            Self::After(pass) => pass.leaves_pending(map, id),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use cairn_map::ClusterId;
+    use cairn_map::{Change, ClusterId, NodeId};
 
     use super::*;
 
     /// Otherwise the survivors of a new half could be accepted without what the lost disk has.
     #[test]
     fn every_piece_of_a_pending_partition_is_pending_after_splits() {
-        let map = Map::new(ClusterId(1), (2, 3));
-        let pending =
-            Pending::These { began: map.epoch(), count: 4, partitions: [PartitionId(1)].into() };
+        let mut map = Map::new(ClusterId(1), (2, 3));
+        for node in [1, 2, 3] {
+            let (name, zone, address) = (node.to_string(), String::new(), String::new());
+            let disk =
+                Change::AddDisk { node: NodeId(node), path: name.clone(), capacity_bytes: 1 };
+            map.apply(&[Change::PutNode { name, zone, address }, disk]).expect("both are new");
+        }
+        map.apply(&[Change::Place { seats: vec![[1, 2, 3].map(DiskId); 4] }]).expect("it is empty");
+        let pending = Pending::After(Pass {
+            disk: DiskId(4),
+            began: Arc::new(map.clone()),
+            partitions: [1, 2].map(PartitionId).into(),
+            unfinished: [PartitionId(1)].into(),
+            is_readable: true,
+        });
+        map.apply(&[4, 8].map(|count| Change::Split { count })).expect("it is placed");
         let included: Vec<_> =
             (0..16).filter(|&id| pending.includes(&map, PartitionId(id))).collect();
         assert_eq!(included, [1, 5, 9, 13]);

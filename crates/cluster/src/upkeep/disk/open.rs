@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_disk::IoError;
-use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Presence, Refusal, Rule};
+use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Map, Presence, Refusal, Rule};
 use cairn_store::{Error, Event, Handle, OpenError, Opened, Start, Tail};
 use tokio::sync::mpsc;
 
+use super::kept::Pass;
 use super::stamp::Stamp;
 use super::{DiskSpec, Format, label};
 use crate::restore::Catalog;
@@ -57,13 +58,20 @@ struct Candidate {
 
 /// What is on a device that cannot serve as it is.
 struct Unusable {
-    /// Whether all that was on it is known to be elsewhere too.
-    is_redundant: bool,
+    remains: Remains,
     /// What has become of the disk that the map expects here, if that is nowhere else.
     loss: Loss,
     /// The least permission under which it may be overwritten.
     needs: Format,
     reason: String,
+}
+
+/// What formatting a device would destroy.
+enum Remains {
+    Nothing,
+    /// What cannot be read may be any of the disks that were lost at its path.
+    Unreadable,
+    HandedOver(Pass),
 }
 
 pub(super) struct DiskOpener<'a> {
@@ -91,7 +99,7 @@ impl<'a> DiskOpener<'a> {
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
         let claimed = self.claim(disk);
         let unusable = |loss, needs, reason| Unusable {
-            is_redundant: needs == Format::Blank,
+            remains: if needs == Format::Blank { Remains::Nothing } else { Remains::Unreadable },
             loss,
             needs,
             reason,
@@ -269,11 +277,8 @@ impl<'a> DiskOpener<'a> {
         };
         // The members may be waiting for the disk that was here since, and this one for them.
         self.lose_displaced(Loss::Blank).await?;
-        let is_redundant = self.hand_over(disk, store).await?;
-        if !is_redundant && !self.host.node.map().may_erase(disk) {
-            return Err(OpenFailure::Kept(disk));
-        }
-        Ok(Unusable { is_redundant: true, loss: Loss::Blank, needs: Format::Anything, reason })
+        let remains = Remains::HandedOver(self.hand_over(disk, store).await?);
+        Ok(Unusable { remains, loss: Loss::Blank, needs: Format::Anything, reason })
     }
 
     /// Whether a disk shows a lower flush count than it was known to have. An open store may raise
@@ -316,18 +321,25 @@ impl<'a> DiskOpener<'a> {
 
     /// Records the loss, and starts afresh if the remains cannot be wanted.
     async fn replace(&self, unusable: Unusable) -> Result<ReadyDisk, OpenFailure> {
-        let (host, spec) = (self.host, self.spec);
         self.lose_displaced(unusable.loss).await?;
         if self.format < unusable.needs {
             return Err(OpenFailure::Lasting(unusable.reason));
         }
-        // What cannot be read may be any of the disks that were lost here.
-        let map = host.node.map();
-        let mut earlier = map.disks_of(host.id()).filter(|it| it.is_lost() && it.path == spec.path);
-        match earlier.find(|disk| !unusable.is_redundant && !map.may_erase(disk.id)) {
-            Some(disk) => Err(OpenFailure::Kept(disk.id)),
-            None => self.format().await,
-        }
+        self.keep_if_wanted(&unusable.remains, &self.host.node.map())?;
+        self.format(&unusable.remains).await
+    }
+
+    fn keep_if_wanted(&self, remains: &Remains, map: &Map) -> Result<(), OpenFailure> {
+        let wanted = match remains {
+            Remains::Nothing => None,
+            Remains::Unreadable => {
+                let was_here = |it: &&Disk| it.is_lost() && it.path == self.spec.path;
+                let mut earlier = map.disks_of(self.host.id()).filter(was_here).map(|it| it.id);
+                earlier.find(|&disk| !map.may_erase(disk))
+            }
+            Remains::HandedOver(pass) => (!pass.frees_the_disk(map)).then_some(pass.disk),
+        };
+        wanted.map_or(Ok(()), |disk| Err(OpenFailure::Kept(disk)))
     }
 
     /// Records the loss of the disk that the map expects at this path, if it has held data and is
@@ -347,7 +359,7 @@ impl<'a> DiskOpener<'a> {
         Ok(())
     }
 
-    async fn format(&self) -> Result<ReadyDisk, OpenFailure> {
+    async fn format(&self, remains: &Remains) -> Result<ReadyDisk, OpenFailure> {
         let (host, DiskSpec { path, geometry, .. }) = (self.host, self.spec);
         let capacity_bytes = geometry.disk_bytes;
         host.ensure(Change::AddDisk { node: host.id(), path: path.clone(), capacity_bytes })
@@ -357,6 +369,13 @@ impl<'a> DiskOpener<'a> {
         let unused = unused.ok_or(Refusal::Overtaken)?;
         let disk = unused.id;
         host.guard.secure(map.shape()).await.map_err(|_| unratified())?;
+        // That may have taken any time.
+        let latest = match remains {
+            Remains::Nothing => host.node.map(),
+            Remains::Unreadable => host.follower().refresh().await?,
+            Remains::HandedOver(pass) => host.map_before_erasing(pass.disk).await?,
+        };
+        self.keep_if_wanted(remains, &latest)?;
 
         tracing::info!(path = "format", "formatting {path} as {disk}");
         let label = label::write(map.cluster(), disk);

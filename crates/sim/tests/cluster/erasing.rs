@@ -1,0 +1,97 @@
+//! What the members said during a hand-over counts only while nothing has happened to them.
+
+use cairn_cluster::Operation;
+use cairn_map::{NodeId, Rule};
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{REGISTRY, trace};
+use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
+
+use crate::stage::*;
+
+/// Gives the value of a put that is on every member.
+async fn put_on_all(stage: &Stage) -> Result<Value, Violation> {
+    stage.put().await?;
+    stage.until_whole().await?;
+    Ok(stage.client(READER).get(KEY).await.expect("all are well").expect("it was put"))
+}
+
+/// Wipes `nodes`, and waits until that is on record.
+async fn lose<const N: usize>(stage: &Stage, nodes: [NodeId; N]) -> Played {
+    let disks = nodes.map(|node| stage.disk(node).id);
+    nodes.into_iter().for_each(|node| stage.wipe(node));
+    let is_lost = |disk| stage.map().disk(disk).is_none_or(|it| it.is_lost());
+    until("they are lost", || disks.into_iter().all(is_lost)).await
+}
+
+/// Has an operator accept what is left, which must include `value`.
+async fn expect_to_recover(stage: &Stage, value: Value) -> Played {
+    sleep(ms(3000)).await;
+    until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+    stage.order(Operation::AcceptSurvivors).await?;
+    match stage.client(READER).get(KEY).await {
+        Ok(Some(found)) if found == value => Ok(()),
+        other => Err(Violation(format!("a get gave {other:?} for a put which the members lack"))),
+    }
+}
+
+#[test]
+fn a_lost_disk_is_not_formatted_if_the_members_are_lost_after_it_has_handed_over() {
+    holds_thanks_to(Rule::HandOversAreRechecked, async |stage| {
+        let value = put_on_all(&stage).await?;
+        stage.machine(A).crash(Crash::Process);
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        let new_id = stage.hold_change(A, "AddDisk");
+        stage.machine(A).start();
+        stage.until_caught(&new_id, 1).await?;
+        lose(&stage, [B, C]).await?;
+        stage.add_newcomer().await?;
+        new_id.release();
+        expect_to_recover(&stage, value).await
+    });
+}
+
+#[test]
+fn a_former_member_does_not_forget_if_the_members_are_lost_after_they_have_answered() {
+    holds_thanks_to(Rule::HandOversAreRechecked, async |stage| {
+        let value = put_on_all(&stage).await?;
+        stage.add_newcomer().await?;
+        let look_ups = stage.hold(A, [B, C, D], "LookUp");
+        let disk = stage.disk(A).id;
+        stage.order(Operation::Drain(vec![disk])).await?;
+        stage.until_caught(&look_ups, 3).await?;
+        let process = stage.machine(A).life().expect("it runs").process;
+        process.pause();
+        look_ups.release();
+        sleep(ms(100)).await;
+        lose(&stage, [B, C, D]).await?;
+        process.resume();
+        expect_to_recover(&stage, value).await
+    });
+}
+
+#[test]
+fn a_lost_disk_hands_over_again_before_a_member_that_has_crashed_since_is_believed() {
+    let scene = async |stage: Stage| {
+        let rounds = stage.hold_rounds(C);
+        stage.let_reports_pass().await;
+        let (image, folder) = (stage.snapshot(B), stage.machine(B).folder().files());
+        let unreported = stage.cut(B, [REGISTRY]);
+        stage.put_without(C).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        until("it is redundant", || trace::counted("lost-disk-redundant") > 0).await?;
+        stage.roll_back(B, 0, image);
+        stage.machine(B).folder().replace(folder);
+        stage.wipe(C);
+        drop((unreported, rounds));
+        stage.machine(B).start();
+        sleep(ms(3000)).await;
+        stage.probe().await;
+        Ok(())
+    };
+    // The disk is left alone, where otherwise it would be formatted.
+    holds_in_production(scene);
+    let rule = Rule::HandOversAreRechecked;
+    let without = move |it: &mut Layout| (it.formats_unasked, it.omit) = (false, Some(rule));
+    expect_broken_promise(rule, &play(without, scene));
+}
