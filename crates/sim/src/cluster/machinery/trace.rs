@@ -7,7 +7,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::fmt::{self, Write};
 use std::sync::Once;
+use std::time::Duration;
 
+use cairn_map::DiskId;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tracing::field::{Field, Visit};
@@ -20,11 +22,14 @@ use super::executor::{self, Passed};
 use crate::Counters;
 
 const PATH_FIELD: &str = "path";
+/// Names a disk that is about to read the map, and destroy what that allows.
+const ERASING_FIELD: &str = "erasing";
 
 thread_local! {
     static PRINTING: Cell<bool> = const { Cell::new(false) };
     static HASH: Cell<u64> = const { Cell::new(0) };
     static WATCHERS: RefCell<Vec<oneshot::Sender<String>>> = RefCell::default();
+    static RECHECKS: RefCell<Vec<(u64, Duration)>> = RefCell::default();
     static COUNTERS: RefCell<Counters> = RefCell::default();
 }
 
@@ -37,6 +42,7 @@ pub(super) fn begin(printing: bool) {
     HASH.set(0);
     COUNTERS.take();
     WATCHERS.take();
+    RECHECKS.take();
 }
 
 pub(super) fn end() -> Passed {
@@ -68,6 +74,12 @@ pub fn add(name: &'static str, times: u64) {
 /// How often `name` has been counted in this run.
 pub fn counted(name: &str) -> u64 {
     COUNTERS.with_borrow(|counters| counters.get(name))
+}
+
+/// When `disk` last asked for the map in order to destroy something, at or before `time`.
+pub fn last_recheck(disk: DiskId, time: Duration) -> Option<Duration> {
+    let is_it = |&&(it, at): &&(u64, Duration)| it == u64::from(disk.0) && at <= time;
+    RECHECKS.with_borrow(|all| all.iter().rfind(is_it).map(|it| it.1))
 }
 
 /// Done as some process takes a path, and gives its name. The rarer a path has been in this run, the
@@ -129,6 +141,13 @@ impl Visit for Line {
     fn record_str(&mut self, field: &Field, value: &str) {
         if field.name() == PATH_FIELD {
             take_path(interned(value));
+        }
+        self.record_debug(field, &value);
+    }
+
+    fn record_u64(&mut self, field: &Field, value: u64) {
+        if field.name() == ERASING_FIELD {
+            RECHECKS.with_borrow_mut(|all| all.push((value, executor::now())));
         }
         self.record_debug(field, &value);
     }

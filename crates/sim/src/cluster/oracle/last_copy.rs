@@ -1,7 +1,8 @@
 //! Invariant: no node formats a drive, or forgets an entry, that the key's members may lack.
 //!
 //! Nobody tells this check when that happens. It compares the states that each drive went through,
-//! and finds the very flush with which an entry disappeared.
+//! and finds the very flush with which an entry disappeared. All that it takes from the node is when
+//! that last asked for the map.
 
 use std::cell::LazyCell;
 use std::sync::Arc;
@@ -176,15 +177,16 @@ impl Destruction<'_> {
     /// Whether a member had it intact at some time since this disk left the partition, or came by
     /// the entry if that was later. It cannot know of a fault that struck the member after that.
     fn was_handed_over(&self, maps: &[(Duration, Arc<Map>)]) -> bool {
-        let arrival = LazyCell::new(|| {
-            let before = self.past.iter().rev().skip_while(|it| it.since >= self.at);
-            let with_it = before.take_while(|it| it.autopsy().shows(self.key, self.entry.version));
-            with_it.last().map_or(self.at, |it| it.since)
-        });
-        // The disk could have known of those losses.
+        let arrival = LazyCell::new(|| self.arrival());
+        let is_in = |map: &Map| {
+            self.world.disks_for(map, self.key).iter().any(|it| it.id == self.disk && !it.is_lost())
+        };
+        // The disk must know of each loss that was on record when it decided.
+        let decided_in = self.known_when_deciding(maps).last().filter(|(_, map)| !is_in(map));
         let is_trusted = |member: &&&Disk| {
-            let last = maps.last().and_then(|(_, map)| map.disk(member.id));
-            member.id != self.disk && last.is_some_and(|it| !it.is_lost())
+            let is_live =
+                |(_, map): &(_, Arc<Map>)| map.disk(member.id).is_some_and(|it| !it.is_lost());
+            member.id != self.disk && maps.last().into_iter().chain(decided_in).any(is_live)
         };
         let mut until = self.at;
         for (since, map) in maps.iter().rev() {
@@ -193,8 +195,7 @@ impl Destruction<'_> {
                 let mut others = members.iter().filter(is_trusted);
                 others.any(|member| self.was_held(member, since, until))
             };
-            let disks = self.world.disks_for(map, self.key);
-            let is_in = disks.iter().any(|it| it.id == self.disk && !it.is_lost());
+            let is_in = is_in(map);
             if had_it(until) || (!is_in && had_it((*since).max(*arrival).min(until))) {
                 return true;
             } else if is_in || *since <= *arrival {
@@ -203,6 +204,28 @@ impl Destruction<'_> {
             until = *since;
         }
         false
+    }
+
+    /// Since when the drive has had the entry without a break.
+    fn arrival(&self) -> Duration {
+        let before = self.past.iter().rev().skip_while(|it| it.since >= self.at);
+        let with_it = before.take_while(|it| it.autopsy().shows(self.key, self.entry.version));
+        with_it.last().map_or(self.at, |it| it.since)
+    }
+
+    /// Those of `maps` that had been made when the node asked for the map for the last time. Nothing
+    /// can keep a change from coming between that and the flush. A node that did not ask, in this
+    /// life and since it came by the entry, is held to them all.
+    fn known_when_deciding<'m>(
+        &self,
+        maps: &'m [(Duration, Arc<Map>)],
+    ) -> &'m [(Duration, Arc<Map>)] {
+        let asked = trace::last_recheck(self.disk, self.at).filter(|&asked| {
+            let has_restarted =
+                self.machine.starts().iter().any(|it| asked < it.at && it.at < self.at);
+            !has_restarted && self.arrival() <= asked
+        });
+        &maps[..maps.partition_point(|(since, _)| *since <= asked.unwrap_or(self.at))]
     }
 
     /// Whether `member` had it intact at some time between two.
