@@ -135,24 +135,41 @@ impl Destruction<'_> {
             }
             || self.is_void_below_the_floor(map)
             || self.was_passed_over()
-            || self.was_replaced_below_the_floor(map)
+            || self.was_replaced_below_the_floor(map, &maps)
             || self.was_slipped_under_the_node()
     }
 
     /// Whether it lies below the floor, and a member lists a later write that two drives had
     /// flushed. Had the disk not gone back, that write would have replaced it there too.
-    fn was_replaced_below_the_floor(&self, map: &Map) -> bool {
+    fn was_replaced_below_the_floor(&self, map: &Map, maps: &[(Duration, Arc<Map>)]) -> bool {
         let (version, partition) = (self.entry.version, key::partition(map, self.key));
         partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0)
             && self.past.iter().any(|it| it.since <= self.at && it.is_spoilt())
             && {
                 let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
                 self.world.members_for(map, self.key).into_iter().any(|member| {
-                    let state = &self.world.drive(member).between(self.at, self.at)[0];
-                    let theirs = state.autopsy().stat(self.key).map(|it| it.version);
-                    Some(version) < theirs && theirs <= highest
+                    let since = self.vouches_since(member, maps);
+                    self.world.drive(member).between(since, self.at).iter().any(|state| {
+                        let theirs = state.autopsy().stat(self.key).map(|it| it.version);
+                        Some(version) < theirs && theirs <= highest
+                    })
                 })
             }
+    }
+
+    /// From when the disk may go by what `member` had: since the disk went back, and the member
+    /// last opened on record. It cannot know of a roll-back that came to light after it had decided.
+    fn vouches_since(&self, member: &Disk, maps: &[(Duration, Arc<Map>)]) -> Duration {
+        let opened_at = |map: &Map| map.disk(member.id).map(|it| it.opened_at);
+        let known = self.known_when_deciding(maps);
+        let last = known.last().and_then(|(_, map)| opened_at(map));
+        let unchanged = known.iter().rev().take_while(|(_, map)| opened_at(map) == last);
+        let before = self.past.iter().rev().skip_while(|it| it.since >= self.at);
+        let went_back = before.take_while(|it| {
+            it.autopsy().stat(self.key).is_some_and(|it| it.version == self.entry.version)
+        });
+        let went_back = went_back.last().map_or(self.at, |it| it.since);
+        unchanged.last().map_or(self.at, |(since, _)| went_back.max(*since))
     }
 
     /// Whether a fault put the entry on the drive while the node was running, and the store that
