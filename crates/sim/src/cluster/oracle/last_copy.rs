@@ -265,17 +265,41 @@ impl Destruction<'_> {
     }
 
     /// Whether it lies below the floor, where what the members lack counts as deleted, and they were
-    /// right to lack it: it failed on its way to a second drive, or one of the limits applies to it.
+    /// right to lack it: it failed on its way to a second drive or to the third, or one of the limits
+    /// applies to it.
     fn is_void_below_the_floor(&self, map: &Map) -> bool {
         let (version, partition) = (self.entry.version, key::partition(map, self.key));
         partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0) && {
             let limits = Limits::of(self.world, self.key);
             let began = limits.copies.first_flush(version).unwrap_or_default();
-            limits.copies.highest_on_two(self.at) < Some(version)
+            let highest = limits.copies.highest_on_two(self.at);
+            highest < Some(version)
+                || (highest == Some(version) && self.still_awaits_a_member(map, &limits.copies))
                 || limits
                     .lapse(Write { version, began, told: began })
                     .is_some_and(|it| it.0 <= self.at)
         }
+    }
+
+    /// Whether some member has never flushed it, and has been a member and never on record as behind
+    /// since the write began. Then nobody has been told of it.
+    fn still_awaits_a_member(&self, map: &Map, copies: &Copies) -> bool {
+        let (version, revisions) = (self.entry.version, self.world.registry.revisions());
+        self.world.members_for(map, self.key).into_iter().any(|member| {
+            let is_awaited = |map: &Map| {
+                let members = self.world.members_for(map, self.key);
+                let member = members.iter().find(|it| it.id == member.id);
+                member
+                    .zip(key::partition(map, self.key))
+                    .is_some_and(|(it, id)| !it.behind.contains(id))
+            };
+            let drive = self.world.drive(member);
+            let mut since =
+                revisions.iter().filter(|it| it.at <= self.at && it.map.epoch().0 >= version.born);
+            !drive.is_harmed()
+                && copies.0.iter().any(|it| it.drive == drive && !it.had_flushed(version, self.at))
+                && since.all(|it| is_awaited(&it.map))
+        })
     }
 
     /// Whether it failed on its way to a second drive, and a conditional write of a later epoch has
