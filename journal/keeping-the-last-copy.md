@@ -78,6 +78,28 @@ disk that may have a copy", and the list had joiners but not the disk that they 
 | Always wait for them, as for former joiners | Not built. Every failed disk is a former member until somebody declares it lost, so after a rebuild of the registry, when all members are marked, hundreds of healthy partitions would give errors. |
 | Wait for them once a member is known to have lost its writes | Chosen. Until then each write is on two members, and one silent loss cannot hide it. It needs no new state, as the map already lists what each disk has left over. |
 
+## A hand-over goes out of date
+
+A disk asked the members, and erased on their word some time later: after the rest of a page of keys, or after its successor's id had been ratified, which can take any time. The
+members could be lost in between, on record. The oracle had let that pass, as it asked only whether a member had held the key at some time since the disk left. Made stricter, it
+failed about 8 runs of 930,000.
+
+| Option | Outcome |
+|---|---|
+| Erase only after a conditional change to the map | Not built. The change and the erasure are still two steps, so it closes no more than a read does. Keys are forgotten a page at a time, and every node is sent every change. |
+| Hand over everything, record that, and forget in a second pass | Not built. It moves the look-up further from the erasure, by as long as a pass takes. |
+| Read the map from the registry as the last step | Chosen. It is the condition on which a round is recorded, nearly: no member has been lost or has opened again. A change of seats alone does not count, or a lost disk would hand over again and again while its partitions are rebuilt. |
+
+The same question, "may the members have lost something since?", replaced two special cases. It also closed a hole that no seed had shown: a lost disk that had handed over was
+asked again only for a doubt, and not when a member had crashed since and was about to be believed.
+
+No design closes the time between that read and the flush, so the oracle now holds a disk to the losses that were on record when it asked. It takes that moment from the node. A node that does not ask is
+held to every loss, and the scenes in `erasing.rs` check the outcome themselves.
+
+Three other runs had a disk that was rolled back drop an old value, because a member had a later one, and that member was rolled back in turn. In one the member's loss was on record a quarter of a
+second before, and the read of the map now sees it. In the others the member went back 1 and 6 ms before the flush. Asking two members would not help, as only one had not gone back already. Copying the later value in place of forgetting
+would, but a disk that is full could then never show its keys again, and all that it would save is a value which an acknowledged write had replaced. So the oracle was corrected.
+
 ## What is still open
 
 Two members come back from a power cut without a write that they had flushed, and with no record of it in their folders or the registry. The third, which

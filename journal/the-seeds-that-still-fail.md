@@ -22,6 +22,9 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
 | `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |
 | 8236000610, 8030004066, `swarm` 8584003282 | After a move every member lost or missed a write, one of them silently. They were believed while a former member still had it. | `a_former_member_is_heard_before_a_member_that_crashed_is_believed` |
+| 8102002236 | A disk dropped an old value on the word of a member that had been lost since. | The scenes of `erasing.rs` |
+| 8347000775, 8457001812 | The oracle's: that member went back a few milliseconds before the flush, when nobody could know. | The seeds pass with only the oracle changed |
+| 8167003940 | The oracle's: tags had reached two disks, but the third had neither flushed them nor been put on record, so nobody was told. | The seed passes with only the oracle changed |
 | 8387000843, 8512001384 | The oracle's: a delete that was born before a conditional write replaced it, and was rightly dropped. | The seeds pass |
 | 8480003628, 8530002575, 8243002054 | The oracle's: swapped drives left no good copy, so the error was right. | Read by a second person |
 
@@ -35,8 +38,6 @@ a seed that passes after a fix proves little if its run now goes another way bef
 
 | Seeds | What was seen |
 |---|---|
-| 8347000775, 8457001812, 8102002236 | A member was rolled back just after it had vouched for a later write, and the asker then forgot its own. The excuse that was drafted widens the check of last copies, so it was not taken unchecked. |
 | 8185001462 | No version went back: a higher tombstone came and went between two looks. |
-| 8167003940 | An upload's record reached two disks, but was probably never acknowledged. |
 | 8423001359, 8305003024 | A medium with the write was swapped in under a running node, and counts as within reach. |
 | 8317001635, 8335002782 | Arguably within the first limit. |
