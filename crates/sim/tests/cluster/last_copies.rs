@@ -126,6 +126,7 @@ async fn put_during_a_move(stage: &Stage) -> Result<(Value, impl Sized + use<>),
     let no_catching_up = stage.hold_rounds(C);
     stage.put_without(C).await?;
     stage.order(Operation::Undrain(vec![stage.disk(C).id])).await?;
+    let _no_read_repair = stage.cut(READER, [C]);
     Ok((current(stage).await, (no_join, no_catching_up)))
 }
 
