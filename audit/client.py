@@ -223,6 +223,7 @@ class Client:
         start = now()
         answer = self.call(node, "POST", upload.key, {"uploadId": upload.id}, conditional(condition), upload.completion)
         details = {"how": "multipart", "upload": upload.id, "condition": condition, **upload.value}
+        details["told_etag"] = answer.xml().findtext("{*}ETag", "").strip('"')
         return self.record("put", node, upload.key, start, answer, outcome=answer.outcome(), **details)
 
     def abort(self, node, key, upload):

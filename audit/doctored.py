@@ -86,7 +86,9 @@ def forgeries(entries):
             yield "a second creation", "R4", [put, {**another, "etag": "other", "condition": ["is", ABSENT], **late}]
             refusal = {"outcome": "refused", "error": "PreconditionFailed", "condition": ["is", put["etag"]]}
             yield "a condition that fails though it holds", "R4", [put, {**delete, **refusal}]
-            yield "an abort of a completed upload", "R4", [{**put, "upload": "u"}, {**delete, "op": "abort", "upload": "u"}]
+            completion = {**put, "upload": "u", "told_etag": put["etag"]}
+            yield "a repeated completion with another ETag", "R4", [completion, {**completion, "told_etag": "other", **late}]
+            yield "an abort of a completed upload", "R4", [completion, {**delete, "op": "abort", "upload": "u"}]
         elif put["end"] < last["start"] and last["op"] == "put":
             yield "an old value", "P6", [*story, {**read, **late}]
         elif all(write["end"] < last["start"] for write in writes[:-1]) and last["op"] == "delete":

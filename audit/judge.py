@@ -68,13 +68,15 @@ def judge(entries):
 
 
 def one_put_for_each_upload(verdicts, requests):
-    """However often an upload is completed it takes effect once, and never if an abort of it succeeded."""
+    """However often an upload is completed it takes effect once, with one ETag, and never if an abort of it succeeded."""
     others, completions = [], defaultdict(list)
     aborts = {entry["upload"]: entry for entry in requests if entry["op"] == "abort" and entry["outcome"] == "acknowledged"}
     for entry in requests:
         (completions[entry["upload"]] if entry["op"] == "put" and "upload" in entry else others).append(entry)
     for upload, attempts in completions.items():
         done = [entry for entry in attempts if entry["outcome"] == "acknowledged"]
+        for entry in done:
+            verdicts.check("R4", entry["told_etag"] == entry["etag"], "a completion gave the ETag of other parts", entry)
         open_ = [entry for entry in attempts if entry["outcome"] == "unknown"]
         last = min(done, key=lambda e: e["end"]) if done else max(open_ or attempts, key=lambda e: (not e["answered"], e["end"]))
         put = {**last, "start": attempts[0]["start"]}
