@@ -127,7 +127,7 @@ impl Body {
         if !self.unread.is_empty() {
             let bytes = most.min(self.unread.end - self.unread.start);
             self.node.admit_body(bytes)?;
-            self.share = Some(self.node.charge(bytes)?);
+            self.node.charge(self.share.insert(self.node.transfers.share()), bytes)?;
         }
         Ok(())
     }

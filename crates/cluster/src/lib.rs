@@ -50,6 +50,7 @@ pub use follower::{IdentityLost, ProposeError};
 pub use jobs::{JobState, JobStatus};
 pub use message::{Call, DiskReport, NodeReport, OperationError, Step};
 pub use node::{ClusterTime, Node};
+pub use policy::{Budget, Share};
 pub use replica::Replica;
 pub use restore::{Archive, FlushCounts, RestoreGuard, found};
 pub use upkeep::{

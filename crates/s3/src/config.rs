@@ -6,9 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Limits;
 
-/// One part in so many of the clients' memory is for heads. As much of the coordinator's is kept
-/// clear of bodies, for reading ahead and for connections that have been evicted and not yet closed.
-const HEAD_SHARE: u64 = 16;
+/// What an open connection takes, whatever it does.
+const CONNECTION_BYTES: u64 = 24 * 1024;
 
 /// The front door's settings: the `[s3]` table of a node's configuration.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,14 +81,18 @@ impl Config {
 
     /// What these settings allow the clients of the S3 port.
     ///
-    /// Bodies get less than the coordinator's `transfer_bytes`. That refuses whoever comes last, so
-    /// memory must run short here first, where it is known who holds it.
+    /// The memory is shared out in sixteenths. What is left over is for windows that are read before
+    /// a get is charged, and for what the allocator has not yet used again. Bodies get less than the
+    /// coordinator's `transfer_bytes` too. That refuses whoever comes last, so memory must run short
+    /// here first, where it is known who holds it.
     pub fn limits(&self, transfer_bytes: u64) -> Limits {
         let memory_bytes = u64::from(self.client_memory_mib) << 20;
+        let connections = memory_bytes / 16 * 3 / CONNECTION_BYTES;
         Limits {
-            head_bytes: memory_bytes / HEAD_SHARE,
-            body_bytes: memory_bytes.min(transfer_bytes) / HEAD_SHARE * (HEAD_SHARE - 1),
-            connections: self.max_connections as usize,
+            head_bytes: memory_bytes / 16,
+            body_bytes: memory_bytes.min(transfer_bytes) / 16 * 10,
+            memory_wait: self.stall_timeout() / 10,
+            connections: connections.min(self.max_connections.into()) as usize,
             connections_per_address: self.max_connections_per_address as usize,
             stall: self.stall_timeout(),
             idle: Duration::from_secs(self.idle_timeout_s.into()),

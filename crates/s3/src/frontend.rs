@@ -182,9 +182,8 @@ fn refusal(error: S3Error) -> HttpResponse {
 
 /// A long listing is charged until its last byte has been sent, however slowly it is read.
 fn charge_for_xml(body: &mut Body, connection: &Arc<Connection>) -> S3Result<()> {
-    let xml = body.bytes().unwrap_or_default();
-    if let Some(charge) = Charge::for_answer(connection, xml.len() as u64)? {
-        *body = charge.attach(xml).into();
+    if let Some(xml) = body.bytes() {
+        *body = Charge::for_finished_answer(connection, xml)?.into();
     }
     Ok(())
 }

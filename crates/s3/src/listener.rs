@@ -22,7 +22,9 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::clients::{BUFFER_BYTES, Clients, Connection, Full, Limits, Socket};
+use crate::clients::{
+    BUFFER_BYTES, CLOSING_PAUSE, Clients, Connection, FULL_PAUSE, Full, Limits, Socket,
+};
 
 /// How long requests that are running get to finish when the server stops.
 const GRACE: Duration = Duration::from_secs(10);
@@ -33,9 +35,7 @@ const LINGER: Duration = Duration::from_secs(5);
 /// Room for the longest key and the longest source of a copy, encoded, and all stored headers.
 const MAX_HEAD_BYTES: usize = 64 * 1024;
 
-/// How long to pause while evicted connections close, while none can be evicted, and after an error.
-const CLOSING_PAUSE: Duration = Duration::from_millis(1);
-const FULL_PAUSE: Duration = Duration::from_millis(20);
+/// How long to pause after an error in accepting.
 const ERROR_PAUSE: Duration = Duration::from_millis(100);
 
 /// What answers the requests of a port.

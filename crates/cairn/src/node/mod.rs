@@ -121,7 +121,10 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     let limits = daemon.limits();
     if limits.connections < config.s3.max_connections as usize {
         let connections = limits.connections;
-        tracing::warn!(connections, "`ulimit -n` is too low for `s3.max_connections`; raise it");
+        tracing::warn!(
+            connections,
+            "`ulimit -n` or `s3.client_memory_mib` is too low for `s3.max_connections`"
+        );
     }
     let s3 = cairn_s3::Server::new(
         host.coordinator().clone(),

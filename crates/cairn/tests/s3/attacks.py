@@ -11,24 +11,29 @@ import resource
 import signal
 import socket
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support import CLUSTER, KIB, MIB, BucketTest, client_without_retries, memory_growth
-from wire import Answer, Form, Request, Signed
+from wire import Answer, Form, Request, Signed, ask_admin, metric
 
 NODE = CLUSTER["nodes"][0]
 LOG = Path(NODE["pid_file"]).with_name("log")
 LOG_INTERVAL_S = 10
+CONFIG = Path(NODE["command"][-1]).read_text()
 S3, ADMIN = (Request("GET", NODE[port]).address for port in ("s3", "admin"))
-PEERS = (S3[0], int(re.search(r'nodes = ".*:(\d+)"', Path(NODE["command"][-1]).read_text())[1]))
+PEERS = (S3[0], int(re.search(r'nodes = ".*:(\d+)"', CONFIG)[1]))
 SOURCES = ["127.0.0.1", "127.0.0.2"]
 
-BUDGET_BYTES = 128 * MIB
-# What the budget leaves out: the node's own disks, its peers' calls, and the allocator's spare pages.
-OVERHEAD_BYTES = 96 * MIB
-CONNECTION_BYTES = 24 * KIB
+BUDGET_BYTES = MIB * int(re.search(r"client_memory_mib = (\d+)", CONFIG)[1])
+BODY_BYTES = BUDGET_BYTES * 10 // 16
+# The buffers of the node's own disks and the allocator's spare regions take this much whatever the
+# budget is. The default one must have room for them too, which a small one cannot.
+IS_DEFAULT = BUDGET_BYTES == 1024 * MIB
+OVERHEAD_BYTES = 0 if IS_DEFAULT else 96 * MIB
+CROWD = 2000 if IS_DEFAULT else 600
 
 _, MOST_FILES = resource.getrlimit(resource.RLIMIT_NOFILE)
 resource.setrlimit(resource.RLIMIT_NOFILE, (MOST_FILES, MOST_FILES))
@@ -36,16 +41,6 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (MOST_FILES, MOST_FILES))
 
 def pid():
     return int(Path(NODE["pid_file"]).read_text())
-
-
-def ask_admin(path, token=None):
-    headers = {"Authorization": token and f"Bearer {token}"}
-    return Request("GET", NODE["admin"] + path, headers=headers).send()
-
-
-def metric(name):
-    page = ask_admin("/metrics").body.decode()
-    return int(re.search(rf"^cairn_{re.escape(name)} (\d+)$", page, re.MULTILINE)[1])
 
 
 def evictions(port, resource):
@@ -60,15 +55,22 @@ def is_at_a_standstill():
     return state() == before
 
 
+def await_answers(connections):
+    """Returns once each has been closed or has the beginning of an answer, which stays unread."""
+    for connection in connections:
+        with contextlib.suppress(ConnectionError):
+            connection.recv(1, socket.MSG_PEEK)
+
+
 class Attacks(BucketTest):
     def setUp(self):
         super().setUp()
         self.began, self.crowd = time.monotonic(), []
         self.addCleanup(lambda: [connection.close() for connection in self.crowd])
 
-    def hold(self, address, count, sent=b""):
+    def hold(self, address, count, sent=b"", sources=SOURCES):
         """Opens connections that send this much, and then neither send nor read."""
-        for source in itertools.islice(itertools.cycle(SOURCES), count):
+        for source in itertools.islice(itertools.cycle(sources), count):
             connection = socket.socket()
             self.crowd.append(connection)
             connection.settimeout(120)
@@ -88,11 +90,11 @@ class Attacks(BucketTest):
         self.assertEqual(ask_admin("/v1/status", CLUSTER["admin_token"]).status, 200)
 
     @contextlib.contextmanager
-    def within_budget(self, connections):
+    def within_budget(self):
         with memory_growth() as growth:
             yield
         print(f"{self.id()}: the node grew by {growth[0] // MIB} MiB")
-        self.assertLess(growth[0], BUDGET_BYTES + OVERHEAD_BYTES + connections * CONNECTION_BYTES)
+        self.assertLess(growth[0], BUDGET_BYTES + OVERHEAD_BYTES)
 
     def assert_logged(self, words):
         """Neither these words nor any others are logged for each connection."""
@@ -117,7 +119,7 @@ class Attacks(BucketTest):
     def test_forms_declare_more_than_their_policy_allows(self):
         limit = [["content-length-range", 1, 1000]]
         form = Form(self.s3.generate_presigned_post(self.bucket, "key", None, limit), bytes(15 * MIB))
-        with self.within_budget(70):
+        with self.within_budget():
             self.hold(S3, 70, form.head() + form.body[: 22 * KIB])
             self.assert_served()
         self.assertEqual(Answer(self.crowd[-1], "POST").outcome, (400, "EntityTooLarge"))
@@ -127,10 +129,10 @@ class Attacks(BucketTest):
         form = Form(self.s3.generate_presigned_post(self.bucket, "key"), bytes(15 * MIB))
         url = self.s3.generate_presigned_url("put_object", self.at("key"))
         put = Request("PUT", url, bytes(3 * MIB))
-        with self.within_budget(670):
+        with self.within_budget():
             self.hold(S3, 70, form.head() + form.body[: 22 * KIB])
             self.hold(S3, 600, put.head() + put.body[:KIB])
-            self.wait_for("their charges", lambda: metric("s3_body_bytes") >= 670 * 128 * KIB)
+            self.wait_for("their charges", lambda: metric("s3_body_bytes") >= 670 * 64 * KIB)
             self.assert_served(3 * MIB)
         # They might be honest and far away, and have taken nobody's room.
         self.assertEqual(evictions("s3", "body_bytes"), 0)
@@ -139,13 +141,11 @@ class Attacks(BucketTest):
 
     def outlast(self, request):
         """Holds several times the budget with copies of `request`."""
-        with self.within_budget(600):
-            self.hold(S3, 600, request)
-            self.wait_for("a full budget", lambda: metric("s3_body_bytes") > BUDGET_BYTES * 3 / 4)
+        with self.within_budget():
+            self.hold(S3, CROWD, request)
+            self.wait_for("a full budget", lambda: metric("s3_body_bytes") > BODY_BYTES * 4 / 5)
             if request.startswith(b"GET"):
-                for connection in self.crowd:
-                    with contextlib.suppress(ConnectionError):
-                        connection.recv(1, socket.MSG_PEEK)
+                await_answers(self.crowd)
             self.wait_for("the crowd to count as slow", is_at_a_standstill)
             self.assert_served(8 * MIB)
         self.assertGreater(evictions("s3", "body_bytes"), 0)
@@ -158,13 +158,56 @@ class Attacks(BucketTest):
         url = self.s3.generate_presigned_url("put_object", self.at("key"))
         self.outlast(Request("PUT", url, bytes(MIB)).head() + bytes(MIB - KIB))
 
-    def test_downloads_are_never_read(self):
+    def test_connections_idle_after_an_upload(self):
+        url = self.s3.generate_presigned_url("put_object", self.at("key"))
+        put = Request("PUT", url, bytes(MIB))
+        with self.within_budget():
+            for _ in range(500):
+                self.hold(S3, 1, put.head() + put.body)
+                await_answers(self.crowd[-1:])
+            self.assert_served(4 * MIB)
+
+    def long_get(self):
         self.put("long", bytes(16 * MIB))
-        url = self.s3.generate_presigned_url("get_object", self.at("long"))
-        self.outlast(Request("GET", url).head())
+        return Request("GET", self.s3.generate_presigned_url("get_object", self.at("long"))).head()
+
+    def test_downloads_are_never_read(self):
+        self.outlast(self.long_get())
+
+    def test_downloads_are_begun_afresh_just_before_each_honest_request(self):
+        request, s3, body = self.long_get(), client_without_retries(), os.urandom(4 * MIB)
+        put = lambda: s3.put_object(**self.at("honest"), Body=body)
+        get = lambda: self.assertTrue(s3.get_object(**self.at("honest"))["Body"].read() == body)
+        with self.within_budget():
+            for honest in [put, get] * 5:
+                self.hold(S3, 60, request, SOURCES[:1])
+                await_answers(self.crowd[-60:])
+                honest()
+        self.assert_logged("short of memory for bodies, and closed")
+
+    def test_transfers_are_begun_without_end_from_another_address(self):
+        get, url = self.long_get(), self.s3.generate_presigned_url("put_object", self.at("key"))
+        put, ended = Request("PUT", url, bytes(4 * MIB)).head() + bytes(MIB), threading.Event()
+
+        def flood():
+            while not ended.is_set():
+                self.hold(S3, 50, put, SOURCES[1:])
+                self.hold(S3, 50, get, SOURCES[1:])
+                await_answers(self.crowd[-50:])
+
+        with self.within_budget(), ThreadPoolExecutor(1) as pool:
+            flooding = pool.submit(flood)
+            try:
+                self.wait_for("a shortage", lambda: metric("s3_body_bytes") > BODY_BYTES * 4 / 5)
+                while len(self.crowd) < 1000 and not flooding.done():
+                    self.assert_served(4 * MIB)
+            finally:
+                ended.set()
+            flooding.result()
+        self.assert_logged("short of memory for bodies, and closed")
 
     def test_heads_are_never_finished(self):
-        with self.within_budget(0):
+        with self.within_budget():
             head = b"GET / HTTP/1.1\r\nName: " + b"v" * 60 * KIB
             self.hold(S3, 4000, head)
             time.sleep(2)
@@ -173,7 +216,7 @@ class Attacks(BucketTest):
         self.assert_logged("s3 port is short of memory for heads, and closed")
 
     def test_connections_say_nothing(self):
-        with self.within_budget(8300):
+        with self.within_budget():
             self.hold(S3, 8300, b"GET / HTTP/1.1\r\n")
             self.assert_served()
         self.assertGreater(evictions("s3", "connections"), 0)

@@ -164,22 +164,32 @@ fn no_client_can_use_a_port_up() {
 }
 
 /// One cluster each, since a node's peak of memory and its log would show what went before.
-#[test]
-fn an_honest_client_is_served_while_the_node_is_attacked() {
+fn withstand(attack: &str, memory_mib: u32) {
     // Long enough that no attack ends by itself, however busy the machine is.
     let settings = [
-        "storage.transfer_memory=128MiB",
-        "s3.client_memory_mib=128",
+        &format!("storage.transfer_memory={memory_mib}MiB"),
+        &format!("s3.client_memory_mib={memory_mib}"),
         "s3.stall_timeout_s=600",
         "s3.idle_timeout_s=600",
         "threads=2",
     ];
     let settings = settings.map(|setting| ["--set", setting]).concat();
+    run(&format!("attacks.Attacks.test_{attack}"), &cluster(&settings));
+}
+
+#[test]
+fn an_honest_client_is_served_while_the_node_is_attacked() {
     let attacks =
         include_str!("attacks.py").lines().filter_map(|line| line.strip_prefix("    def test_"));
     for (attack, _) in attacks.filter_map(|rest| rest.split_once('(')) {
-        run(&format!("attacks.Attacks.test_{attack}"), &cluster(&settings));
+        withstand(attack, 128);
     }
+}
+
+#[test]
+fn an_attacked_node_grows_by_less_than_its_default_memory_for_clients() {
+    withstand("uploads_send_much_and_then_stop", 1024);
+    withstand("downloads_are_never_read", 1024);
 }
 
 #[test]

@@ -7,16 +7,19 @@ import socket
 import time
 
 from botocore.config import Config
-from support import CLUSTER, MIB, BucketTest, client
-from wire import Answer, Form, Request, Signed
+from intruders import Key
+from operations import WRITE
+from support import CLUSTER, KIB, MIB, BucketTest, client
+from wire import Answer, Form, Request, Signed, metric
 
 MAX_CONNECTIONS = 20
 
 
 class Settings(BucketTest):
-    def begin_upload(self, key):
+    def begin_upload(self, key, **identity):
         """Returns once the node has admitted it and asks for the body, which is not sent."""
-        request = Signed("PUT", f"/{self.bucket}/{key}", bytes(4 * MIB), {"Expect": "100-continue"})
+        headers = {"Expect": "100-continue"}
+        request = Signed("PUT", f"/{self.bucket}/{key}", bytes(4 * MIB), headers, **identity)
         connection = request.begin(0)
         self.addCleanup(connection.close)
         self.assertEqual(connection.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
@@ -34,13 +37,27 @@ class Settings(BucketTest):
         self.assertEqual(get(self.s3).send().outcome, (400, "InvalidRequest"))
         self.assertEqual(get(client(config=Config(signature_version="s3v4"))).send().body, b"value")
 
-    def test_uploads_beyond_the_memory_are_told_to_slow_down(self):
+    def test_a_form_beyond_the_memory_is_told_to_slow_down(self):
         s3 = client(config=Config(signature_version="s3v4"))
         form = s3.generate_presigned_post(self.bucket, "key")
         # A form is held whole.
         self.assertEqual(Form(form, bytes(8 * MIB)).send().outcome, (503, "SlowDown"))
         self.assertEqual(self.keys(), [])
         self.assertEqual(Form(form, bytes(4 * MIB)).send().status, 204)
+
+    def test_uploads_beyond_the_memory_are_told_to_slow_down(self):
+        # However slow they are, they do not give way to a key that would hold more than theirs do.
+        keys = [Key(WRITE, self.bucket) for _ in range(5)]
+        uploads = [self.begin_upload(key.id, **key.identity) for key in keys]
+        for connection, body in uploads:
+            connection.sendall(body[: 200 * KIB])
+        self.wait_for("their charges", lambda: metric("s3_body_bytes") >= 5 * 768 * KIB)
+        put = Signed("PUT", f"/{self.bucket}/key", bytes(4 * MIB))
+        self.assertEqual(put.send().outcome, (503, "SlowDown"))
+        for connection, body in uploads:
+            connection.sendall(body[200 * KIB :])
+            self.assertEqual(Answer(connection, "PUT").status, 200)
+        self.assertEqual(put.send().status, 200)
 
     def test_a_connection_beyond_the_limit_takes_the_place_of_the_idlest(self):
         self.s3.close()

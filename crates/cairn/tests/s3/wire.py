@@ -144,3 +144,13 @@ class Chunked(Signed):
         lines = [f"AWS4-HMAC-SHA256-{kind}", when, scope, self.previous, *hashes]
         self.previous = self.signer.signature("\n".join(lines), self.signed)
         return self.previous
+
+
+def ask_admin(path, token=None):
+    headers = {"Authorization": token and f"Bearer {token}"}
+    return Request("GET", CLUSTER["nodes"][0]["admin"] + path, headers=headers).send()
+
+
+def metric(name):
+    page = ask_admin("/metrics").body.decode()
+    return int(re.search(rf"^cairn_{re.escape(name)} (\d+)$", page, re.MULTILINE)[1])

@@ -34,7 +34,7 @@ pub struct Put {
     /// An object of one window needs none: it travels with its commit.
     put_stream: Option<Box<PutStream>>,
     /// For the bytes that have come. Those that are only declared cost nothing.
-    share: Option<Share>,
+    share: Share,
     /// That of the object whose tags it keeps.
     tags_id: Option<NonZeroU32>,
 }
@@ -104,7 +104,7 @@ impl Put {
             window: Vec::new(),
             window_began: coordinator.node.now(),
             put_stream: None,
-            share: None,
+            share: coordinator.node.transfers.share(),
             tags_id: None,
         }
     }
@@ -124,7 +124,9 @@ impl Put {
         }
         let window_bytes = self.coordinator.node.config.window_bytes;
         let come_bytes = self.cut_bytes + (self.partial.len() + bytes.len()) as u64;
-        self.charge_for(come_bytes.min(WINDOWS_HELD * window_bytes))?;
+        self.coordinator
+            .node
+            .charge(&mut self.share, come_bytes.min(WINDOWS_HELD * window_bytes))?;
         while let Some(block) = self.cut(&mut bytes) {
             self.cut_bytes += block.bytes().len() as u64;
             self.window.push(block);
@@ -140,15 +142,6 @@ impl Put {
             Some(put_stream) => Box::pin(put_stream.catch_up()).await,
             None => Ok(()),
         }
-    }
-
-    fn charge_for(&mut self, held_bytes: u64) -> Result<(), Error> {
-        match &mut self.share {
-            Some(share) if share.amount() == held_bytes => {}
-            Some(share) => share.merge(self.coordinator.node.charge(held_bytes - share.amount())?),
-            None => self.share = Some(self.coordinator.node.charge(held_bytes)?),
-        }
-        Ok(())
     }
 
     /// The next whole block, copied only if it does not lie within `bytes`.

@@ -40,9 +40,9 @@ impl Node {
         if is_admitted { Ok(()) } else { Err(self.refuse()) }
     }
 
-    /// Takes memory for a body that has been begun.
-    pub(crate) fn charge(&self, bytes: u64) -> Result<Share, Error> {
-        self.transfers.take(bytes).ok_or_else(|| self.refuse())
+    /// Grows the `share` of a body that has been begun.
+    pub(crate) fn charge(&self, share: &mut Share, bytes: u64) -> Result<(), Error> {
+        if share.grow_to(bytes) { Ok(()) } else { Err(self.refuse()) }
     }
 
     fn refuse(&self) -> Error {

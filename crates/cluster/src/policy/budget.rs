@@ -8,55 +8,76 @@ use std::sync::atomic::Ordering::Relaxed;
 #[cfg(test)]
 use cairn_interleave::AtomicU64;
 
-/// Refuses rather than queues: a client told early to slow down loses less than one kept waiting.
-#[derive(Debug)]
-pub(crate) struct Budget {
+/// How much of something is in use, and how much may be. A clone counts with the original.
+#[derive(Debug, Clone)]
+pub struct Budget {
     used: Arc<AtomicU64>,
     limit: u64,
 }
 
 /// A share of a [`Budget`], given back when dropped.
 #[derive(Debug)]
-pub(crate) struct Share {
-    used: Arc<AtomicU64>,
+pub struct Share {
+    budget: Budget,
     amount: u64,
 }
 
 impl Budget {
+    /// With nothing in use.
     pub fn new(limit: u64) -> Self {
         Self { used: Arc::default(), limit }
     }
 
+    /// The sum of all shares.
     pub fn used(&self) -> u64 {
         self.used.load(Relaxed)
     }
 
+    /// How much may be in use.
     pub fn limit(&self) -> u64 {
         self.limit
     }
 
-    /// The last share may overshoot the limit, so that none is too large ever to be had.
+    /// A share of nothing yet.
+    pub fn share(&self) -> Share {
+        Share { budget: self.clone(), amount: 0 }
+    }
+
+    /// A share of `amount`, unless the budget is spent.
     pub fn take(&self, amount: u64) -> Option<Share> {
-        let before = self.used.fetch_add(amount, Relaxed);
-        let share = Share { used: self.used.clone(), amount };
-        (before < self.limit).then_some(share)
+        let mut share = self.share();
+        share.grow_to(amount).then_some(share)
     }
 }
 
 impl Share {
+    /// Its size.
     pub fn amount(&self) -> u64 {
         self.amount
     }
 
-    /// Joins it with another of the same budget.
-    pub fn merge(&mut self, mut other: Self) {
-        self.amount += std::mem::take(&mut other.amount);
+    /// Says whether the budget had anything left, and stays as it was if not. The last share may
+    /// overshoot the limit, so that none is too large ever to be had.
+    pub fn grow_to(&mut self, amount: u64) -> bool {
+        let before = self.amount;
+        let has_room =
+            amount <= before || self.resize(amount) - (amount - before) < self.budget.limit;
+        if !has_room {
+            self.resize(before);
+        }
+        has_room
+    }
+
+    /// Becomes `amount`, whatever the limit. Gives the sum of all shares.
+    pub fn resize(&mut self, amount: u64) -> u64 {
+        let change = amount.wrapping_sub(std::mem::replace(&mut self.amount, amount));
+        self.budget.used.fetch_add(change, Relaxed).wrapping_add(change)
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.used.fetch_sub(self.amount, Relaxed);
+        self.resize(0);
     }
 }
 

@@ -23,7 +23,7 @@ pub(crate) mod tuning;
 
 pub(crate) use self::admission::AdmissionControl;
 pub(crate) use self::backoff::Backoff;
-pub(crate) use self::budget::{Budget, Share};
+pub use self::budget::{Budget, Share};
 pub(crate) use self::circuit_breaker::CircuitBreaker;
 pub(crate) use self::copy_throttle::{CopyThrottle, Direction};
 pub(crate) use self::cpu_throttle::CpuThrottle;

@@ -10,50 +10,44 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
+use cairn_cluster::Share;
 use cairn_map::AccessKey;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use s3s::{S3Error, S3Result, s3_error};
 
-use super::BUFFER_BYTES;
 use super::eviction::Holding;
-use super::{Clients, Resource};
+use super::{BUFFER_BYTES, Clients, Resource};
 
 /// Less than this, short of a whole request, is no progress. Otherwise a byte now and then would
 /// make a client look quick.
 const PROGRESS_BYTES: u64 = 64 * 1024;
 
 /// Every connection has a buffer of this size, so a head that fits into it costs nothing more.
-const FREE_HEAD_BYTES: u64 = 8 * 1024;
-
-/// An answer up to this long is not charged, which spares most gets all accounting.
-const FREE_ANSWER_BYTES: u64 = 64 * 1024;
-
-/// One part in so many of the memory for bodies is kept for the first bytes of uploads, so that
-/// small puts go on while long transfers are refused.
-const RESERVED_SHARE: u64 = 16;
-const SMALL_UPLOAD_BYTES: u64 = 1 << 20;
+pub(super) const FREE_HEAD_BYTES: u64 = 8 * 1024;
 
 const NOT_WAITING: u64 = u64::MAX;
+const NOT_BEGUN: u64 = u64::MAX;
 
 /// Only the connection's own task writes the counts. Others read them to choose whom to evict, and
 /// a stale one costs at most a poor choice.
 pub struct Connection {
-    clients: Arc<Clients>,
+    pub(super) clients: Arc<Clients>,
     pub(super) address: IpAddr,
     pub(super) id: u64,
     key: Mutex<Option<Arc<AccessKey>>>,
-    /// By [`Resource`].
-    held: [AtomicU64; 3],
+    head: Mutex<Share>,
+    /// The sum of its [charges](super::Charge).
+    pub(super) body_bytes: AtomicU64,
     /// Whether the present request has been let in, so that what comes is its body.
-    is_admitted: AtomicBool,
+    pub(super) is_admitted: AtomicBool,
     head_bytes: AtomicU64,
     /// Since a request was last let in. The buffer that a head has grown does not shrink.
     longest_head_bytes: AtomicU64,
     /// Either way, since `progressed_us`.
     moved_bytes: AtomicU64,
     progressed_us: AtomicU64,
+    /// The first `progressed_us` of the present transfer.
+    began_us: AtomicU64,
     /// The same as `progressed_us` while the next step is the client's.
     waiting_since_us: AtomicU64,
     is_evicted: AtomicBool,
@@ -63,31 +57,35 @@ pub struct Connection {
 impl Connection {
     pub(super) fn new(clients: Arc<Clients>, address: IpAddr, id: u64) -> Arc<Self> {
         let now_us = clients.now_us();
-        let connection = Self {
+        Arc::new(Self {
+            head: clients.pool(Resource::Heads).budget.share().into(),
             clients,
             address,
             id,
             key: Mutex::default(),
-            held: Default::default(),
+            body_bytes: 0.into(),
             is_admitted: false.into(),
             head_bytes: 0.into(),
             longest_head_bytes: 0.into(),
             moved_bytes: 0.into(),
             progressed_us: now_us.into(),
+            began_us: NOT_BEGUN.into(),
             waiting_since_us: now_us.into(),
             is_evicted: false.into(),
             task: AtomicWaker::new(),
-        };
-        connection.add(Resource::Connections, 1);
-        Arc::new(connection)
+        })
     }
 
     /// Notes that the present request has been let in, or that what is left of it will be discarded.
     pub fn admit(&self) {
         self.is_admitted.store(true, Relaxed);
         self.longest_head_bytes.store(0, Relaxed);
-        self.moved_bytes.store(PROGRESS_BYTES, Relaxed);
-        self.give_back(Resource::Heads, self.held(Resource::Heads));
+        self.restart_clock();
+        let mut head = self.head.lock();
+        // Every thread would otherwise write to the budget.
+        if head.amount() > 0 {
+            head.resize(0);
+        }
     }
 
     /// The same, for a request that was signed with `key` or with none.
@@ -104,20 +102,30 @@ impl Connection {
     /// being slowed down could fill the port.
     pub async fn hold_back(&self, delay: impl Future) {
         self.waiting_since_us.store(self.progressed_us.load(Relaxed), Relaxed);
-        let mut delay = pin!(delay);
-        poll_fn(|context| match self.is_evicted() {
-            true => Poll::Ready(()),
-            false => delay.as_mut().poll(context).map(drop),
-        })
-        .await;
+        self.unless_evicted(delay).await;
         self.stop_waiting();
+    }
+
+    pub(super) async fn unless_evicted<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        poll_fn(|context| match self.is_evicted() {
+            true => Poll::Ready(None),
+            false => work.as_mut().poll(context).map(Some),
+        })
+        .await
+    }
+
+    /// The time so far does not count against the client.
+    pub(super) fn restart_clock(&self) {
+        self.moved_bytes.store(PROGRESS_BYTES, Relaxed);
+        self.began_us.store(NOT_BEGUN, Relaxed);
     }
 
     /// Notes that what comes next is another head.
     pub(crate) fn answered(&self) {
         self.is_admitted.store(false, Relaxed);
         self.head_bytes.store(0, Relaxed);
-        self.moved_bytes.store(PROGRESS_BYTES, Relaxed);
+        self.restart_clock();
     }
 
     pub(super) fn received(&self, bytes: usize) {
@@ -139,13 +147,23 @@ impl Connection {
     pub(super) fn start_waiting(&self) -> bool {
         if self.moved_bytes.load(Relaxed) >= PROGRESS_BYTES {
             self.moved_bytes.store(0, Relaxed);
-            self.progressed_us.store(self.clients.now_us(), Relaxed);
+            let now_us = self.clients.now_us();
+            self.progressed_us.store(now_us, Relaxed);
+            self.began_us.fetch_min(now_us, Relaxed);
         }
         self.waiting_since_us.store(self.progressed_us.load(Relaxed), Relaxed);
         let head_bytes = self.longest_head_bytes.load(Relaxed).min(BUFFER_BYTES as u64);
-        let more_bytes = head_bytes.saturating_sub(self.held(Resource::Heads));
-        head_bytes <= FREE_HEAD_BYTES
-            || self.take(Resource::Heads, more_bytes, self.clients.limits.head_bytes)
+        if head_bytes <= FREE_HEAD_BYTES {
+            return true;
+        }
+        let (clients, used_bytes) = (&self.clients, self.head.lock().resize(head_bytes));
+        let (pool, limit_bytes) = (clients.pool(Resource::Heads), clients.limits.head_bytes);
+        let has_room = used_bytes <= limit_bytes
+            || clients.make_room(Resource::Heads, self, limit_bytes).is_some();
+        if !has_room {
+            pool.refusals.report(self);
+        }
+        has_room
     }
 
     pub(super) fn stop_waiting(&self) {
@@ -165,46 +183,29 @@ impl Connection {
 
     pub(super) fn close(&self) {
         self.clients.table.lock().remove(self);
-        for resource in [Resource::Connections, Resource::Heads] {
-            self.give_back(resource, self.held(resource));
-        }
+        self.head.lock().resize(0);
     }
 
     /// `None` if it holds none.
     pub(super) fn holding(&self, resource: Resource, now_us: u64) -> Option<Holding> {
-        let amount = Some(self.held(resource)).filter(|&amount| amount > 0)?;
+        let amount = match resource {
+            Resource::Connections => 1,
+            Resource::Heads => self.head.lock().amount(),
+            Resource::Bodies => self.body_bytes.load(Relaxed),
+        };
         let since_us = Some(self.waiting_since_us.load(Relaxed)).filter(|&it| it != NOT_WAITING);
         let waited =
             since_us.map(|since_us| Duration::from_micros(now_us.saturating_sub(since_us)));
-        Some(Holding { key: self.key.lock().clone(), address: self.address, amount, waited })
-    }
-
-    fn held(&self, resource: Resource) -> u64 {
-        self.held[resource as usize].load(Relaxed)
-    }
-
-    /// Refuses rather than waits: a queue would only turn overload into timeouts.
-    fn take(&self, resource: Resource, bytes: u64, limit_bytes: u64) -> bool {
-        let has_room = bytes == 0
-            || self.add(resource, bytes) <= limit_bytes
-            || self.clients.make_room(resource, self, limit_bytes);
-        if !has_room {
-            self.give_back(resource, bytes);
-        }
-        has_room
-    }
-
-    /// Gives what all connections then hold.
-    fn add(&self, resource: Resource, amount: u64) -> u64 {
-        self.held[resource as usize].fetch_add(amount, Relaxed);
-        self.clients.pool(resource).used.inc_by(amount as i64) as u64 + amount
-    }
-
-    fn give_back(&self, resource: Resource, amount: u64) {
-        if amount > 0 {
-            self.held[resource as usize].fetch_sub(amount, Relaxed);
-            self.clients.pool(resource).used.dec_by(amount as i64);
-        }
+        let kept_up_us =
+            self.progressed_us.load(Relaxed).saturating_sub(self.began_us.load(Relaxed));
+        let (address, kept_up) = (self.address, Duration::from_micros(kept_up_us));
+        (amount > 0).then(|| Holding {
+            key: self.key.lock().clone(),
+            address,
+            amount,
+            waited,
+            kept_up,
+        })
     }
 }
 
@@ -215,70 +216,4 @@ impl fmt::Display for Connection {
             None => self.address.fmt(f),
         }
     }
-}
-
-/// Memory that a connection holds for a body. It is given back when this is dropped.
-pub struct Charge {
-    connection: Arc<Connection>,
-    bytes: u64,
-}
-
-impl Charge {
-    /// Of nothing yet.
-    pub fn new(connection: &Arc<Connection>) -> Self {
-        Self { connection: connection.clone(), bytes: 0 }
-    }
-
-    /// For an answer, unless it is short. A client can ask for one at no cost to itself, so it
-    /// never gets the reserve.
-    pub fn for_answer(connection: &Arc<Connection>, bytes: u64) -> S3Result<Option<Arc<Self>>> {
-        if bytes <= FREE_ANSWER_BYTES {
-            return Ok(None);
-        }
-        let mut charge = Self::new(connection);
-        charge.grow(bytes, false).map(|()| Some(charge.into()))
-    }
-
-    /// For an upload of which `bytes` are now in memory, and for the buffers that they came through:
-    /// one is filled while the piece in another is being copied.
-    pub fn grow_to(&mut self, bytes: u64) -> S3Result<()> {
-        let with_buffers = bytes + bytes.min(2 * BUFFER_BYTES as u64);
-        self.grow(with_buffers.saturating_sub(self.bytes), bytes <= SMALL_UPLOAD_BYTES)
-    }
-
-    fn grow(&mut self, more_bytes: u64, may_use_reserve: bool) -> S3Result<()> {
-        let all_bytes = self.connection.clients.limits.body_bytes;
-        let limit_bytes = all_bytes - if may_use_reserve { 0 } else { all_bytes / RESERVED_SHARE };
-        if !self.connection.take(Resource::Bodies, more_bytes, limit_bytes) {
-            return Err(no_room());
-        }
-        self.bytes += more_bytes;
-        Ok(())
-    }
-
-    /// The same bytes, which keep this charge for as long as any of them is kept.
-    pub fn attach(self: Arc<Self>, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(Charged { bytes, _charge: self })
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.connection.give_back(Resource::Bodies, self.bytes);
-    }
-}
-
-struct Charged {
-    bytes: Bytes,
-    _charge: Arc<Charge>,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-fn no_room() -> S3Error {
-    s3_error!(SlowDown, "this node is holding as many bodies as it can; try again")
 }

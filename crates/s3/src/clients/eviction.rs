@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_map::AccessKey;
 
-/// A client that has kept the node waiting for this long, without making progress, is slow.
-const SLOW: Duration = Duration::from_secs(1);
+/// A client is slow once it has made no progress for as long as it had kept up before, within these
+/// bounds. With one time for all, a flood of transfers that never begin would each be safe for it.
+const SLOW: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
 
 /// A client that is not slow gives way only to one that holds less than one part in so many of what
 /// it does. Two that hold about the same would otherwise cut each other's transfers off in turn.
@@ -22,6 +24,8 @@ pub struct Holding {
     pub amount: u64,
     /// For how long its client has made no progress; `None` while the next step is the node's.
     pub waited: Option<Duration>,
+    /// For how long it had made progress before that, in the present transfer.
+    pub kept_up: Duration,
 }
 
 impl Holding {
@@ -58,8 +62,8 @@ pub fn choose(
     let candidates = others.filter_map(|(index, holding)| {
         let (waited, (key, address)) = (holding.waited?, held_with(holding));
         let rank = waited.as_secs_f64() * key as f64 * address as f64;
-        let gives_way =
-            waited >= SLOW || key > asker_key * UNFAIR || address > asker_address * UNFAIR;
+        let is_slow = waited >= holding.kept_up.clamp(*SLOW.start(), *SLOW.end());
+        let gives_way = is_slow || key > asker_key * UNFAIR || address > asker_address * UNFAIR;
         (key >= asker_key).then_some((rank, index, gives_way))
     });
     let mut candidates: Vec<_> = candidates.collect();
@@ -85,6 +89,11 @@ mod tests {
 
     /// Who is evicted if each of `clients` holds one unit, and the last has taken one too many.
     fn victim(clients: &[Client]) -> Option<Client> {
+        victim_after(Duration::from_secs(60), clients)
+    }
+
+    /// The same, if they had all `kept_up` for so long.
+    fn victim_after(kept_up: Duration, clients: &[Client]) -> Option<Client> {
         let holding = |&(id, address, waited_ms): &Client| Holding {
             key: Some(Arc::new(AccessKey {
                 id: id.into(),
@@ -96,6 +105,7 @@ mod tests {
             address: [10, 0, 0, address].into(),
             amount: 1,
             waited: waited_ms.map(Duration::from_millis),
+            kept_up,
         };
         let holdings: Vec<_> = clients.iter().map(holding).collect();
         let last = clients.len() - 1;
@@ -129,6 +139,13 @@ mod tests {
         let busy = ("busy", 1, Some(50));
         assert_eq!(victim(&[busy; 100]), None);
         assert_eq!(victim(&[&[busy; 60][..], &[("rival", 2, None); 40]].concat()), None);
+    }
+
+    #[test]
+    fn a_client_may_pause_for_as_long_as_it_has_kept_up() {
+        let clients = [Some(300), None].map(|it| ("shared", 1, it));
+        let victims = [0, 200, 400].map(|ms| victim_after(Duration::from_millis(ms), &clients));
+        assert_eq!(victims, [Some(clients[0]), Some(clients[0]), None]);
     }
 
     #[test]

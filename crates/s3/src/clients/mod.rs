@@ -2,26 +2,32 @@
 //!
 //! Nobody is limited while there is room, so a load balancer may have all of it. A request only
 //! adds to two counters. Who holds how much is worked out when a limit is reached, and then
-//! connections that keep the node waiting are closed, in the order that [`eviction`] gives.
+//! connections that keep the node waiting are closed, in the order that [`eviction`] gives. A body
+//! for which that makes no room at once waits in a queue for a short time: see [`charge`].
 
+mod charge;
 mod connection;
 mod eviction;
 mod socket;
 
 use std::collections::HashMap;
+use std::hash::RandomState;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_cluster::Budget;
 use cairn_net::Incidents;
 use parking_lot::Mutex;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-pub use self::connection::{Charge, Connection};
+pub use self::charge::Charge;
+pub use self::connection::Connection;
 use self::eviction::Holding;
 pub use self::socket::Socket;
 
@@ -35,6 +41,10 @@ const EVICTED_SHARE: u64 = 64;
 /// How many sockets beyond the limit may be open, because evicted ones take a moment to close.
 const MAX_CLOSING: usize = 8;
 
+/// How long to pause while evicted connections close, and while none can be evicted.
+pub const CLOSING_PAUSE: Duration = Duration::from_millis(1);
+pub const FULL_PAUSE: Duration = Duration::from_millis(20);
+
 /// What the clients of a port may hold, and for how long.
 #[derive(Debug, Clone, Copy)]
 pub struct Limits {
@@ -46,6 +56,8 @@ pub struct Limits {
     pub head_bytes: u64,
     /// For bodies, both ways.
     pub body_bytes: u64,
+    /// For a request that waits for such memory.
+    pub memory_wait: Duration,
     /// For a TLS handshake, and for a client that has stopped reading.
     pub stall: Duration,
     /// For the head of a connection's next request.
@@ -62,9 +74,23 @@ enum Resource {
 
 /// The use of one [`Resource`].
 struct Pool {
-    used: Gauge,
+    budget: Budget,
     evictions: Incidents,
     refusals: Incidents,
+}
+
+/// What is used of a budget, as a metric.
+#[derive(Debug)]
+struct Usage(Budget);
+
+impl EncodeMetric for Usage {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        encoder.encode_gauge(&self.0.used())
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
 }
 
 /// The open connections of one port.
@@ -73,6 +99,12 @@ pub struct Clients {
     /// By [`Resource`].
     pools: [Pool; 3],
     table: Mutex<Table>,
+    /// Requests wait for memory in the queue that their address and key hash to (stochastic fair
+    /// queueing), so a client's flood delays mostly its own requests.
+    queues: [tokio::sync::Mutex<()>; 32],
+    hasher: RandomState,
+    /// What the requests in those queues are charged.
+    queued_bytes: Budget,
     pub(crate) failed_accepts: Incidents,
     began: Instant,
 }
@@ -98,19 +130,29 @@ impl Clients {
         let [evictions, refusals] =
             [(); 2].map(|()| Family::<[(&str, &str); 1], Counter>::default());
         let pools = [
-            ("connections", "connections", "Open connections"),
-            ("head_bytes", "memory for heads", "Received and not yet authenticated"),
-            ("body_bytes", "memory for bodies", "Held for uploads and long answers"),
+            ("connections", "connections", "Open connections", limits.connections as u64),
+            (
+                "head_bytes",
+                "memory for heads",
+                "Received and not yet authenticated",
+                limits.head_bytes,
+            ),
+            (
+                "body_bytes",
+                "memory for bodies",
+                "Held for uploads and long answers",
+                limits.body_bytes,
+            ),
         ];
-        let pools = pools.map(|(name, what, help)| {
-            let used = Gauge::default();
-            registry.register(name, help, used.clone());
+        let pools = pools.map(|(name, what, help, limit)| {
+            let budget = Budget::new(limit);
+            registry.register(name, help, Usage(budget.clone()));
             let incidents = |family: &Family<_, Counter>, outcome| {
                 let message = format!("the {port} port is short of {what}, and {outcome}");
                 Incidents::new(message, family.get_or_create_owned(&[("resource", name)]))
             };
             Pool {
-                used,
+                budget,
                 evictions: incidents(&evictions, "closed a connection that kept it waiting"),
                 refusals: incidents(&refusals, "could not make room for a client"),
             }
@@ -124,6 +166,9 @@ impl Clients {
             limits,
             pools,
             table: Mutex::default(),
+            queues: Default::default(),
+            hasher: RandomState::new(),
+            queued_bytes: Budget::new(limits.body_bytes),
             failed_accepts: Incidents::new(message, failed),
             began: Instant::now(),
         })
@@ -131,7 +176,8 @@ impl Clients {
 
     /// Whether evicted connections must close before another is accepted.
     pub(crate) fn has_too_many_sockets(&self) -> bool {
-        self.pool(Resource::Connections).used.get() as usize > self.limits.connections + MAX_CLOSING
+        self.pool(Resource::Connections).budget.used() as usize
+            > self.limits.connections + MAX_CLOSING
     }
 
     /// Makes room for a new connection.
@@ -145,7 +191,10 @@ impl Clients {
         };
         if let Some((rivals, limit, full)) = shortage {
             let holdings = self.holdings(rivals, Resource::Connections);
-            if !self.evict(&mut table, Resource::Connections, &holdings, None, limit as u64 - 1) {
+            if self
+                .evict(&mut table, Resource::Connections, &holdings, None, limit as u64 - 1)
+                .is_none()
+            {
                 self.pool(Resource::Connections).refusals.report(address);
                 return Err(full);
             }
@@ -156,20 +205,19 @@ impl Clients {
         Ok(connection)
     }
 
-    /// Whether all can be brought within `limit_bytes`, with what `asker` has just taken.
+    /// Brings all within `limit_bytes`, with what `asker` has just taken, and gives those who were
+    /// evicted for that. `None` if it cannot be done, or if `asker` has been evicted itself.
     #[cold]
-    fn make_room(&self, resource: Resource, asker: &Connection, limit_bytes: u64) -> bool {
+    fn make_room(
+        &self,
+        resource: Resource,
+        asker: &Connection,
+        limit_bytes: u64,
+    ) -> Option<Vec<Arc<Connection>>> {
         let mut table = self.table.lock();
         let holdings = self.holdings(table.all(), resource);
-        let Some(index) = holdings.iter().position(|(it, _)| it.id == asker.id) else {
-            // It has been evicted itself.
-            return false;
-        };
-        let has_room = self.evict(&mut table, resource, &holdings, Some(index), limit_bytes);
-        if !has_room {
-            self.pool(resource).refusals.report(asker);
-        }
-        has_room
+        let index = holdings.iter().position(|(it, _)| it.id == asker.id)?;
+        self.evict(&mut table, resource, &holdings, Some(index), limit_bytes)
     }
 
     fn holdings(
@@ -190,17 +238,16 @@ impl Clients {
         holdings: &[(Arc<Connection>, Holding)],
         asker: Option<usize>,
         limit: u64,
-    ) -> bool {
+    ) -> Option<Vec<Arc<Connection>>> {
         let held: Vec<_> = holdings.iter().map(|(_, holding)| holding).collect();
-        let Some(victims) = eviction::choose(&held, asker, limit, limit / EVICTED_SHARE) else {
-            return false;
-        };
-        for (victim, _) in victims.into_iter().map(|index| &holdings[index]) {
+        let victims = eviction::choose(&held, asker, limit, limit / EVICTED_SHARE)?;
+        let victims: Vec<_> = victims.into_iter().map(|index| holdings[index].0.clone()).collect();
+        for victim in &victims {
             table.remove(victim);
             victim.evict();
             self.pool(resource).evictions.report(victim);
         }
-        true
+        Some(victims)
     }
 
     fn pool(&self, resource: Resource) -> &Pool {

@@ -1,14 +1,19 @@
 //! A socket that keeps its [`Connection`]'s account, and fails once that is evicted.
 
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use bytes::BufMut;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::Connection;
+use cairn_cluster::Share;
+
+use super::connection::FREE_HEAD_BYTES;
+use super::{BUFFER_BYTES, Charge, Connection, Resource};
 
 #[derive(Clone, Copy)]
 enum Direction {
@@ -23,11 +28,25 @@ pub struct Socket {
     /// By [`Direction`]: whether the last attempt found the client not ready.
     is_blocked: [bool; 2],
     knows_task: bool,
+    /// The size of a read buffer. There are two: one is filled while the other is being copied.
+    buffer_bytes: usize,
+    buffers: Charge,
+    _place: Share,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream, connection: Arc<Connection>) -> Self {
-        Self { stream, connection, is_blocked: [false; 2], knows_task: false }
+        let mut place = connection.clients.pool(Resource::Connections).budget.share();
+        place.resize(1);
+        Self {
+            stream,
+            buffer_bytes: FREE_HEAD_BYTES as usize,
+            buffers: Charge::new(&connection),
+            connection,
+            is_blocked: [false; 2],
+            knows_task: false,
+            _place: place,
+        }
     }
 
     pub fn connection(&self) -> &Arc<Connection> {
@@ -79,10 +98,20 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
+        // hyper doubles its buffer whenever a read fills it, so none may until that is charged.
+        let most_bytes = self.buffer_bytes - 1;
+        let mut room = (&mut *buffer).limit(most_bytes);
         let read = self.attempt(Direction::In, context, |stream, context| {
-            stream.poll_read(context, buffer).map_ok(|()| buffer.filled().len() - before)
+            pin!(stream.get_mut().read_buf(&mut room)).poll(context)
         });
+        let doubled_bytes = 2 * self.buffer_bytes;
+        if matches!(read, Poll::Ready(Ok(bytes)) if bytes == most_bytes)
+            && doubled_bytes <= BUFFER_BYTES
+            && self.connection.is_admitted.load(Relaxed)
+            && self.buffers.for_buffers(2 * doubled_bytes as u64)
+        {
+            self.buffer_bytes = doubled_bytes;
+        }
         read.map_ok(drop)
     }
 }

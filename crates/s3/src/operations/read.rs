@@ -41,19 +41,29 @@ impl Operations {
         request: ObjectRequest<'_>,
         connection: &Arc<Connection>,
     ) -> S3Result<(HeaderMap, s3s::Body)> {
+        let open = || async {
+            let (headers, object) = self.open_for_get(&request).await?;
+            let held_bytes = (object.range.end - object.range.start).min(HELD_BYTES);
+            Ok(((headers, object), held_bytes))
+        };
+        // Before the first piece is taken, since that starts the reading ahead.
+        let ((headers, object), charge) = Charge::for_answer(connection, open).await?;
+        Ok((headers, self.send(object, charge).await?))
+    }
+
+    async fn open_for_get(&self, request: &ObjectRequest<'_>) -> S3Result<(HeaderMap, Object)> {
         if let Some(number) = request.parameter("partNumber") {
-            let (headers, object) = Box::pin(self.read_part(&request, &number)).await?;
-            return Ok((headers, self.send(object, connection).await?));
+            return Box::pin(self.read_part(request, &number)).await;
         }
         let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
         let bucket = permit.bucket();
         let mut range = range_in(headers);
-        let mut object = self.open(bucket, &key, to_read(range), headers).await?;
+        let mut object = self.open(bucket, key, to_read(range), headers).await?;
         if range.is_some() && !conditions::range_stands(headers, &object.info.attributes) {
             range = None;
-            object = self.open(bucket, &key, ByteRange::ALL, headers).await?;
+            object = self.open(bucket, key, ByteRange::ALL, headers).await?;
         }
-        Ok((describe(&object, range, headers, uri)?, self.send(object, connection).await?))
+        Ok((describe(&object, range, headers, uri)?, object))
     }
 
     pub(super) async fn head_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
@@ -123,11 +133,9 @@ impl Operations {
         self.coordinator.get(bucket, key, Read { range, possibly_stale }).await.or_s3_error()
     }
 
-    async fn send(&self, object: Object, connection: &Arc<Connection>) -> S3Result<s3s::Body> {
+    async fn send(&self, object: Object, charge: Option<Arc<Charge>>) -> S3Result<s3s::Body> {
         let Object { range, mut body, .. } = object;
         let size_bytes = range.end - range.start;
-        // Before the first piece is taken, since that starts the reading ahead.
-        let charge = Charge::for_answer(connection, size_bytes.min(HELD_BYTES))?;
         // Waiting for this lets a failure be an error with a reason, rather than a broken connection.
         let first = body.next().await.or_s3_error()?.unwrap_or_default();
         let sent_bytes = &self.metrics.sent_bytes;

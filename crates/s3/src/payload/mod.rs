@@ -170,7 +170,7 @@ impl Payload {
         let (mut progressed, mut progress_bytes) = (began, 0);
         while !self.is_read && progressed < began + BATCH_TIME {
             if !self.piece.is_empty() {
-                if self.copy_piece()? {
+                if self.copy_piece().await? {
                     break;
                 }
                 continue;
@@ -187,14 +187,14 @@ impl Payload {
     }
 
     /// Moves as much of the piece as fits into the batch, and says whether that is now full.
-    fn copy_piece(&mut self) -> S3Result<bool> {
+    async fn copy_piece(&mut self) -> S3Result<bool> {
         if self.batch.capacity() == 0 {
             let expected_bytes = self.size_bytes.saturating_sub(self.copied_bytes) as usize;
             let most_bytes = (self.copied_bytes as usize).clamp(FIRST_BATCH_BYTES, BATCH_BYTES);
             let room_bytes = expected_bytes.max(self.piece.len()).min(most_bytes);
             let charged_bytes =
                 (self.copied_bytes * CHARGED_PER_BYTE).max(self.copied_bytes + room_bytes as u64);
-            self.memory.grow_to(charged_bytes.min(self.most_held_bytes))?;
+            self.memory.for_upload(charged_bytes, self.most_held_bytes).await?;
             self.batch = BytesMut::with_capacity(room_bytes);
         }
         let bytes = self.piece.len().min(self.batch.capacity() - self.batch.len());

@@ -1,0 +1,186 @@
+//! Taking memory for a body, and waiting for it when it is short.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use cairn_cluster::Share;
+use s3s::{S3Result, s3_error};
+use tokio::time::{sleep, timeout};
+
+use super::{CLOSING_PAUSE, Connection, FULL_PAUSE, Resource};
+
+/// An answer up to this long is not charged, which spares most gets all accounting.
+const FREE_ANSWER_BYTES: u64 = 64 * 1024;
+
+/// One part in so many of the memory for bodies is kept for small uploads, so that they go on while
+/// long transfers wait.
+const RESERVED_SHARE: u64 = 16;
+const SMALL_UPLOAD_BYTES: u64 = 1 << 20;
+
+/// Memory that a connection holds for a body. It is given back when this is dropped.
+pub struct Charge {
+    connection: Arc<Connection>,
+    share: Share,
+}
+
+impl Charge {
+    /// Of nothing yet.
+    pub fn new(connection: &Arc<Connection>) -> Self {
+        let share = connection.clients.pool(Resource::Bodies).budget.share();
+        Self { connection: connection.clone(), share }
+    }
+
+    /// Has `make` make an answer, and charges for the bytes that it says the answer will hold,
+    /// unless they are few. A client can ask for one at no cost to itself, so it never gets the
+    /// reserve. An answer that has to wait for memory is dropped meanwhile, and made again.
+    pub async fn for_answer<T, F: Future<Output = S3Result<(T, u64)>>>(
+        connection: &Arc<Connection>,
+        make: impl Fn() -> F,
+    ) -> S3Result<(T, Option<Arc<Self>>)> {
+        let mut charge = None;
+        loop {
+            let (answer, bytes) = make().await?;
+            if bytes <= FREE_ANSWER_BYTES {
+                return Ok((answer, None));
+            }
+            let growing = charge.get_or_insert_with(|| Self::new(connection));
+            if growing.try_grow(bytes, false) {
+                return Ok((answer, charge.map(Arc::new)));
+            }
+            drop(answer);
+            Box::pin(growing.wait_for(bytes, false)).await?;
+        }
+    }
+
+    /// The same for an answer that cannot be made again. It cannot wait, as it would hold its memory.
+    pub fn for_finished_answer(connection: &Arc<Connection>, answer: Bytes) -> S3Result<Bytes> {
+        let bytes = answer.len() as u64;
+        if bytes <= FREE_ANSWER_BYTES {
+            return Ok(answer);
+        }
+        let mut charge = Self::new(connection);
+        let limit_bytes = charge.limit_bytes(false);
+        if charge.resize(bytes) > limit_bytes
+            && connection.clients.make_room(Resource::Bodies, connection, limit_bytes).is_none()
+        {
+            return charge.refuse();
+        }
+        Ok(Arc::new(charge).attach(answer))
+    }
+
+    /// For an upload of which `bytes` are to be in memory now, and `most_bytes` at any time. One that
+    /// has to wait takes all that it will need, so that it waits only once.
+    pub async fn for_upload(&mut self, bytes: u64, most_bytes: u64) -> S3Result<()> {
+        let is_small = most_bytes <= SMALL_UPLOAD_BYTES;
+        if self.try_grow(bytes.min(most_bytes), is_small) {
+            return Ok(());
+        }
+        Box::pin(self.wait_for(most_bytes, is_small)).await
+    }
+
+    /// For a connection's read buffers, if they may grow to `bytes`. They stay when it is idle, so
+    /// once memory is half used they grow only in proportion to an upload.
+    pub(super) fn for_buffers(&mut self, bytes: u64) -> bool {
+        let Connection { clients, body_bytes, .. } = &*self.connection;
+        let budget = &clients.pool(Resource::Bodies).budget;
+        let is_earned =
+            budget.used() <= budget.limit() / 2 || bytes * 4 <= body_bytes.load(Relaxed);
+        is_earned && self.try_grow(bytes, false)
+    }
+
+    /// The same bytes, which keep this charge for as long as any of them is kept.
+    pub fn attach(self: Arc<Self>, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(Charged { bytes, _charge: self })
+    }
+
+    fn try_grow(&mut self, bytes: u64, may_use_reserve: bool) -> bool {
+        let before = self.share.amount();
+        let has_room = bytes <= before || self.resize(bytes) <= self.limit_bytes(may_use_reserve);
+        if !has_room {
+            self.resize(before);
+        }
+        has_room
+    }
+
+    /// Grows to `bytes` once others have finished, or have been evicted and are gone. To go ahead
+    /// before they are would let a burst have their memory twice.
+    async fn wait_for(&mut self, bytes: u64, may_use_reserve: bool) -> S3Result<()> {
+        let connection = self.connection.clone();
+        let growth = async {
+            for victim in self.queue_for(bytes, may_use_reserve).await? {
+                while victim.body_bytes.load(Relaxed) > 0 {
+                    sleep(CLOSING_PAUSE).await;
+                }
+            }
+            Some(())
+        };
+        let growth = timeout(connection.clients.limits.memory_wait, growth);
+        let Some(Ok(Some(()))) = connection.unless_evicted(growth).await else {
+            return self.refuse();
+        };
+        connection.restart_clock();
+        Ok(())
+    }
+
+    /// Waits for its turn, and then until room can be made. Gives those who were evicted for it.
+    async fn queue_for(
+        &mut self,
+        bytes: u64,
+        may_use_reserve: bool,
+    ) -> Option<Vec<Arc<Connection>>> {
+        let (connection, limit_bytes) =
+            (self.connection.clone(), self.limit_bytes(may_use_reserve));
+        let clients = &connection.clients;
+        let mut queued = clients.queued_bytes.share();
+        queued.resize(connection.body_bytes.load(Relaxed));
+        let queue = clients.hasher.hash_one((connection.to_string(), may_use_reserve)) as usize;
+        let _turn = clients.queues[queue % clients.queues.len()].lock().await;
+        // It is charged before there is room, so that newcomers cannot take what is freed for it.
+        self.resize(bytes);
+        // Uploads that each hold a part and wait for the rest would be deadlocked.
+        if queued.resize(connection.body_bytes.load(Relaxed)) > limit_bytes {
+            return None;
+        }
+        loop {
+            if let Some(victims) = clients.make_room(Resource::Bodies, &connection, limit_bytes) {
+                return Some(victims);
+            }
+            sleep(FULL_PAUSE).await;
+        }
+    }
+
+    fn limit_bytes(&self, may_use_reserve: bool) -> u64 {
+        let all_bytes = self.connection.clients.limits.body_bytes;
+        all_bytes - if may_use_reserve { 0 } else { all_bytes / RESERVED_SHARE }
+    }
+
+    /// Gives what all bodies are then charged.
+    fn resize(&mut self, bytes: u64) -> u64 {
+        self.connection.body_bytes.fetch_add(bytes.wrapping_sub(self.share.amount()), Relaxed);
+        self.share.resize(bytes)
+    }
+
+    fn refuse<T>(&self) -> S3Result<T> {
+        self.connection.clients.pool(Resource::Bodies).refusals.report(&self.connection);
+        Err(s3_error!(SlowDown, "this node is holding as many bodies as it can; try again"))
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.connection.body_bytes.fetch_sub(self.share.amount(), Relaxed);
+    }
+}
+
+struct Charged {
+    bytes: Bytes,
+    _charge: Arc<Charge>,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
