@@ -4,8 +4,6 @@
 //! node's other disks share. So a disk that is merely busy may have a long queue, but one that has
 //! stalled is allowed only a short one.
 
-use std::time::Duration;
-
 use super::tuning::{CALL_OVERHEAD_BYTES, STALLED_QUEUE_SHARE};
 use super::{Budget, Share, StallClock};
 use crate::{Config, Instant};
@@ -13,15 +11,13 @@ use crate::{Config, Instant};
 /// The calls that wait for one disk.
 pub(crate) struct DiskQueue {
     waiting: Budget,
-    max_stall: Duration,
     /// Progress is a short queue, or a write that was finished in good time.
     stall: StallClock,
 }
 
 impl DiskQueue {
     pub fn new(config: &Config) -> Self {
-        let waiting = Budget::new(config.disk_queue_bytes);
-        Self { waiting, max_stall: config.quorum_timeout / 5, stall: StallClock::default() }
+        Self { waiting: Budget::new(config.disk_queue_bytes), stall: StallClock::new(config) }
     }
 
     pub fn waiting_bytes(&self) -> u64 {
@@ -32,19 +28,19 @@ impl DiskQueue {
     pub fn enter(&self, payload_bytes: u64, now: Instant) -> Option<Share> {
         if self.waiting.used() < self.waiting.limit() / STALLED_QUEUE_SHARE {
             self.progressed(now);
-        } else if self.stall.elapsed(now) > self.max_stall {
+        } else if self.stall.has_stalled(now) {
             return None;
         }
         self.waiting.take(CALL_OVERHEAD_BYTES + payload_bytes)
     }
 
     pub fn wrote(&self, began: Instant, now: Instant) {
-        if now - began <= self.max_stall {
+        if now - began <= self.stall.threshold {
             self.progressed(now);
         }
     }
 
     fn progressed(&self, now: Instant) {
-        self.stall.progressed(now, self.max_stall / 100);
+        self.stall.progressed(now, self.stall.threshold / 100);
     }
 }

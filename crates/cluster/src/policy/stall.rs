@@ -1,19 +1,25 @@
-//! A stall is a time in which a queue has work and makes no progress with it.
+//! A queue has stalled if it has work, and has made no progress with it for a fifth of the time that
+//! a request may wait for its quorum. Less would be reached between two batches of a busy hard disk.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use crate::Instant;
+use crate::{Config, Instant};
 
 /// The time since a queue last made progress.
 #[derive(Default)]
 pub(crate) struct StallClock {
+    pub threshold: Duration,
     progressed_at_us: AtomicU64,
 }
 
 impl StallClock {
-    pub fn elapsed(&self, now: Instant) -> Duration {
-        now - Instant(Duration::from_micros(self.progressed_at_us.load(Relaxed)))
+    pub fn new(config: &Config) -> Self {
+        Self { threshold: config.quorum_timeout / 5, progressed_at_us: 0.into() }
+    }
+
+    pub fn has_stalled(&self, now: Instant) -> bool {
+        now - Instant(Duration::from_micros(self.progressed_at_us.load(Relaxed))) > self.threshold
     }
 
     /// Notes progress, but only once in each `period`, so that all threads can keep their copies

@@ -62,14 +62,8 @@ pub const SERVED_PER_REFUSAL: u64 = 6;
 /// Further refusals are held back, for this long at most. Longer would look like a timeout.
 pub const MAX_REFUSAL_HOLD: Duration = ms(1000);
 
-// Stalls, and the queue for a disk.
+// The queue for a disk.
 
-/// After a stall this long, a request that would be shed waits instead. Less would hold requests
-/// back between two ordinary batches of answers.
-pub const SHORT_STALL: Duration = ms(350);
-/// A stall this long is not about to end. Requests wait for it no longer, and commits that time out
-/// count as slow answers. Less would shed load whenever one partition lost its quorum.
-pub const LONG_STALL: Duration = ms(2000);
 /// A stalled disk is allowed one part in so many of the usual queue. A larger part would hold up
 /// the calls for the node's other disks.
 pub const STALLED_QUEUE_SHARE: u64 = 8;
@@ -132,7 +126,6 @@ const _: () = {
     assert!(MIN_LIMIT < LONG_QUEUE);
     assert!(ascend(&[TICK, SURGE_DELAY, STANDING_DELAY, MAX_DELAY]));
     assert!(ascend(&[TICK, STEADY_REFUSALS, SHED_HOLD_TIME]), "or shedding could not renew itself");
-    assert!(ascend(&[TICK, SHORT_STALL, LONG_STALL]), "progress is noted only once a tick");
     assert!(MIN_BACKGROUND_SHARE < TARGET_UTILIZATION);
     assert!(
         MIN_BACKGROUND_SHARE * MAX_PAUSE_FACTOR as f64 >= 1.0,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use self::detector::Phase;
 use self::queue::RequestQueue;
 use super::tuning::{
-    LONG_BODY_SHARE, LONG_STALL, MAX_REFUSAL_HOLD, MIN_REFUSAL_THREADS, REFUSALS_PER_THREAD,
+    LONG_BODY_SHARE, MAX_REFUSAL_HOLD, MIN_REFUSAL_THREADS, REFUSALS_PER_THREAD,
     SERVED_PER_REFUSAL, TICK,
 };
 use super::{Budget, RateLimiter};
@@ -30,8 +30,8 @@ pub(crate) struct AdmissionControl {
 impl AdmissionControl {
     pub fn new(config: &Config) -> Self {
         Self {
-            reads: RequestQueue::new(Phase::Read, config.latency_limits.get),
-            commits: RequestQueue::new(Phase::Commit, config.latency_limits.put),
+            reads: RequestQueue::new(Phase::Read, config),
+            commits: RequestQueue::new(Phase::Commit, config),
             refusals: RateLimiter::with_max_debt(TICK + MAX_REFUSAL_HOLD),
         }
     }
@@ -49,7 +49,7 @@ impl AdmissionControl {
         runtime: &dyn Runtime,
         counters: &Counters,
     ) -> bool {
-        let end = runtime.now() + LONG_STALL;
+        let end = runtime.now() + self.reads.stall.threshold * 2;
         while self.has_stalled(runtime.now()) && runtime.now() < end {
             runtime.sleep(TICK).await;
             if self.admits(writes, || runtime.now()) {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::detector::{OverloadDetector, Phase, Tick};
-use crate::Instant;
 use crate::policy::StallClock;
-use crate::policy::tuning::{BACKLOG_LENGTH, LONG_STALL, SHORT_STALL, TICK};
+use crate::policy::tuning::{BACKLOG_LENGTH, TICK};
+use crate::{Config, Instant};
 
 /// The requests that are at one phase. The counts only steer, so races between them do no harm.
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub(crate) struct RequestQueue {
     refused: AtomicU64,
     waited_us: AtomicU64,
     /// Restarted with each tick, which ends only with an answer.
-    stall: StallClock,
+    pub(super) stall: StallClock,
     detector: Mutex<OverloadDetector>,
 }
 
@@ -36,8 +36,11 @@ pub(crate) struct Slot<'a> {
 }
 
 impl RequestQueue {
-    pub(super) fn new(phase: Phase, latency_limit: Duration) -> Self {
+    pub(super) fn new(phase: Phase, config: &Config) -> Self {
+        let limits = config.latency_limits;
+        let latency_limit = if phase == Phase::Read { limits.get } else { limits.put };
         Self {
+            stall: StallClock::new(config),
             detector: Mutex::new(OverloadDetector::new(phase, latency_limit)),
             ..Self::default()
         }
@@ -58,7 +61,7 @@ impl RequestQueue {
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
-        self.is_shedding(now) && self.stall.elapsed(now) > SHORT_STALL
+        self.is_shedding(now) && self.stall.has_stalled(now)
     }
 
     pub(super) fn served_per_second(&self) -> u64 {
@@ -124,10 +127,10 @@ impl Slot<'_> {
         self.queue.end_tick_if_due(now);
     }
 
-    /// A commit has failed. If nobody else's has succeeded in a long time either, then its wait is
-    /// all that there is to go by.
+    /// A commit has failed. If it waited through a stall, then its wait is all that there is to go by.
     pub fn failed(self, now: Instant) {
-        if self.queue.stall.elapsed(now).min(now - self.joined) > LONG_STALL {
+        let stall = &self.queue.stall;
+        if stall.has_stalled(now) && now - self.joined > stall.threshold {
             self.served(now);
         }
     }

@@ -205,7 +205,9 @@ fn distant_peers_are_no_overload_and_are_kept_busy_through_one() {
 fn only_a_shedding_queue_that_gets_no_answers_has_stalled() {
     let queue = admission().reads;
     let mut server = Server::new(&queue);
-    for (ms, capacity, has_stalled) in [(400, 0, false), (5000, 20, false), (400, 0, true)] {
+    for (ms, capacity, has_stalled) in
+        [(1100, 0, false), (5000, 20, false), (800, 0, false), (300, 0, true)]
+    {
         server.run(ms, 60, capacity);
         assert_eq!(queue.has_stalled(server.now), has_stalled);
     }
