@@ -24,9 +24,6 @@ use crate::{ByteRange, Config, Error, Instant, Node};
 
 /// How many windows are asked for before they are needed.
 const READ_AHEAD: usize = 2;
-
-/// How many more for a client that takes them faster than they come.
-const FURTHER_AHEAD: usize = 6;
 /// A shorter body is not worth a change of source, which wastes what was read ahead.
 const LONG_WINDOWS: u64 = READ_AHEAD as u64 + 1;
 /// How often in a call's time limit a late source has to show that it is merely busy.
@@ -63,8 +60,6 @@ struct Source {
     flights: VecDeque<MaybeDone<BoxFuture<'static, Response>>>,
     /// What follows `flights`.
     unasked: Range<u64>,
-    /// The memory for each flight beyond [`READ_AHEAD`].
-    further: Vec<Share>,
 }
 
 impl Body {
@@ -180,10 +175,6 @@ impl Body {
 
     async fn fetch(&mut self) -> Result<(), Refusal> {
         let timeout = self.node.config.call_timeout(self.priority == Priority::Background);
-        if let Some(source) = self.source.as_mut().filter(|_| self.priority == Priority::Foreground)
-        {
-            source.keep_up();
-        }
         if self.unread.end > self.node.config.window_bytes {
             let is_first = self.held_at.is_none();
             self.hold_elsewhere();
@@ -297,7 +288,6 @@ impl Body {
         let held = node.env.runtime.within(min_hedge, node.ask(&own.route, own.seat, hold));
         if let Some(Ok(Reply::Done)) = held.await {
             source.flights.clear();
-            source.further.clear();
             own.unasked = self.unread.clone();
             std::mem::swap(own, source);
         }
@@ -321,7 +311,6 @@ impl Body {
     async fn ask_again(&mut self, end: Instant) -> Option<Response> {
         let source = self.source.as_mut()?;
         source.flights.clear();
-        source.further.clear();
         source.unasked = self.unread.clone();
         self.node.env.runtime.sleep(self.node.config.quorum_timeout / CHECKS_PER_TIMEOUT).await;
         self.await_source(end - self.node.now()).await
@@ -426,31 +415,11 @@ impl Source {
         lease: LeaseId,
         unasked: Range<u64>,
     ) -> Self {
-        Self {
-            node: node.clone(),
-            route,
-            seat,
-            lease,
-            flights: VecDeque::new(),
-            unasked,
-            further: Vec::new(),
-        }
-    }
-
-    /// Reads one window further ahead if the next has not come, and the node has memory to spare.
-    fn keep_up(&mut self) {
-        let Node { transfers, config, .. } = &*self.node;
-        if matches!(self.flights.front(), Some(MaybeDone::Future(_)))
-            && !self.unasked.is_empty()
-            && self.further.len() < FURTHER_AHEAD
-            && transfers.used() < config.transfer_bytes / 16
-        {
-            self.further.extend(transfers.take(config.window_bytes));
-        }
+        Self { node: node.clone(), route, seat, lease, flights: VecDeque::new(), unasked }
     }
 
     fn read_ahead(&mut self, context: &mut Context<'_>) {
-        while self.flights.len() < READ_AHEAD + self.further.len() && !self.unasked.is_empty() {
+        while self.flights.len() < READ_AHEAD && !self.unasked.is_empty() {
             let range = self.node.config.first_window(&self.unasked);
             self.unasked.start = range.end;
             let read = self.node.ask(&self.route, self.seat, Op::Read { lease: self.lease, range });
