@@ -62,8 +62,8 @@ the new rules, and their successors are as strict. Tests of tuning went with the
 | `scale.rs`, listings while epochs change | One partition of a first seat is marked, where any whole disk was. | Note `world.map().epoch()` before each listing, and assert that it has risen after. |
 | audit, `doctored.py` | Keys with multipart uploads are no longer forged. | Pass over only the keys whose upload was completed twice or aborted. |
 
-Those of the audit and the first of `settings.py` have been restored, and a second reader checked that. The second of `settings.py` has not: an upload that stalls is now
-closed to make room, so it cannot keep another out.
+Those of the audit and the first of `settings.py` have been restored, and a second reader checked that. The second of `settings.py` was restored later. An upload that stalls is
+closed to make room, so the test now holds the memory with uploads of five keys, none of which gives way to a key that would hold more.
 
 `every_rule_is_needed` failed from 4f59638 to 275daa4, and nobody ran it. A member can now miss an acknowledged write only if it is on record as behind, and the
 searches for two rules did not allow such a record. They now do, and no assertion has changed.

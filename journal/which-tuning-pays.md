@@ -63,3 +63,11 @@ So on hard disks even the fixed rate earns nothing. We kept it because nothing e
 
 A loop could log for itself when it starts and stops. But most of them stop by doing nothing, so each would have needed a timer, and a write on the path of a request. Instead one task samples their
 counters and gauges twice a second. It reports a stop only after a quiet minute, which also bounds the log.
+
+## A second pass
+
+| | Outcome | Why |
+|---|---|---|
+| Three thresholds for a stall | One: a fifth of the quorum timeout, or 1 s | Only the test of the 0.35 s threshold itself needed a shorter one, and none needed more than 1 s. A request that is shed in the first second of a stall is now told at once. |
+| Reading up to eight windows ahead for a quick client | Deleted | It had gained nothing [on flash](speed-on-an-ssd.md), [twice](large-objects-on-flash.md#one-large-object-again), and too little to keep [for copies on hard disks](rebuilding-on-hard-disks.md). Its memory was not charged to the client. |
+| The S3 port's own counters of connections and bytes | The cluster's `Budget` | They were the same thing. The window of a connection between nodes, and the memory for copies, are still semaphores, since their users wait in order. |

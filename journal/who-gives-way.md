@@ -69,3 +69,38 @@ with the same key, on a node of two threads and a very busy machine. Each time t
 | Attacker at the same address | 1, 0 | 10, 4 | 15, 13 |
 
 In the run with 43 the node was overloaded, and [admission control](../docs/overload.md) refuses long bodies first without asking whose they are. Making that fair is still to do.
+
+## A second look
+
+Two things were left above: memory went over its budget, and a flood got honest requests refused. The tests passed all the same. They allowed the node nearly twice its
+budget, and they let the attackers fall still for a second and a half before the honest client came. Figures are one node's growth in MiB, from single runs on a very busy machine.
+
+**Why honest requests were refused.** Every transfer was safe for a second, and a request that found no room was refused at once. So whoever filled the memory afresh each
+second kept it. Sixty unread gets just before an honest put were enough. Now a client may pause only for as long as it has kept up, from 0.1 s to 1 s, and a request waits
+its turn for memory. We did not simply shorten the second, which would cut off a phone in the middle of a long download. There is a queue for each address and key, since
+with only one the honest would wait behind the flood. A get drops what it has opened while it waits.
+
+**Why memory went over.** We had put it down to the allocator. That was one cause of four.
+
+| Cause | Change |
+|---|---|
+| The whole budget went to heads and bodies, and connections came on top: 184 for 8,300 silent ones, with a budget of 128. | Connections have three sixteenths, which limits their number: 29. Bodies have ten, and two are spare. |
+| A request went ahead when its victims had been told to close, and before they had. This was reasoned, and not measured alone. | It waits until their memory is back. |
+| **A connection keeps its read buffers after an upload**, and the charge for them ended with the upload. 900 idle connections took 357. | The socket charges for its buffers, and lets them grow only when it can: 101 for 500 connections. |
+| The allocator does not use freed memory again at once. With 80 for bodies, stalled uploads took 146, and 111 if it purged at once. | None. Purging after 20 or 100 ms did not help, and one such run took 336, which we cannot explain. |
+
+Queueing alone made stalled uploads no better (178 against 171), because those who waited went on filling their read buffers. That is how we found the third cause.
+
+| With the default budget of 1,024, and 2,000 attackers | Before | After |
+|---|--:|--:|
+| Puts of 1 MiB that stop just short | 1,226 | 902 |
+| Gets of 16 MiB that are never read | 1,108 | 484 |
+
+A test now demands less than the budget there, with no allowance. A budget of 128 is still exceeded (138 to 160 in bursts of uploads or gets), since the disks' buffers
+and the allocator's regions do not shrink with it.
+
+**The price.** A node carries 240 long puts or 200 long gets at once, where it took 360 or 300. A transfer that pauses for 0.1 s at its very start can be cut off while memory
+is short. Nothing was timed.
+
+**Still open.** Admission control is still not fair. The first 128 KiB of a get, or its first window if that is on the node's own disk, are in no budget while it waits for its quorum.
+The buffers of TLS were not measured. And a flood of uploads that each stream a window and stop made honest puts fail, before and after, when the budget was 1,024 and the disks had only 256 MiB.
