@@ -231,7 +231,7 @@ class Attacks(BucketTest):
 
         def listens():
             with socket.socket() as probe:
-                return LOG.read_text().count(" started ") == 2 and not probe.connect_ex(S3)
+                return LOG.read_text().count("node: started ") == 2 and not probe.connect_ex(S3)
 
         self.wait_for("the node", lambda: listens() and ask_admin("/health/whole").status == 200)
         for port in S3, ADMIN, PEERS:

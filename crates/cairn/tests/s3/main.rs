@@ -222,7 +222,7 @@ fn the_settings_take_effect() {
         "s3.domain=cairn.test",
         "s3.presigned_v2=false",
         "s3.max_connections=20",
-        "s3.client_memory_mib=8",
+        "s3.client_memory_mib=12",
         "s3.idle_timeout_s=5",
     ];
     run("settings", &cluster(&settings.map(|setting| ["--set", setting]).concat()));

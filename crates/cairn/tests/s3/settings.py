@@ -9,17 +9,17 @@ import time
 from botocore.config import Config
 from intruders import Key
 from operations import WRITE
-from support import CLUSTER, KIB, MIB, BucketTest, client
+from support import CLUSTER, MIB, BucketTest, client
 from wire import Answer, Form, Request, Signed, metric
 
 MAX_CONNECTIONS = 20
 
 
 class Settings(BucketTest):
-    def begin_upload(self, key, **identity):
+    def begin_upload(self, key, size_bytes=4 * MIB, **identity):
         """Returns once the node has admitted it and asks for the body, which is not sent."""
         headers = {"Expect": "100-continue"}
-        request = Signed("PUT", f"/{self.bucket}/{key}", bytes(4 * MIB), headers, **identity)
+        request = Signed("PUT", f"/{self.bucket}/{key}", bytes(size_bytes), headers, **identity)
         connection = request.begin(0)
         self.addCleanup(connection.close)
         self.assertEqual(connection.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
@@ -48,14 +48,15 @@ class Settings(BucketTest):
     def test_uploads_beyond_the_memory_are_told_to_slow_down(self):
         # However slow they are, they do not give way to a key that would hold more than theirs do.
         keys = [Key(WRITE, self.bucket) for _ in range(5)]
-        uploads = [self.begin_upload(key.id, **key.identity) for key in keys]
+        uploads = [self.begin_upload(key.id, MIB, **key.identity) for key in keys]
         for connection, body in uploads:
-            connection.sendall(body[: 200 * KIB])
-        self.wait_for("their charges", lambda: metric("s3_body_bytes") >= 5 * 768 * KIB)
+            before = metric("s3_body_bytes")
+            connection.sendall(body[:-1])
+            self.wait_for("its charge", lambda: metric("s3_body_bytes") > before + MIB)
         put = Signed("PUT", f"/{self.bucket}/key", bytes(4 * MIB))
         self.assertEqual(put.send().outcome, (503, "SlowDown"))
         for connection, body in uploads:
-            connection.sendall(body[200 * KIB :])
+            connection.sendall(body[-1:])
             self.assertEqual(Answer(connection, "PUT").status, 200)
         self.assertEqual(put.send().status, 200)
 
