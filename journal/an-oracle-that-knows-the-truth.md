@@ -88,10 +88,6 @@ Many failures were the oracle's own, from not knowing what a node cannot know. T
 ## What it does not know
 
 - Rot can hide from an autopsy what a running store did flush. Such acknowledgements and hand-overs are counted, and not judged.
-- It is generous about what is out of reach: any weather that loses or delays messages puts every drive there.
-- A second reader found more gaps, which are open. A read of a lapsed write is not held to later writes; a write can lapse before it is acknowledged; a damaged entry
-  does not count as a record; and a disk may be erased for a member that is already on record as lost. Closing the last failed 7 runs of 930,000, and the one that was read
-  showed a real race. Commit 640c183 closes these gaps. It was taken out again (205ae16, cc30367), and belongs back in along with a fix for that race.
-- For the third limit it verifies that two nodes were turned back, but not that the third was away.
+- A second reader found more gaps. [Most are closed](reading-the-oracles.md).
 - If the registry goes back to before a bucket was created, and so does the folder of one of the two nodes that had vowed to it, a rebuilt registry may lack the
   bucket. Its keys are kept, but cannot be reached. That is outside the three limits, and a run in which it happens fails.

@@ -1,8 +1,8 @@
 # Reading the oracles, and the tests that changed
 
 **The problem.** A campaign that passes proves no more than its oracle demands, and a test that was rewritten along with the rules may have lost its teeth. So
-somebody who wrote neither read both, at `ad27881`. **Nothing here was run.** Each gap was found by reasoning, and none is known to hide a fault of the system.
-Line numbers are those of that commit.
+somebody who wrote neither read both, at `ad27881`. Each gap was found by reasoning.
+Line numbers are those of that commit. [What became of the gaps](#what-became-of-the-gaps-in-the-clusters-oracle) follows the list of them.
 
 ## The cluster's oracle
 
@@ -37,12 +37,47 @@ These can hide only a needless error, or leave a second check to do the work:
 
 `was_passed_over` is sound: its entry never reached two drives, so no client was told of it.
 
+### What became of the gaps in the cluster's oracle
+
+All in the table are closed but two, and three were closed otherwise than it proposes.
+
+- **Weather.** To ignore it would be wrong, since a node cannot tell a lost message from a peer that is down. A drive is now out of reach only while somebody may be waiting
+  for a message of its node's that really was lost or held up, and only from then on.
+- **Tags** are not in the history, because a request to set them does not say which object it met. `oracle/tags.rs` judges those whose object is known.
+- **A member that wrote on after a fault** is now judged by its autopsy whenever that shows the last flush. Before, a cluster whose hand-over did not read the member's copy
+  erased the last good one, and the oracle passed it. Now it fails that scene on 24 seeds of 24. Where the log is cut short the member is still believed: 4 times in 2,303 runs.
+- **Still open:** damaged entries, and the value kept beside one, may be destroyed unchecked. Of the lesser gaps, only the damaged version that no drive ever had is closed.
+
+A second reader then went through five relaxations that had been made in haste. Each was needed, and each was wider than its reason.
+
+| Relaxation | What it could hide | Now |
+|---|---|---|
+| A disk may drop what was replaced below the floor | It applied to disks that had never gone back. | A fault must have struck the drive. |
+| A store may write over a medium that was slipped under it | It went by restarts of the node, but a store can be opened again without one, and then sees the entry. | The map must have no opening in between. |
+| A member whose drive was wrecked cannot be checked | It counted as holding everything, even with its node down. | It holds what it had before the wreck, while its node runs. |
+| An entry may vanish below the floor | Any live value could, on any drive. | Only a tombstone, a value that a settled tombstone replaced, or one on a drive that was harmed. |
+| A node spoiled a copy only if that was once intact | A node that stored garbage from the start. | Any copy that it did not mark as damaged counts. |
+
+Three seeds were the oracle's own fault. In 8185001462 a conditional write gave way to a tombstone that was born before it, and was dropped between two looks; that has no
+scripted test. In 8423001359 and 8305003024 a later medium was slipped under a running store, which cannot see it.
+
+### Runs that never ended
+
+Eight processes of a campaign of 1.8 million runs never ended, and printed nothing. A search of their seeds found one, 8421001780, before the machine was needed for other work.
+The finale asked every few milliseconds whether some uploads were beyond repair, and each answer took an autopsy of every state of every drive. Only 1,024 autopsies are kept, so
+with more states than that a pass in order finds none of them. Keeping more would only move the limit, so what a state says of a key is now remembered. The seed had not ended
+after 30 seconds, and now takes 4. A run that takes 100 million steps fails, with autopsies counted. No count sees into the history's checker, so a campaign also names a run
+that lasts too long by the clock.
+
+### The other oracles
+
 **The store's oracle** accepts no wrong byte. But under rot, two superblocks of four excuse any lost tail, and a disk that does not open or opens old
 (`store/run.rs` 324, 334), though one superblock is enough. That can hide lost writes; the other two should have to be torn. One excused error in the scan after a
 crash skips the reading of every key (384). Two hits on the index excuse `Unknown` for any key (`store/oracle.rs` 242).
 [All three have since been narrowed](what-the-stores-oracle-excused.md#a-second-reading).
 
-**The model** stops at any second roll-back or declaration, whoever still has the write (`spec/src/checks.rs` 59).
+**The model** stopped at any second roll-back or declaration, whoever still had the write (`spec/src/checks.rs` 59). It now stops only if two disks have lost the newest write, or
+if a node lags behind two declarations. Four searches beyond the old boundary, of 1.5 million states in all, found nothing.
 
 **`docs/promises.md`** lists three limits. The second sentence of the third goes beyond a running node, to two that have restarted. The simulator cannot turn
 memory back, so it grants that limit only in this wider form, and also for two flipped bits in last commits after a power cut. The page does not say that.

@@ -27,6 +27,8 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8167003940 | The oracle's: tags had reached two disks, but the third had neither flushed them nor been put on record, so nobody was told. | The seed passes with only the oracle changed |
 | 8387000843, 8512001384 | The oracle's: a delete that was born before a conditional write replaced it, and was rightly dropped. | The seeds pass |
 | 8480003628, 8530002575, 8243002054 | The oracle's: swapped drives left no good copy, so the error was right. | Read by a second person |
+| 8185001462 | The oracle's: a higher tombstone came and went between two looks. | The seed passes |
+| 8423001359, 8305003024 | The oracle's: a medium with the write was swapped in under a running node, and counted as within reach. | The first passes, and a scene in `excuses.rs` failed before |
 
 ## Open, and Cairn's
 
@@ -38,6 +40,4 @@ a seed that passes after a fix proves little if its run now goes another way bef
 
 | Seeds | What was seen |
 |---|---|
-| 8185001462 | No version went back: a higher tombstone came and went between two looks. |
-| 8423001359, 8305003024 | A medium with the write was swapped in under a running node, and counts as within reach. |
 | 8317001635, 8335002782 | Arguably within the first limit. |
