@@ -66,7 +66,7 @@ scripted test. In 8423001359 and 8305003024 a later medium was slipped under a r
 Eight processes of a campaign of 1.8 million runs never ended, and printed nothing. A search of their seeds found one, 8421001780, before the machine was needed for other work.
 The finale asked every few milliseconds whether some uploads were beyond repair, and each answer took an autopsy of every state of every drive. Only 1,024 autopsies are kept, so
 with more states than that a pass in order finds none of them. Keeping more would only move the limit, so what a state says of a key is now remembered. The seed had not ended
-after 30 seconds, and now takes 4. A run that takes 100 million steps fails, with autopsies counted. No count sees into the history's checker, so a campaign also names a run
+after 30 seconds, and then took 4. Each state also keeps a list of its keys, so that it needs no autopsy for any other; that gain was not measured. A run that takes 100 million steps fails, with autopsies counted. No count sees into the history's checker, so a campaign also names a run
 that lasts too long by the clock.
 
 ### The other oracles

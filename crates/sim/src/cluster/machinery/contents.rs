@@ -5,11 +5,13 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use cairn_disk::{Image, SimDisk};
+use cairn_store::{Key, Opened};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Autopsy, executor};
 
@@ -33,12 +35,36 @@ pub struct Contents {
     pub lies: u64,
     disk: SimDisk,
     autopsy: Mutex<Option<Weak<Autopsy>>>,
+    outline: OnceLock<Outline>,
+}
+
+/// The little of an autopsy that is kept for the whole run. Most keys are in few of a drive's states,
+/// and this spares the others an autopsy for each.
+pub struct Outline {
+    /// What recovery found, if it succeeded.
+    pub opened: Option<Opened>,
+    /// The hash of each key, if all can be listed.
+    keys: Option<Vec<u64>>,
+}
+
+impl Outline {
+    /// False only if the index certainly has nothing under `key`.
+    pub fn may_have(&self, key: &Key) -> bool {
+        self.keys.as_ref().is_none_or(|keys| keys.contains(&xxh3_64(key)))
+    }
 }
 
 impl Contents {
     pub(super) fn of(disk: &SimDisk, by_fault: bool) -> Self {
         let lies = disk.counters().flips + disk.counters().misdirected_writes;
-        Self { since: executor::now(), by_fault, lies, disk: disk.durable(), autopsy: None.into() }
+        Self {
+            since: executor::now(),
+            by_fault,
+            lies,
+            disk: disk.durable(),
+            autopsy: None.into(),
+            outline: OnceLock::new(),
+        }
     }
 
     /// The bytes, to put back on a drive.
@@ -58,6 +84,18 @@ impl Contents {
                 recent.truncate(KEPT_AUTOPSIES);
             });
             autopsy
+        })
+    }
+
+    /// Takes one autopsy at most, however often it is asked.
+    pub fn outline(&self) -> &Outline {
+        self.outline.get_or_init(|| {
+            let autopsy = self.autopsy();
+            let keys = autopsy.is_complete.then(|| autopsy.entries.keys().map(|it| xxh3_64(it)));
+            Outline {
+                opened: autopsy.opened.as_ref().ok().copied(),
+                keys: keys.map(Vec::from_iter),
+            }
         })
     }
 

@@ -9,6 +9,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+use cairn_cluster::read_label;
 use cairn_map::DiskId;
 use cairn_store::{Key, Stat, Version};
 
@@ -49,10 +50,13 @@ pub(super) struct State {
 
 impl State {
     fn of(world: &World, contents: &Contents, key: &Key) -> Self {
-        let (autopsy, &Contents { since, by_fault, .. }) = (contents.autopsy(), contents);
-        let flush_count = autopsy.opened.as_ref().ok().map(|opened| opened.flush_count);
-        let (entry, is_intact) = (autopsy.stat(key), autopsy.holds(key, Version::default()));
-        let disk = world.disk_in(&autopsy).zip(flush_count);
+        let (outline, &Contents { since, by_fault, .. }) = (contents.outline(), contents);
+        let autopsy = outline.may_have(key).then(|| contents.autopsy());
+        let entry = autopsy.as_ref().and_then(|it| it.stat(key));
+        let is_intact = autopsy.is_some_and(|it| it.holds(key, Version::default()));
+        let disk = outline
+            .opened
+            .and_then(|it| Some((read_label(it.label, world.map().cluster())?, it.flush_count)));
         Self { since, disk, entry, is_intact, by_fault }
     }
 
