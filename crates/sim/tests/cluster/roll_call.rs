@@ -42,6 +42,16 @@ async fn write_after_a_move(stage: &Stage) -> Played {
     Ok(())
 }
 
+/// The writer's disk is slow to hand over afterwards.
+async fn forget_a_move_to_the_writer(stage: &Stage, backup: Backup) -> Played {
+    write_after_a_move(stage).await?;
+    let _slow = stage.hold(WRITER, [A, B, C], "LookUp");
+    restore(stage, backup);
+    stage.order(REBUILD).await?;
+    stage.probe().await;
+    Ok(())
+}
+
 /// Leaves the nodes down, and only their disks as they were.
 fn go_back_to_the_founding(stage: &Stage) {
     for machine in stage.machines() {
@@ -77,12 +87,7 @@ fn a_disk_that_joined_after_every_saved_map_hands_over_before_any_key_is_served(
         let backup = back_up(&stage).await;
         stage.machine(WRITER).add_drive();
         until("it serves", || !stage.machine(WRITER).replicas().is_empty()).await?;
-        write_after_a_move(&stage).await?;
-        let _slow = stage.hold(WRITER, [A, B, C], "LookUp");
-        restore(&stage, backup);
-        stage.order(REBUILD).await?;
-        stage.probe().await;
-        Ok(())
+        forget_a_move_to_the_writer(&stage, backup).await
     });
 }
 
@@ -94,12 +99,7 @@ fn so_does_a_disk_that_the_saved_maps_have_in_no_seat() {
         stage.until_whole().await?;
         assert!(stage.disk(WRITER).partitions.is_empty());
         let backup = back_up(&stage).await;
-        write_after_a_move(&stage).await?;
-        let _slow = stage.hold(WRITER, [A, B, C], "LookUp");
-        restore(&stage, backup);
-        stage.order(REBUILD).await?;
-        stage.probe().await;
-        Ok(())
+        forget_a_move_to_the_writer(&stage, backup).await
     });
 }
 
