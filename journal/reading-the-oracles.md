@@ -48,6 +48,9 @@ All in the table are closed but two, and three were closed otherwise than it pro
   erased the last good one, and the oracle passed it. Now it fails that scene on 24 seeds of 24. Where the log is cut short the member is still believed: 4 times in 2,303 runs.
 - **Still open:** damaged entries, and the value kept beside one, may be destroyed unchecked. Of the lesser gaps, only the damaged version that no drive ever had is closed.
 
+In the first 188,000 runs under these checks, six failed. In one the operator wiped the last copy, on a drive whose id had been given out twice. In another a disk forgot its copy
+though the only member's had rotted.
+
 A second reader then went through five relaxations that had been made in haste. Each was needed, and each was wider than its reason.
 
 | Relaxation | What it could hide | Now |
@@ -66,7 +69,8 @@ scripted test. In 8423001359 and 8305003024 a later medium was slipped under a r
 Eight processes of a campaign of 1.8 million runs never ended, and printed nothing. A search of their seeds found one, 8421001780, before the machine was needed for other work.
 The finale asked every few milliseconds whether some uploads were beyond repair, and each answer took an autopsy of every state of every drive. Only 1,024 autopsies are kept, so
 with more states than that a pass in order finds none of them. Keeping more would only move the limit, so what a state says of a key is now remembered. The seed had not ended
-after 30 seconds, and then took 4. Each state also keeps a list of its keys, so that it needs no autopsy for any other; that gain was not measured. A run that takes 100 million steps fails, with autopsies counted. No count sees into the history's checker, so a campaign also names a run
+after 30 seconds, and then took 4. Each state also keeps a list of its keys, so that it needs no autopsy for any other; that gain was not measured.
+Of the next 188,000 runs one lasted over 25 seconds. It ends after 33 even with those lists, as a key that lives long still costs an autopsy of each state. A run that takes 100 million steps fails, with autopsies counted. No count sees into the history's checker, so a campaign also names a run
 that lasts too long by the clock.
 
 ### The other oracles
