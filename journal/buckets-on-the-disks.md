@@ -26,10 +26,11 @@ Creations, removals and revocations only accumulate, so copies of any age merge 
 **What thinking found.**
 
 - Getting the bucket back is not enough. Until its disks have opened, a node would still say that there is no such bucket, and let the name be taken. So that answer needs most nodes.
+- A majority is not enough either. A node that was wiped and one that was down for the creation denied a bucket that the third still had (24 of 24 seeds). Such nodes now count only once a disk of theirs votes.
 - Ids came from a counter, so a restored registry could give one to a second bucket, whose owner would see the first one's objects. They now have a hash in their low half.
 - My first plan was to carry out a removal that a disk remembers. But the bucket may have taken acknowledged writes since it came back, and that would destroy them. It is renamed instead.
 
-**Each part is needed.** The scenes of `catalogs.rs` run on 24 seeds each. Without the recall, all five fail on every seed. Without the check with most nodes, two do. Without
+**Each part is needed.** The scenes of `catalogs.rs` run on 24 seeds each. Of the first five, without the recall, all fail on every seed. Without the check with most nodes, two do. Without
 the flush before a disk's first write, one does. That scene at first passed without it, because the controller ratified the bucket behind the script's back and the disks recorded it unasked.
 
 **What it costs.** A write looks its bucket up in a set. Each disk has one index entry for each bucket that there has been, and each revoked key. Creating or removing a bucket, revoking a key,

@@ -110,6 +110,24 @@ fn a_restored_registry_neither_denies_a_bucket_nor_gives_its_name_away() {
     });
 }
 
+/// A and C are a majority, and neither has heard of the bucket.
+#[test]
+fn a_wiped_node_and_one_that_was_down_do_not_deny_a_bucket() {
+    holds(async |stage| {
+        let backup = Backup::of(&stage).await;
+        stage.machine(C).crash(Crash::Power);
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        backup.restore(&stage);
+        stage.wipe(A);
+        [C, WRITER, READER].into_iter().for_each(|node| stage.machine(node).start());
+        sleep(ms(1000)).await;
+        assert_eq!(find(&stage, READER).await, Err(Error::Unavailable));
+        stage.machine(B).start();
+        Ok(())
+    });
+}
+
 /// The replicas have not heard that the creation is ratified, and its client has had no answer.
 #[test]
 fn a_disk_records_a_bucket_before_it_takes_the_first_write() {
