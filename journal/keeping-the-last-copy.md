@@ -105,12 +105,12 @@ would, but a disk that is full could then never show its keys again, and all tha
 Two members come back from a power cut without a write that they had flushed, and with no record of it in their folders or the registry. The third, which
 has the write, is away. To the cluster this is the same state as a power cut one second earlier, in which it must serve, and so it gives a wrong answer. One such
 node alone never does. I first filed this under the third limit, since each node is exactly as it was at a moment after its last report. An independent reading
-did not accept that, and it is right: two flipped bits and a power cut turn nobody back. The simulator counts these runs apart. There are two cures, and neither is built:
+did not accept that, and it is right: two flipped bits and a power cut turn nobody back. There were two cures, and the second [has since been built](noting-each-flush.md):
 
 | Cure | Price |
 |---|---|
 | Two members that crashed never merge while the third is away | After a site's power cut, every partition of a machine that stays down gives errors until an operator declares it lost. An existing fault test demands service there. |
-| A node flushes its note of a disk's flush count before it acknowledges | A second flush on the path of every write, shared by a node's disks. It would leave only two whole machines that are turned back. Not measured; it is the one to try. |
+| A node flushes its note of a disk's flush count before it acknowledges | A second flush on the path of every write, shared by a node's disks. It would leave only two whole machines that are turned back. |
 
 The price of the rule about timers is real too. If one member is behind, another crashes and the third stays away, the partition gives errors until an
 operator declares the third lost. It used to serve after ten minutes, and could be wrong.

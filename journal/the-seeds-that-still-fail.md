@@ -18,6 +18,8 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8226001981, `forks` 8595001960 | A rebuilt map did not know the disks that had the write. [A roll call](a-roll-call-after-a-rebuild.md) now waits for them. | Five scenes in `roll_call.rs` fail without it |
 | 8056002172, 8275003502, `forks` 8612000829 | Stuck in or after a rebuild, for [three reasons](a-roll-call-after-a-rebuild.md#three-ways-to-get-stuck). The last was the simulated operator's. | Tests of the first two fail without the fixes |
 | 8474001099 | The oracle's: a restored registry used epochs again, so a lost write looked newer than the doubt that covered it. | A scene fails without the correction |
+| 8317001635 | It looked like the first limit, but one disk alone had gone back in a power cut, which took its node's unflushed note. [The note is now flushed](noting-each-flush.md). | `two_disks_that_go_back_by_one_flush_during_a_power_cut_are_noticed` |
+| 8335002782 | Every copy and the registry were lost, which looks like the first limit. But a node that the rebuild did not hear still had a record, so the answer should have been an error. The roll call is meant for that. | Reasoned; not replayed with the roll call |
 | 8081002217 | An upload whose record had reached one disk never expired. | The seed passes |
 | 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
 | `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |
@@ -35,9 +37,3 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | Seeds | What was seen |
 |---|---|
 | 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. [That looks exactly like a power cut](a-roll-call-after-a-rebuild.md#what-is-left). |
-
-## Open, and perhaps the oracle's
-
-| Seeds | What was seen |
-|---|---|
-| 8317001635, 8335002782 | Arguably within the first limit. |

@@ -29,6 +29,8 @@ pub enum Rule {
     Seal,
     /// A disk that lacks something that it was known to hold is put on record as rolled back.
     OldDisks,
+    /// A write is acknowledged or shown only once its node has durably noted the disk's flush count.
+    FlushesAreNoted,
     /// A disk that was rolled back past the floor drops deleted values before it shows any.
     DeletedValuesAreDropped,
     /// A disk forgets its keys, or is erased, only once the members have them.
@@ -69,7 +71,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 31] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -82,6 +84,7 @@ impl Rule {
         Self::FormerMembersAreHeard,
         Self::Seal,
         Self::OldDisks,
+        Self::FlushesAreNoted,
         Self::DeletedValuesAreDropped,
         Self::HandOver,
         Self::HandOversAreRechecked,

@@ -59,6 +59,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::HandOversAreRechecked => return None,
         // No machine of the model is turned back. The simulator's `roll_backs` tests miss this.
         Rule::SoleWitnessesConfirm => return None,
+        // The model's roll-backs are noticed or silent by choice. The same tests miss this.
+        Rule::FlushesAreNoted => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
         // The model has no buckets. The simulator's `catalogs` tests miss this.

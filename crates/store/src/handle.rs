@@ -15,6 +15,7 @@ use futures::FutureExt;
 use smallvec::SmallVec;
 
 use crate::entry::{Chunks, Entry, Object};
+use crate::last_writes::LastWrites;
 use crate::lock::Lock;
 use crate::probe::Probe;
 use crate::published::Published;
@@ -37,6 +38,7 @@ struct Shared {
     device: Arc<dyn Device>,
     sink: Sink,
     published: Published,
+    last_writes: Arc<LastWrites>,
     events: Box<dyn Fn(Event) + Send + Sync>,
 }
 
@@ -71,12 +73,14 @@ impl Handle {
                     drop(handle.step(|store| store.handle_completion(completion)));
                 }
             });
+            let last_writes = store.last_writes.clone();
             let state = Lock::new(State::Running(Box::new(store)));
             Shared {
                 state,
                 device,
                 sink,
                 published: Published::default(),
+                last_writes,
                 events: Box::new(events),
             }
         }));
@@ -291,6 +295,12 @@ impl Handle {
     /// Only [`Stats::flush_count`], which costs nothing. It covers every answer given so far.
     pub fn flush_count(&self) -> u64 {
         self.0.published.flush_count.load(Relaxed)
+    }
+
+    /// A flush count that covers every answer given so far about `key`, as far as it was written
+    /// since the store was opened. Unless that was lately, it is well below the present one.
+    pub fn flush_count_of(&self, key: &[u8]) -> u64 {
+        self.0.last_writes.batch_of(key).min(self.flush_count())
     }
 
     /// Only [`Stats::capacity_bytes`], which costs nothing.

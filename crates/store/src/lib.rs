@@ -21,6 +21,7 @@ mod fuzz;
 mod geometry;
 mod handle;
 mod index;
+mod last_writes;
 mod lock;
 mod log;
 mod medium;

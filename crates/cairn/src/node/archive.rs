@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::flush_notes::FlushNotes;
 use crate::secrets;
 
 /// Begins each file. Then come a checksum of the rest, and the value.
@@ -22,9 +21,14 @@ const FORMAT: &[u8] = b"cairn archive 1\n";
 pub struct Files {
     map: File,
     vow: File,
-    flush_counts: File,
-    flush_notes: FlushNotes,
+    /// Overwritten in turn, so that a save which is torn leaves the one before.
+    flush_counts: [File; 2],
+    /// The number of the last of those saves, once that has been read.
+    last_save: Mutex<Option<u64>>,
 }
+
+/// The number of a save, and each disk with its count. Its size changes only with the number of disks.
+type SavedCounts = ([u8; 8], Vec<([u8; 4], [u8; 8])>);
 
 /// Locked for each write, so that one whose caller gave up cannot land after a later one.
 struct File(Arc<Mutex<PathBuf>>);
@@ -35,9 +39,18 @@ impl Files {
         Self {
             map: file("map"),
             vow: file("vow"),
-            flush_counts: file("flush-counts"),
-            flush_notes: FlushNotes::open(&folder.join("flush-notes")),
+            flush_counts: ["flush-counts.0", "flush-counts.1"].map(file),
+            last_save: Mutex::default(),
         }
+    }
+
+    async fn newest_flush_counts(&self) -> (u64, FlushCounts) {
+        let [even, odd] = &self.flush_counts;
+        let saves = [even.read::<SavedCounts>().await, odd.read().await].into_iter().flatten();
+        let newest = saves.max_by_key(|(number, _)| u64::from_le_bytes(*number));
+        let (number, counts) = newest.unwrap_or_default();
+        let parse = |(disk, count)| (DiskId(u32::from_le_bytes(disk)), u64::from_le_bytes(count));
+        (u64::from_le_bytes(number), counts.into_iter().map(parse).collect())
     }
 }
 
@@ -63,17 +76,24 @@ impl Archive for Files {
     }
 
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
-        Box::pin(async {
-            [self.flush_counts.read().await.unwrap_or_default(), self.flush_notes.read()].concat()
-        })
+        Box::pin(async { self.newest_flush_counts().await.1 })
     }
 
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(self.flush_counts.write(counts))
-    }
-
-    fn note_flush_count(&self, disk: DiskId, flush_count: u64) {
-        self.flush_notes.write(disk, flush_count);
+        Box::pin(async move {
+            let mut last_save = self.last_save.lock().await;
+            let number = 1 + match *last_save {
+                Some(number) => number,
+                None => self.newest_flush_counts().await.0,
+            };
+            let counts =
+                counts.iter().map(|(disk, count)| (disk.0.to_le_bytes(), count.to_le_bytes()));
+            let bytes = encode::<SavedCounts>(&(number.to_le_bytes(), counts.collect()));
+            let file = &self.flush_counts[number as usize % 2];
+            file.write_with(move |path| overwrite(path, &bytes)).await?;
+            *last_save = Some(number);
+            Ok(())
+        })
     }
 }
 
@@ -104,8 +124,8 @@ impl File {
     }
 }
 
-/// Replaces a file that lies within one sector. In place, that takes one flush instead of two, and
-/// no turn in the file system's journal.
+/// Replaces a file in place, which takes one flush instead of two, no room, and no turn in the file
+/// system's journal. It is atomic only within one sector.
 fn overwrite(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     match std::fs::File::options().write(true).open(path) {
         Ok(file) if file.metadata()?.len() == bytes.len() as u64 => {
@@ -116,7 +136,7 @@ fn overwrite(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     let head = [FORMAT, &[0; 8]].concat();
     let mut bytes = postcard::to_extend(value, head).expect("plain data always encodes");
     let (checksum, body) = bytes[FORMAT.len()..].split_at_mut(8);
@@ -132,6 +152,23 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn flush_counts_outlast_a_restart_and_a_torn_save_leaves_the_one_before() {
+        let folder = tempfile::tempdir().unwrap();
+        let restart = || Files::in_folder(folder.path());
+        let counts = |count| vec![(DiskId(7), count), (DiskId(8), 1)];
+        restart().save_flush_counts(counts(900)).await.unwrap();
+        let running = restart();
+        for count in [901, 902, 5] {
+            running.save_flush_counts(counts(count)).await.unwrap();
+            assert_eq!(restart().load_flush_counts().await, counts(count));
+        }
+
+        let last = std::fs::File::options().write(true).open(folder.path().join("flush-counts.0"));
+        last.unwrap().write_all_at(b"torn", 36).unwrap();
+        assert_eq!(restart().load_flush_counts().await, counts(902));
+    }
 
     #[test]
     fn a_copy_with_any_byte_changed_is_not_believed() {

@@ -1,7 +1,6 @@
 //! `cairn node`: the cluster's logic, given real time, sockets and disks.
 
 mod archive;
-mod flush_notes;
 mod runtime;
 
 use std::path::PathBuf;

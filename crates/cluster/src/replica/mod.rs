@@ -15,11 +15,11 @@ mod unfinished;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use cairn_map::{DiskId, Epoch, Landmark, NodeId, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Pending, Sight, Stat};
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 
 use self::leases::Leases;
 pub(crate) use self::loss::Voiding;
@@ -42,7 +42,7 @@ pub struct Replica {
     guard: Arc<RestoreGuard>,
     pub(crate) catalog: Catalog,
     fence: fence::Fence,
-    noted_flush_count: Mutex<u64>,
+    noted_flush_count: AtomicU64,
     copy_throttle: CopyThrottle,
     pub(crate) queue: DiskQueue,
     reservations: reservations::Reservations,
@@ -71,7 +71,7 @@ impl Replica {
             node: node.clone(),
             guard: guard.clone(),
             fence: fence::Fence::new(),
-            noted_flush_count: Mutex::new(0),
+            noted_flush_count: AtomicU64::new(0),
             copy_throttle: CopyThrottle::default(),
             queue: DiskQueue::new(&node.config),
             reservations: reservations::Reservations::default(),
@@ -127,6 +127,23 @@ impl Replica {
             self.uploads.expire(self.node.now(), config.lease);
             self.locks.expire(self.node.now(), config.lock_term());
         }
+    }
+
+    /// Done when the disk could not lose what it has flushed of `key` without that being noticed.
+    /// Nothing is acknowledged or shown before.
+    pub(crate) async fn note_writes_of(&self, key: &[u8]) -> Result<(), Refusal> {
+        self.note_flushes(self.store.flush_count_of(key)).await
+    }
+
+    async fn note_flushes(&self, count: u64) -> Result<(), Refusal> {
+        if self.noted_flush_count.load(Relaxed) < count
+            && self.node.peek_map().obeys(Rule::FlushesAreNoted)
+        {
+            let noted = Box::pin(self.guard.flush_notes.raise(self.disk, count)).await;
+            noted.map_err(|_| Refusal::Unreachable)?;
+            self.noted_flush_count.fetch_max(count, Relaxed);
+        }
+        Ok(())
     }
 
     /// Done when every write admitted under a map older than the node's present one is durable.
@@ -271,24 +288,11 @@ impl Handler<'_> {
     /// quorum then has a member that refuses to go on from an older backup of the registry.
     async fn acknowledge(&self, write: BoxFuture<'_, Response>) -> Response {
         let (node, guard, basis) = (self.node, &self.replica.guard, self.target.basis);
-        let reply = if guard.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
+        if guard.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
             let (response, vowed) = futures::join!(write, Box::pin(guard.vow(basis)));
-            response.and_then(|reply| vowed.map(|()| reply))?
+            response.and_then(|reply| vowed.map(|()| reply))
         } else {
-            write.await?
-        };
-        self.note_flush();
-        Ok(reply)
-    }
-
-    /// From here on, a disk that comes back without what it has flushed is known to be old.
-    fn note_flush(&self) {
-        let Replica { disk, store, noted_flush_count, .. } = &**self.replica;
-        let flush_count = store.flush_count();
-        let mut noted = noted_flush_count.lock();
-        if *noted < flush_count {
-            self.replica.guard.archive.note_flush_count(*disk, flush_count);
-            *noted = flush_count;
+            write.await
         }
     }
 
@@ -328,6 +332,7 @@ impl Handler<'_> {
         };
         let (floor, admitted_in, found) = self.admit(key, ask).await?;
         let found = found.await?;
+        self.replica.note_writes_of(key).await?;
         // A read that had to wait sees the index as it is afterwards, and no drain waits for it. By
         // then the key may have been forgotten, or its bucket closed; or there may be a write of a
         // later epoch, which the caller's behind records do not cover.

@@ -180,6 +180,7 @@ impl Handler<'_> {
             Content::Object { .. } => None,
         };
         self.admit(&key, submit).await?.ok_or(Refusal::Missing)?.await?;
+        self.replica.note_writes_of(&key).await?;
         Ok(Reply::Done)
     }
 
@@ -213,6 +214,7 @@ impl Handler<'_> {
         let written = self.admit(key, submit).await??;
         if self.node.peek_map().obeys(Rule::DurableVersions) {
             written.await?;
+            self.replica.note_writes_of(key).await?;
         }
         self.replica.unfinished.finish(key, version);
         Ok(Reply::Done)

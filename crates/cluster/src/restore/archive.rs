@@ -29,15 +29,11 @@ pub trait Archive: Send + Sync + 'static {
     /// Replaces it, atomically and durably. Writes wait for this.
     fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>>;
 
-    /// The last counts saved, and those noted. A disk may come more than once.
+    /// The last counts saved.
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts>;
 
-    /// Replaces them, atomically and durably.
+    /// Replaces them, atomically and durably. Every write waits for this.
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>>;
-
-    /// Keeps a count through the end of this process, though not through a power cut. It is called
-    /// for each flush that is acknowledged, and must take microseconds.
-    fn note_flush_count(&self, disk: DiskId, flush_count: u64);
 }
 
 impl RestoreGuard {

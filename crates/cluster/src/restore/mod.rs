@@ -12,6 +12,7 @@
 mod archive;
 mod catalog;
 mod confirm;
+mod flush_notes;
 mod ratifier;
 mod ratify;
 mod rebuild;
@@ -26,6 +27,7 @@ use tokio::sync::Mutex;
 
 pub use self::archive::{Archive, FlushCounts};
 pub(crate) use self::catalog::Catalog;
+use self::flush_notes::FlushNotes;
 pub use self::rebuild::found;
 use crate::{Instant, Node, Upkeep};
 
@@ -34,6 +36,7 @@ pub struct RestoreGuard {
     node: Arc<Node>,
     upkeep: Upkeep,
     pub(crate) archive: Arc<dyn Archive>,
+    pub(crate) flush_notes: Arc<FlushNotes>,
     vowed: AtomicU64,
     /// What the archived map has as ratified.
     secured: AtomicU64,
@@ -58,6 +61,7 @@ impl RestoreGuard {
         map: &Map,
     ) -> Arc<Self> {
         Arc::new(Self {
+            flush_notes: FlushNotes::new(archive.clone(), node.env.runtime.clone()),
             node,
             upkeep,
             archive,

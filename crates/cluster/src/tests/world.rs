@@ -177,8 +177,6 @@ impl crate::Archive for Oblivion {
         Box::pin(async { Vec::new() })
     }
 
-    fn note_flush_count(&self, _: cairn_map::DiskId, _: u64) {}
-
     fn save_flush_counts(&self, _: crate::FlushCounts) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async { Ok(()) })
     }

@@ -22,9 +22,7 @@ use super::report::Revision;
 use crate::follower::{Follower, IdentityLost, ProposeError};
 use crate::jobs::Blocker;
 use crate::server::Server;
-use crate::{
-    Archive, Config, Coordinator, DiskReport, Env, FlushCounts, Node, Replica, RestoreGuard, Upkeep,
-};
+use crate::{Archive, Config, Coordinator, DiskReport, Env, Node, Replica, RestoreGuard, Upkeep};
 
 /// Memory for the bodies that rounds are copying to this node's disks, in KiB.
 const COPY_KIB: usize = 64 * 1024;
@@ -61,10 +59,8 @@ pub struct Host {
     pub(super) guard: Arc<RestoreGuard>,
     pub(super) server: Arc<Server>,
     pub(super) upkeep: Upkeep,
-    pub(super) archived_flush_counts: Mutex<FlushCounts>,
-    /// Told each time that those are brought up to date.
+    /// Told each time that the archived flush counts are brought up to date.
     pub(super) report_due: Notify,
-    pub(super) archiving_flush_counts: tokio::sync::Mutex<()>,
     /// Held while a report is sent, so that two do not try to replace the same one.
     pub(super) reporting: tokio::sync::Mutex<()>,
     /// How often this node has begun to check its last report; and the last check to end, by number.
@@ -129,9 +125,7 @@ impl Host {
             node,
             guard,
             upkeep,
-            archived_flush_counts: Mutex::default(),
             report_due: Notify::new(),
-            archiving_flush_counts: tokio::sync::Mutex::default(),
             reporting: tokio::sync::Mutex::default(),
             confirmations_begun: AtomicU64::new(0),
             latest_confirmation: tokio::sync::Mutex::default(),

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use cairn_map::{DiskId, Map, NodeId, Trouble, registry};
 use futures::StreamExt;
-use futures::future::select;
+use futures::future::{select, try_join_all};
 
 use super::Host;
 use crate::jobs::Blocker;
@@ -95,7 +95,9 @@ impl Host {
 
         let mut ledger = self.ledger.lock();
         // A rebuilt registry may lack a loss, and the disk's count then matters again.
-        ledger.retain(|&id, _| map.disk(id).is_some() || map.awaits_ratification());
+        let matters = |id| map.disk(id).is_some() || map.awaits_ratification();
+        ledger.retain(|&id, _| matters(id));
+        self.guard.flush_notes.retain(matters);
         let unlost = |it: &&DiskReport| map.disk(it.disk).is_some_and(|disk| !disk.is_lost());
         let is_serving = |id| serving.iter().any(|disk| disk.id() == id);
         let disks = ledger
@@ -129,8 +131,7 @@ impl Host {
             let known = ledger.entry(disk).or_insert(DiskReport { disk, ..DiskReport::default() });
             known.flush_count = known.flush_count.max(flush_count);
         }
-        let recalled = self.flush_counts();
-        *self.archived_flush_counts.lock() = recalled;
+        self.guard.flush_notes.recall(self.flush_counts().into_iter().collect());
         Ok(reports.first().map(|report| report.revision))
     }
 
@@ -142,8 +143,7 @@ impl Host {
         flush_count: u64,
     ) -> Result<(), String> {
         self.note(DiskReport { disk, flush_count, ..DiskReport::default() });
-        self.guard.archive.note_flush_count(disk, flush_count);
-        self.archive_flush_counts().await?;
+        self.guard.flush_notes.reset(disk, flush_count).await?;
         self.send_report().await.map(drop)
     }
 
@@ -196,9 +196,8 @@ impl Host {
     ) -> Result<NodeReport, registry::Error> {
         let mut report = self.report();
         // The registry may lose its reports, so it must never be alone in knowing a count.
-        let saved = self.archived_flush_counts.lock().clone();
         for disk in &mut report.disks {
-            disk.flush_count = saved.iter().find(|it| it.0 == disk.disk).map_or(0, |it| it.1);
+            disk.flush_count = self.guard.flush_notes.saved(disk.disk);
             if let Some(serving) = self.serving.lock().get(&disk.disk) {
                 serving.reported_flush_count.fetch_max(disk.flush_count, SeqCst);
             }
@@ -206,16 +205,10 @@ impl Host {
         self.node.env.registry.report(self.id(), last, Some(report.encode())).await.map(|()| report)
     }
 
-    /// The counts in the registry catch a whole machine that goes back in time. These catch a disk
-    /// that does so while the registry is down, or before it is lost.
+    /// Notes the flushes that no request has waited for, so that they too can be reported.
     pub(super) async fn archive_flush_counts(&self) -> Result<(), String> {
-        let _turn = self.archiving_flush_counts.lock().await;
-        let counts = self.flush_counts();
-        if counts != *self.archived_flush_counts.lock() {
-            self.guard.archive.save_flush_counts(counts.clone()).await?;
-            *self.archived_flush_counts.lock() = counts;
-        }
-        Ok(())
+        let raise = |(disk, count)| self.guard.flush_notes.raise(disk, count);
+        try_join_all(self.flush_counts().into_iter().map(raise)).await.map(drop)
     }
 
     pub(super) async fn keep_flush_counts(&self) {

@@ -1,11 +1,10 @@
 //! A node's own folder, where it keeps its copy of the map, its vow and its flush counts.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cairn_cluster::{Archive, FlushCounts};
+use cairn_map::Landmark;
 use cairn_map::registry::{Position, Snapshot};
-use cairn_map::{DiskId, Landmark};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -27,8 +26,6 @@ pub struct Files {
 #[derive(Default)]
 struct State {
     files: Files,
-    /// Lost with the power.
-    flush_notes: BTreeMap<DiskId, u64>,
     longest_save: Option<Duration>,
     is_failing: bool,
     /// When each map was saved.
@@ -47,7 +44,6 @@ impl Folder {
     pub fn replace(&self, files: Files) {
         let mut state = self.0.lock();
         state.files = files;
-        state.flush_notes.clear();
         state.replaced_at.push(executor::now());
     }
 
@@ -56,13 +52,9 @@ impl Folder {
         self.0.lock().longest_save = longest;
     }
 
-    /// Makes saves fail and notes get lost, as on a file system that is full or broken.
+    /// Makes saves fail, as on a file system that is full or broken.
     pub fn set_failing(&self, is_failing: bool) {
         self.0.lock().is_failing = is_failing;
-    }
-
-    pub(super) fn lose_power(&self) {
-        self.0.lock().flush_notes.clear();
     }
 
     /// The map that it has.
@@ -81,18 +73,17 @@ impl Folder {
         self.0.lock().replaced_at.iter().any(|at| (from..=until).contains(at))
     }
 
-    /// Those that are saved, and those that are only noted.
     pub(super) fn flush_counts(&self) -> FlushCounts {
-        let state = self.0.lock();
-        state.files.flush_counts.iter().copied().chain(state.flush_notes.clone()).collect()
+        self.0.lock().files.flush_counts.clone()
     }
 
     fn write<'a>(
         &'a self,
+        usual: Duration,
         change: impl FnOnce(&mut State) + Send + 'a,
     ) -> BoxFuture<'a, Result<(), String>> {
-        Box::pin(async {
-            let longest = self.0.lock().longest_save.unwrap_or(ms(20));
+        Box::pin(async move {
+            let longest = self.0.lock().longest_save.unwrap_or(usual);
             executor::sleep(dice::up_to(longest)).await;
             let mut state = self.0.lock();
             // A save may also fail at its last step, with the new file already in place.
@@ -110,7 +101,7 @@ impl Archive for Folder {
     }
 
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
-        self.write(|state| {
+        self.write(ms(20), |state| {
             state.saves.push((executor::now(), snapshot.position.into()));
             state.files.map = Some(snapshot);
         })
@@ -121,21 +112,14 @@ impl Archive for Folder {
     }
 
     fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>> {
-        self.write(move |state| state.files.vow = Some(vow))
+        self.write(ms(20), move |state| state.files.vow = Some(vow))
     }
 
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {
         Box::pin(async { self.flush_counts() })
     }
 
-    fn note_flush_count(&self, disk: DiskId, flush_count: u64) {
-        let mut state = self.0.lock();
-        if !state.is_failing {
-            state.flush_notes.insert(disk, flush_count);
-        }
-    }
-
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
-        self.write(|state| state.files.flush_counts = counts)
+        self.write(ms(2), |state| state.files.flush_counts = counts)
     }
 }

@@ -300,9 +300,6 @@ impl Machine {
             self.network.hang_up(self.id);
             life.process.kill();
         }
-        if crash == Crash::Power {
-            self.folder.lose_power();
-        }
         for drive in self.drives() {
             match crash {
                 Crash::Process => drive.disk().kill_process(),

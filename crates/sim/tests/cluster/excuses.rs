@@ -14,18 +14,19 @@ fn needed(counters: &Counters) -> Vec<Excuse> {
     Excuse::ALL.into_iter().filter(|excuse| counters.get(excuse.counter()) > 0).collect()
 }
 
-/// A put is acknowledged, and `nodes` then lose power and come back without it.
+/// A put is acknowledged, and `nodes` are then restored to before it.
 async fn undo_a_put(stage: &Stage, nodes: &[NodeId], is_on_record: bool) -> Played {
     stage.let_reports_pass().await;
-    let images: Vec<_> = nodes.iter().map(|&node| (node, stage.snapshot(node))).collect();
-    let folders = || nodes.iter().map(|&node| stage.machine(node));
-    folders().for_each(|machine| machine.folder().set_failing(!is_on_record));
+    let backups: Vec<_> = nodes.iter().map(|&node| (node, stage.back_up(node))).collect();
+    let _unreported = (!is_on_record).then(|| stage.hold_reports());
     stage.put().await?;
     if is_on_record {
         stage.let_reports_pass().await;
     }
-    images.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
-    folders().for_each(|machine| machine.folder().set_failing(false));
+    for (node, backup) in backups {
+        stage.restore(node, backup);
+        stage.machine(node).start();
+    }
     Ok(())
 }
 

@@ -11,16 +11,18 @@ use crate::stage::*;
 fn a_round_that_is_recorded_while_its_disk_reopens_old_gives_the_disk_away() {
     assert!(cairn_cluster::Frame::is_request_name("Report"));
     holds(async |stage| {
-        let (_reports, before_w) = (
+        let (reports, before_w) = (
             stage.network.hold(|it: &Message| it.from == A && (it.text)() == "Report"),
-            stage.snapshot(A),
+            stage.back_up(A),
         );
         let record = stage.hold_change(A, "FinishRound");
         stage.put_without(A).await?;
         stage.until_caught(&record, 1).await?;
 
         let (stamp, opening) = (stage.disk(A).stamp, stage.hold_change(A, "OpenDisk"));
-        stage.bring_back(A, before_w);
+        stage.restore(A, before_w);
+        drop(reports);
+        stage.machine(A).start();
         stage.until_caught(&opening, 1).await?;
         record.release();
         sleep(ms(50)).await;

@@ -308,13 +308,12 @@ fn a_lost_disk_is_not_erased_for_two_members_whose_copies_have_rotted_unnoticed(
 fn a_member_that_crashed_is_not_believed_before_a_disk_that_was_declared_lost_has_handed_over() {
     holds_uncached(async |stage| {
         stage.let_reports_pass().await;
-        let image = stage.snapshot(A);
-        stage.machine(A).folder().set_failing(true);
+        let (backup, unreported) = (stage.back_up(A), stage.hold_reports());
         stage.client(WRITER).put(KEY, 200).await.expect("all are well");
         let slow = stage.hold(C, [A], "HandOver");
         stage.machine(B).die();
-        stage.roll_back(A, 0, image);
-        stage.machine(A).folder().set_failing(false);
+        stage.restore(A, backup);
+        drop(unreported);
         stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
         stage.roll_back(B, 0, Default::default());
         stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;

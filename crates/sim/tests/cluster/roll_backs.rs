@@ -1,10 +1,11 @@
 //! Disks and machines that go back in time, noticed or not.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use cairn_cluster::{DiskReport, ListQuery, NodeReport, Operation};
 use cairn_map::registry::Call;
-use cairn_map::{Rule, Trouble};
+use cairn_map::{NodeId, Rule, Trouble};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message, REGISTRY, trace};
@@ -12,12 +13,12 @@ use cairn_sim::cluster::{Crash, Cut, ms, until};
 
 use crate::stage::*;
 
-/// A flushes a put that C misses, and then loses it with its power. As a rule no record has been made by then.
+/// A flushes a put that C misses, and is restored to before it. As a rule it has not reported by then.
 async fn lose_a_put_silently(stage: &Stage, before_it_returns: impl FnOnce()) -> Played {
     stage.let_reports_pass().await;
-    let image = stage.snapshot(A);
+    let backup = stage.back_up(A);
     stage.put_without(C).await?;
-    stage.roll_back(A, 0, image);
+    stage.restore(A, backup);
     before_it_returns();
     stage.machine(A).start();
     Ok(())
@@ -41,12 +42,13 @@ fn no_timeout_lets_a_disk_that_went_back_unnoticed_merge_with_one_that_is_behind
 fn a_third_member_that_had_not_flushed_does_not_cover_for_a_disk_that_went_back() {
     holds_thanks_to(Rule::BehindRecords, async |stage| {
         stage.let_reports_pass().await;
-        let (image, _apart) = (stage.snapshot(A), stage.cut(C, [B]));
+        let (backup, _apart) = (stage.back_up(A), stage.cut(C, [B]));
         stage.machine(C).drives()[0].stick_flushes(ms(1000));
         stage.put().await?;
         let _away = stage.isolate(B);
         stage.machine(C).crash(Crash::Power);
-        stage.bring_back(A, image);
+        stage.restore(A, backup);
+        stage.machine(A).start();
         stage.machine(C).start();
         sleep(ms(5000)).await;
         stage.probe().await;
@@ -147,6 +149,67 @@ fn two_disks_that_lose_their_last_flush_catch_up_and_nothing_is_erased() {
         assert_eq!((trace::counted("old-disk"), trace::counted("format")), (2, formats));
         Ok(())
     });
+}
+
+/// A and B lose their power, and with it the last write of [`KEY`] to `harm`. Only C still has that.
+async fn lose_the_last_write_twice(stage: &Stage, harm: impl Fn(NodeId)) {
+    let _away = stage.isolate(C);
+    for node in [A, B] {
+        stage.machine(node).crash(Crash::Power);
+        harm(node);
+        stage.machine(node).start();
+    }
+    sleep(ms(2000)).await;
+    stage.probe().await;
+}
+
+#[test]
+fn rot_in_the_last_commits_of_two_disks_during_a_power_cut_is_noticed() {
+    holds_thanks_to(Rule::FlushesAreNoted, async |stage| {
+        stage.put().await?;
+        let rot = |node| {
+            let drive = &stage.machine(node).drives()[0];
+            let copy = drive.contents().autopsy().stat(&stage.store_key(KEY));
+            drive.disk().flip_bit(copy.and_then(|it| it.object).expect("it has it").position + 50);
+        };
+        lose_the_last_write_twice(&stage, rot).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn two_disks_that_go_back_by_one_flush_during_a_power_cut_are_noticed() {
+    holds_thanks_to(Rule::FlushesAreNoted, async |stage| {
+        let images = BTreeMap::from([A, B].map(|node| (node, stage.snapshot(node))));
+        stage.put().await?;
+        lose_the_last_write_twice(&stage, |it| stage.roll_back(it, 0, images[&it].clone())).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_is_not_shown_or_listed_before_its_flush_is_noted() {
+    for omitted in [None, Some(Rule::FlushesAreNoted)] {
+        holds_with(
+            move |layout| layout.omit = omitted,
+            async move |stage| {
+                let set_failing =
+                    |it| [A, B].map(|node| stage.machine(node).folder().set_failing(it));
+                stage.client(WRITER).put("other", 100).await.expect("all are well");
+                set_failing(true);
+                let client = || stage.client(READER).hanging_up_after(ms(1000));
+                let answered = [
+                    client().put(KEY, 200).await.is_ok(),
+                    client().get(KEY).await.is_ok(),
+                    client().list(ListQuery { limit: 10, ..ListQuery::default() }).await.is_ok(),
+                ];
+                assert_eq!(answered, [omitted.is_some(); 3]);
+                assert!(client().get("other").await.is_ok());
+                set_failing(false);
+                Ok(())
+            },
+        );
+    }
 }
 
 /// Holds back A's next report, and none after it.

@@ -54,14 +54,15 @@ fn a_joining_disk_and_one_that_is_behind_are_no_quorum() {
 #[test]
 fn a_disk_whose_last_write_is_lost_in_a_crash_does_not_vote_for_the_one_before() {
     holds_thanks_to(Rule::UnsyncedDoNotVote, async |stage| {
-        let (_rounds, before_w) = (stage.hold_rounds(C), stage.snapshot(A));
-        // With no report of the flush, this is how rot in the last batch looks.
+        let (_rounds, before_w) = (stage.hold_rounds(C), stage.back_up(A));
+        // With no report of the flush, nothing shows that the machine has gone back.
         let unreported = stage.cut(A, [REGISTRY]);
         stage.put_without(C).await?;
         stage.machine(A).crash(Crash::Power);
         drop(unreported);
         let _cut = stage.isolate(B);
-        stage.bring_back(A, before_w);
+        stage.restore(A, before_w);
+        stage.machine(A).start();
         stage.probe().await;
         Ok(())
     });

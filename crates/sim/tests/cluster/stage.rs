@@ -197,6 +197,11 @@ impl Stage {
         self.hold(node, [A, B, C, D], "Compare")
     }
 
+    /// Keeps the nodes' flush counts from reaching the registry.
+    pub fn hold_reports(&self) -> Hold {
+        self.network.hold(|it: &Message| it.to == REGISTRY && (it.text)() == "Report")
+    }
+
     /// Waits until `hold` has caught so many requests.
     pub async fn until_caught(&self, hold: &Hold, count: usize) -> Played {
         until("the request is held", || hold.caught() >= count).await

@@ -89,6 +89,11 @@ impl Log {
         self.position.sequence - 1 - self.submitted.len() as u64
     }
 
+    /// The number of the batch that is taking appends.
+    pub fn open_batch(&self) -> u64 {
+        self.position.sequence
+    }
+
     /// Everything appended so far.
     pub fn dependency(&self) -> Dependency {
         let open = self.open.as_ref().map(|open| open.dependency);

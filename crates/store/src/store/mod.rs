@@ -26,6 +26,7 @@ mod walks;
 mod write;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_disk::{Activity, Completion, Io, IoError, Priority};
@@ -48,6 +49,7 @@ use self::victims::Victims;
 use self::walks::{WalkId, Walks};
 use crate::chunk::Sectors;
 use crate::index::{Index, IndexStream, Load, Loaded};
+use crate::last_writes::LastWrites;
 use crate::log::{Log, Position};
 use crate::medium::{Answer, ReadTag};
 use crate::policy::{CompactionReserve, Headroom, PaddingBudget};
@@ -113,6 +115,7 @@ pub struct Store {
     phase: Phase,
     medium: Medium,
     log: Log,
+    pub last_writes: Arc<LastWrites>,
     index: Index,
     index_stream: IndexStream,
     holds: Holds,
@@ -159,6 +162,7 @@ impl Store {
             phase: Phase::Running,
             medium: Medium::new(geometry, extents, scheduler),
             log: Log::new(position, recovered.replayed, &config),
+            last_writes: Arc::new(LastWrites::new()),
             index: Index::new(runs, memtable, tally, config.index_cache_bytes),
             index_stream: recovered.index_stream,
             holds: Holds::default(),

@@ -189,6 +189,7 @@ impl Store {
         let shown = if old.map(Entry::appearance) == new.map(Entry::appearance) {
             self.index.dependency_of(key)
         } else {
+            self.last_writes.record(key, self.log.open_batch());
             logged
         };
         self.index.memtable.insert(key, value, shown);

@@ -284,8 +284,11 @@ impl<'a> DiskOpener<'a> {
     /// Whether a disk shows a lower flush count than it was known to have. An open store may raise
     /// the count by itself, so this is remembered at once, whether or not the registry can be told.
     async fn has_lost_flushes(&self, disk: DiskId, flush_count: u64) -> bool {
+        let noted = self.host.guard.flush_notes.saved(disk);
         match self.host.ledger.lock().get_mut(&disk) {
-            Some(known) if flush_count < known.flush_count => known.flush_count = u64::MAX,
+            Some(known) if flush_count < known.flush_count.max(noted) => {
+                known.flush_count = u64::MAX
+            }
             _ => return false,
         }
         self.host.archive_flush_counts().await.ok();
