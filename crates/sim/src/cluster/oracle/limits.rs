@@ -87,11 +87,14 @@ impl<'a> Limits<'a> {
         {
             Some(Excuse::GivenUp)
         } else {
-            // To the cluster that is no different from a power cut before the write.
+            // Whole machines that are restored to after their last reports, as a drive alone is not.
+            let is_turned_back =
+                |&&id: &&_| self.world.machine(id).folder().was_replaced(write.began, now);
             let is_unheard = |it: &&Timeline| {
                 !self.is_member(it, now) || self.world.was_away(&it.drive, write.told, now)
             };
-            (silent.len() > 1 && holders.iter().all(is_unheard)).then_some(Excuse::TurnedBack)
+            (silent.iter().filter(is_turned_back).count() > 1 && holders.iter().all(is_unheard))
+                .then_some(Excuse::TurnedBack)
         }
     }
 

@@ -34,7 +34,7 @@ pub enum Excuse {
     LostWithoutRecord,
     /// An operator gave up what was out of reach.
     GivenUp,
-    /// Two nodes that flushed the write each came back without it, and with no record of that.
+    /// Two machines that flushed the write were each restored, folder and all, to after their last report.
     TurnedBack,
     /// The key's newest version has no intact copy.
     NoIntactCopy,
