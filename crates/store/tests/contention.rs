@@ -23,6 +23,17 @@ fn version(counter: u64) -> Version {
 }
 
 #[test]
+fn requests_are_served_in_the_order_in_which_they_were_made_though_none_is_polled() {
+    with_a_store(|store| {
+        let before = store.stat("k".into());
+        drop(store.delete("k".into(), version(7)));
+        let after = store.stat("k".into());
+        assert_eq!(block_on(after).unwrap().unwrap().version, version(7));
+        assert_eq!(block_on(before), Ok(None));
+    });
+}
+
+#[test]
 fn no_thread_sees_a_version_older_than_one_that_it_has_written_or_seen() {
     const WRITERS: u64 = 4;
     const WRITES: u64 = 50;
