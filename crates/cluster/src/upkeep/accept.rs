@@ -8,7 +8,10 @@ use futures::future::join_all;
 
 use super::Host;
 use crate::OperationError;
-use crate::message::{Answer, Question, Refusal};
+use crate::message::{Answer, Question};
+
+/// A node is out of reach once it has left so many questions in a row unanswered.
+const TRIES: usize = 3;
 
 impl Host {
     /// Ends the doubt in `partitions`. First every disk within reach must have handed over what it
@@ -19,8 +22,7 @@ impl Host {
         }
         let began = self.follower().refresh().await?.epoch();
         // What kept a disk from opening may have passed.
-        let map = self.node.map();
-        join_all(map.nodes().map(|node| self.ask_briefly(node.id, Question::RetryDisks))).await;
+        self.ask_all_within_reach(|| Question::RetryDisks).await;
         let deadline = self.node.now() + self.upkeep.work_timeout();
         let mut backoff = self.upkeep.backoff();
         let merged_under = loop {
@@ -64,26 +66,41 @@ impl Host {
         answers.await.into_iter().flatten().next()
     }
 
-    /// Names a disk that has yet to hand over. A node that does not answer is out of reach.
+    /// Names a disk within reach that has yet to hand over.
     pub(super) async fn any_handing_over(&self, partitions: &[PartitionId]) -> Option<String> {
-        let map = self.node.map();
+        let answers = self.ask_all_within_reach(|| Question::HandingOver(partitions.to_vec()));
+        answers.await.into_iter().find_map(|(node, answer)| match answer {
+            Answer::Paths(paths) => Some(format!("{} on {node}", paths.first()?)),
+            _ => None,
+        })
+    }
+
+    /// The name and the answer of each node that gives one.
+    async fn ask_all_within_reach(&self, question: impl Fn() -> Question) -> Vec<(String, Answer)> {
+        let (map, question) = (self.node.map(), &question);
         let answers = join_all(map.nodes().map(|node| async move {
-            match self.ask_briefly(node.id, Question::HandingOver(partitions.to_vec())).await? {
-                Answer::Paths(paths) => Some(format!("{} on {}", paths.first()?, node.name)),
-                _ => None,
+            for _ in 0..TRIES {
+                if let Some(answer) = self.ask_briefly(node.id, question()).await {
+                    return Some((node.name.clone(), answer));
+                }
             }
+            None
         }));
-        answers.await.into_iter().flatten().next()
+        answers.await.into_iter().flatten().collect()
     }
 
     /// This node's devices that may have something of `partitions` that their members lack. Each
     /// is at work on that afterwards.
-    pub(super) async fn handing_over(
-        self: &Arc<Self>,
-        partitions: &[PartitionId],
-    ) -> Result<Vec<String>, Refusal> {
-        let map = self.follower().refresh().await.map_err(|_| Refusal::Unreachable)?;
-        Ok(self.resume_hand_overs(&map, partitions))
+    pub(super) async fn handing_over(self: &Arc<Self>, partitions: &[PartitionId]) -> Vec<String> {
+        // Silence would pass for being out of reach. Without the newest map, any device may have.
+        let patience = self.upkeep.peer_timeout / 2;
+        match self.node.env.runtime.within(patience, self.follower().refresh()).await {
+            Some(Ok(map)) => self.resume_hand_overs(&map, partitions),
+            _ => self.slots.read(|slots| {
+                let in_use = slots.iter().filter(|(_, slot)| slot.is_in_use());
+                in_use.map(|(path, _)| path.clone()).collect()
+            }),
+        }
     }
 
     /// The same, under a map that the caller has.

@@ -58,7 +58,7 @@ impl Host {
                 Ok(Answer::Done)
             }
             Question::HandingOver(partitions) => {
-                self.handing_over(&partitions).await.map(Answer::Paths)
+                Ok(Answer::Paths(self.handing_over(&partitions).await))
             }
             Question::Report => Ok(Answer::Report(self.report())),
             Question::Scrub => {

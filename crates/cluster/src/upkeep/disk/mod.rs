@@ -111,9 +111,11 @@ pub(super) struct Slot {
     pub has_task: bool,
     /// Whether that task should give up after the attempt that it is making.
     released: bool,
-    /// Whether that task is waiting to make another attempt.
-    is_resting: bool,
-    /// Whether its last attempt failed only for want of the registry.
+    /// Whether that task should make another attempt at once, as the last began too early to count.
+    retry_wanted: bool,
+    /// Whether its last attempt failed for a reason that says nothing about the device.
+    is_held_up: bool,
+    /// Whether that reason was that the registry did not answer.
     awaits_registry: bool,
 }
 
@@ -135,16 +137,20 @@ impl Slot {
         self.is_decided() && !awaits_registry
     }
 
+    /// Whether anything on it may yet be read.
+    pub fn is_in_use(&self) -> bool {
+        self.has_task || self.spare.is_some()
+    }
+
     /// Whether it can be read, and may have something of partition `id` that the members lack.
     pub fn is_handing_over(&self, map: &Map, id: PartitionId) -> bool {
         match self.state {
             DiskState::Opening => true,
             DiskState::Serving(disk) => !map.shows(id, disk),
-            _ if self.has_task && self.awaits_registry => true,
-            _ => {
-                (self.has_task || self.spare.is_some())
-                    && self.handing_over.as_ref().is_some_and(|it| it.includes(map, id))
-            }
+            _ => match &self.handing_over {
+                Some(pending) => self.is_in_use() && pending.includes(map, id),
+                None => self.has_task && (self.retry_wanted || self.is_held_up),
+            },
         }
     }
 }
@@ -182,13 +188,13 @@ impl Host {
         }
     }
 
-    /// Has each device that is to be tried again later be tried now. One that is being tried already
-    /// counts as opening too, or its last failure would pass for the outcome.
+    /// Has each device that has failed to open be tried afresh. An attempt that is under way does
+    /// not count, as it may have met a fault that has passed since. A lost disk that is handing over
+    /// is left to it: a pass can take hours, and it is known which partitions must wait for it.
     pub(super) fn retry_disks(&self) {
         self.slots.update(|slots| {
-            let is_tried = |it: &&mut Slot| it.has_task && !it.released && it.state.is_problem();
-            for slot in slots.values_mut().filter(is_tried) {
-                (slot.is_resting, slot.state) = (false, DiskState::Opening);
+            for slot in slots.values_mut().filter(|it| it.handing_over.is_none()) {
+                slot.retry_wanted = !matches!(slot.state, DiskState::Serving(_));
             }
         });
     }
@@ -206,7 +212,8 @@ impl Host {
                     fence: slots.get(&spec.path).map(|it| it.fence.clone()).unwrap_or_default(),
                     has_task: true,
                     released: false,
-                    is_resting: false,
+                    retry_wanted: false,
+                    is_held_up: false,
                     awaits_registry: false,
                 };
                 slots.insert(spec.path.clone(), slot);
@@ -235,14 +242,16 @@ impl Host {
             let failure = match ready {
                 Ok(opened) => {
                     job.advance(1);
-                    self.update_slot(&spec.path, |slot| slot.handing_over = None);
+                    self.update_slot(&spec.path, |slot| {
+                        (slot.handing_over, slot.retry_wanted) = (None, false)
+                    });
                     self.set_state(&spec.path, DiskState::Serving(opened.disk));
                     match self.serve(opened).await {
                         Ending::Stopped => break,
                         Ending::Superseded => {
                             OpenFailure::Passing("its opening is not in the map".into())
                         }
-                        Ending::Failed(error) => OpenFailure::Passing(error.to_string()),
+                        Ending::Failed(error) => error.into(),
                         Ending::TurnedBack => {
                             OpenFailure::Passing("this machine has been turned back in time".into())
                         }
@@ -261,6 +270,7 @@ impl Host {
             let state = match &failure {
                 OpenFailure::Passing(reason)
                 | OpenFailure::NoRegistry(reason)
+                | OpenFailure::Unreadable(reason)
                 | OpenFailure::Lasting(reason) => DiskState::Unused(reason.clone()),
                 &OpenFailure::Kept(disk) => {
                     tracing::debug!(path = "lost-disk-kept");
@@ -270,7 +280,10 @@ impl Host {
             job.set_left(1);
             job.fail(&state);
             let awaits_registry = matches!(failure, OpenFailure::NoRegistry(_));
-            self.update_slot(&spec.path, |slot| slot.awaits_registry = awaits_registry);
+            let is_held_up = awaits_registry || matches!(failure, OpenFailure::Passing(_));
+            self.update_slot(&spec.path, |slot| {
+                (slot.is_held_up, slot.awaits_registry) = (is_held_up, awaits_registry)
+            });
             self.set_state(&spec.path, state.clone());
             if matches!(failure, OpenFailure::Lasting(_))
                 || !self.rest(&spec.path, backoff.next_delay()).await
@@ -287,10 +300,13 @@ impl Host {
 
     /// Waits between two attempts, and says whether to make the second.
     async fn rest(&self, path: &str, delay: Duration) -> bool {
-        self.update_slot(path, |slot| slot.is_resting = true);
-        let roused = self.slots.until(|slots| slots[path].released || !slots[path].is_resting);
+        let roused = self.slots.until(|slots| slots[path].released || slots[path].retry_wanted);
         let paused = self.unless_stopping(self.node.env.runtime.within(delay, roused)).await;
-        self.update_slot(path, |slot| slot.is_resting = false);
+        self.update_slot(path, |slot| {
+            if std::mem::take(&mut slot.retry_wanted) {
+                slot.state = DiskState::Opening;
+            }
+        });
         paused.is_some() && !self.slots.read(|slots| slots[path].released)
     }
 

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_disk::IoError;
-use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Map, Presence, Refusal, Rule};
+use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Map, Presence, Refusal, Rule, registry};
 use cairn_store::{Error, Event, Handle, OpenError, Opened, Start, Tail};
 use tokio::sync::mpsc;
 
 use super::kept::Pass;
 use super::stamp::Stamp;
 use super::{DiskSpec, Format, label};
+use crate::follower::ProposeError;
 use crate::restore::Catalog;
 use crate::upkeep::Host;
 
@@ -21,22 +22,48 @@ const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a device is not serving.
 pub(super) enum OpenFailure {
-    /// It will be tried again.
+    /// Something other than the device is in the way. It will be tried again.
     Passing(String),
-    /// The registry did not answer, which says nothing about the device. It will be tried again.
+    /// The same, where that is a registry which does not answer.
     NoRegistry(String),
+    /// The device fails, or has nothing on it that can be read. It will be tried again.
+    Unreadable(String),
     /// It is this lost disk, which may have the last copy of something. It will be tried again.
     Kept(DiskId),
     /// It needs an operator.
     Lasting(String),
 }
 
-impl<E: std::error::Error + 'static> From<E> for OpenFailure {
-    fn from(error: E) -> Self {
-        match (&error as &dyn std::error::Error).downcast_ref() {
-            Some(cairn_map::registry::Error::Unavailable(_)) => Self::NoRegistry(error.to_string()),
+impl From<Error> for OpenFailure {
+    fn from(error: Error) -> Self {
+        Self::Unreadable(error.to_string())
+    }
+}
+
+impl From<OpenError> for OpenFailure {
+    fn from(error: OpenError) -> Self {
+        Self::Unreadable(error.to_string())
+    }
+}
+
+impl From<registry::Error> for OpenFailure {
+    fn from(error: registry::Error) -> Self {
+        match error {
+            registry::Error::Unavailable(_) => Self::NoRegistry(error.to_string()),
             _ => Self::Passing(error.to_string()),
         }
+    }
+}
+
+impl From<Refusal> for OpenFailure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Passing(refusal.to_string())
+    }
+}
+
+impl From<ProposeError> for OpenFailure {
+    fn from(error: ProposeError) -> Self {
+        Self::Passing(error.to_string())
     }
 }
 
@@ -149,7 +176,11 @@ impl<'a> DiskOpener<'a> {
                 }
             },
         };
-        self.replace(unusable).await
+        // Whatever holds up its replacement, there is nothing more to be read from it.
+        self.replace(unusable).await.map_err(|failure| match failure {
+            OpenFailure::Passing(reason) => OpenFailure::Unreadable(reason),
+            other => other,
+        })
     }
 
     /// Has the partitions of a disk that keeps failing to open rebuilt. However long that lasts, the
@@ -305,7 +336,7 @@ impl<'a> DiskOpener<'a> {
         if !self.spec.device.is_in_place() {
             let reason =
                 "the disk that was opened is no longer at this path; put it back or replace it";
-            return Err(OpenFailure::Passing(reason.into()));
+            return Err(OpenFailure::Unreadable(reason.into()));
         }
         let Candidate { store, opened, events } = candidate;
         let node = &self.host.node;

@@ -1,0 +1,206 @@
+//! Accepting survivors gives up only the disks that are out of reach, and not one that is merely
+//! closed.
+
+use cairn_cluster::{DiskState, Error, Operation};
+use cairn_disk::{Faults, Image};
+use cairn_map::{Disk, Presence};
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Drive, Message, REGISTRY};
+use cairn_sim::cluster::{Value, ms, until};
+
+use crate::stage::*;
+
+fn drive_of_a(stage: &Stage) -> Drive {
+    stage.machine(A).drives().remove(0)
+}
+
+fn set_failed(stage: &Stage, failed: bool) {
+    drive_of_a(stage).disk().set_faults(Faults { failed, ..Faults::default() });
+}
+
+/// All three disks go back to before a put. Gives its value, and A's disk as it was with it.
+async fn lose_a_put(stage: &Stage) -> Result<(Value, Image), Violation> {
+    let old = [A, B, C].map(|node| (node, stage.snapshot(node)));
+    let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+    stage.let_reports_pass().await;
+    let (new, before) = (stage.snapshot(A), stage.map().epoch());
+    old.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+    let has_caught_up = |disk: Disk| disk.opened_at > before && disk.is_unmarked(PARTITION);
+    until("they have merged", || [A, B, C].map(|it| stage.disk(it)).into_iter().all(has_caught_up))
+        .await?;
+    Ok((value, new))
+}
+
+/// The partition is in doubt, and A's drive has the lost put again, but fails.
+async fn leave_the_last_copy_on_a_failing_drive(stage: &Stage) -> Result<Value, Violation> {
+    let (value, new) = lose_a_put(stage).await?;
+    assert_eq!(stage.map().doubted().count(), 1);
+    stage.roll_back(A, 0, new);
+    set_failed(stage, true);
+    stage.machine(A).start();
+    until("it is missed", || stage.disk(A).presence != Presence::Up).await?;
+    Ok(value)
+}
+
+/// The command may be refused. If it is not, B and C must have `value` by then.
+async fn try_to_accept(stage: &Stage, value: Value) -> Played {
+    let accepted = stage.operate(READER, Operation::AcceptSurvivors).await;
+    let _unasked = stage.cut(READER, [A]);
+    match (stage.client(READER).get(KEY).await, accepted) {
+        (Ok(found), Ok(())) if found == Some(value) => Ok(()),
+        (Err(Error::PossiblyStale), Err(_)) => Ok(()),
+        other => Err(Violation(format!("a disk within reach was given up: {other:?}"))),
+    }
+}
+
+async fn accept_in_the_end(stage: &Stage, value: Value) -> Played {
+    stage.order(Operation::AcceptSurvivors).await?;
+    assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_still_fails_is_given_up() {
+    holds(async |stage| {
+        leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        assert_eq!(stage.operate(READER, Operation::AcceptSurvivors).await, Ok(()));
+        set_failed(&stage, false);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_that_has_recovered_between_two_attempts_to_open_it_is_tried_again() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        sleep(ms(1000)).await;
+        set_failed(&stage, false);
+        try_to_accept(&stage, value).await?;
+        accept_in_the_end(&stage, value).await
+    });
+}
+
+#[test]
+fn a_disk_that_is_in_the_middle_of_opening_is_waited_for() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        sleep(ms(1000)).await;
+        set_failed(&stage, false);
+        drive_of_a(&stage).set_slowdown(500);
+        sleep(stage.layout.upkeep.max_backoff * 2).await;
+        try_to_accept(&stage, value).await?;
+        drive_of_a(&stage).set_slowdown(1);
+        accept_in_the_end(&stage, value).await
+    });
+}
+
+#[test]
+fn an_attempt_that_failed_before_the_command_and_ends_after_it_does_not_count() {
+    holds(async |stage| {
+        // An attempt that has failed ends by telling the registry so.
+        let last_word = stage.network.hold(|message: &Message| {
+            message.from == A && (message.text)().contains("presence: GivenUp")
+        });
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        stage.until_caught(&last_word, 1).await?;
+        set_failed(&stage, false);
+        drive_of_a(&stage).set_slowdown(20);
+        let end_the_attempt = async {
+            sleep(ms(20)).await;
+            last_word.release();
+        };
+        futures::join!(try_to_accept(&stage, value), end_the_attempt).0?;
+        drive_of_a(&stage).set_slowdown(1);
+        accept_in_the_end(&stage, value).await
+    });
+}
+
+#[test]
+fn a_disk_that_is_closed_only_because_the_registry_does_not_answer_is_waited_for() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        let unanswered = stage.hold(A, [REGISTRY], "");
+        set_failed(&stage, false);
+        try_to_accept(&stage, value).await?;
+        drop(unanswered);
+        accept_in_the_end(&stage, value).await
+    });
+}
+
+#[test]
+fn a_disk_that_is_closed_only_because_its_nodes_folder_fails_is_waited_for() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        stage.machine(A).folder().set_failing(true);
+        set_failed(&stage, false);
+        try_to_accept(&stage, value).await?;
+        stage.machine(A).folder().set_failing(false);
+        accept_in_the_end(&stage, value).await
+    });
+}
+
+#[test]
+fn a_node_that_missed_the_request_to_try_its_disks_again_is_asked_again() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        sleep(ms(1000)).await;
+        let lost = stage.hold(READER, [A], "RetryDisks");
+        set_failed(&stage, false);
+        drive_of_a(&stage).set_slowdown(500);
+        let lose_the_first = async { stage.until_caught(&lost, 1).await.map(|()| drop(lost)) };
+        futures::try_join!(try_to_accept(&stage, value), lose_the_first)?;
+        drive_of_a(&stage).set_slowdown(1);
+        accept_in_the_end(&stage, value).await
+    });
+}
+
+#[test]
+fn a_doubt_that_is_cast_while_the_command_runs_is_not_accepted_with_the_first() {
+    holds(async |stage| {
+        let doubt = || stage.map().partition(PARTITION).and_then(|it| it.doubt);
+        lose_a_put(&stage).await?;
+        let (first, merges) = (doubt(), stage.hold(READER, [A, B, C], "Merge"));
+        let lose_another = async {
+            stage.until_caught(&merges, 1).await?;
+            lose_a_put(&stage).await?;
+            until("it is in doubt anew", || doubt() > first).await.map(|()| merges.release())
+        };
+        let (accepted, lost) =
+            futures::join!(stage.operate(READER, Operation::AcceptSurvivors), lose_another);
+        assert!(accepted.is_err() && doubt().is_some());
+        lost
+    });
+}
+
+#[test]
+fn a_lost_disk_is_no_longer_waited_for_once_it_is_damaged_beyond_opening() {
+    holds(async |stage| {
+        let stalled = stage.hold(A, [B, C], "HandOver");
+        let rounds = stage.hold_rounds(C);
+        stage.put_without(C).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        // After a restart it may be formatted, and so is tried again and again.
+        stage.restart(A);
+        stage.wipe(B);
+        drop(rounds);
+        sleep(ms(1000)).await;
+        // A failure that may pass is no reason to stop waiting.
+        set_failed(&stage, true);
+        drop(stalled);
+        let states = || stage.machine(A).host().expect("it runs").disks();
+        until("it fails to open", || matches!(states()[0].1, DiskState::Unused(_))).await?;
+        sleep(ms(2000)).await;
+        assert_eq!(stage.map().doubted().count(), 0);
+
+        let (drive, geometry) = (drive_of_a(&stage), stage.layout.geometry);
+        let sectors = (0..geometry.disk_bytes).step_by(geometry.sector_bytes as usize);
+        {
+            let mut disk = drive.disk();
+            sectors.for_each(|sector| disk.flip_bit(sector + 40));
+        }
+        set_failed(&stage, false);
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        stage.order(Operation::AcceptSurvivors).await
+    });
+}
