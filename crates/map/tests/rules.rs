@@ -19,6 +19,12 @@ struct Round(Change);
 
 impl Cluster {
     fn new() -> Self {
+        let mut cluster = Self::unplaced();
+        cluster.make(Change::Place { seats: vec![[A, B, C]] });
+        cluster
+    }
+
+    fn unplaced() -> Self {
         let mut cluster = Self(Map::new(ClusterId(1), (2, 3)));
         for disk in [A, B, C, D, E] {
             let (name, zone, address) = (disk.to_string(), String::new(), String::new());
@@ -27,7 +33,6 @@ impl Cluster {
             cluster.make(Change::AddDisk { node, path: String::new(), capacity_bytes: 1 });
             cluster.reopen(disk, None);
         }
-        cluster.make(Change::Place { seats: vec![[A, B, C]] });
         cluster
     }
 
@@ -179,6 +184,15 @@ fn a_disk_that_was_rolled_back_keeps_its_seat_and_voids_its_own_late_record() {
     assert_eq!(cluster.0.troubles(), [Trouble::RolledBack { disk: A, partitions: 1 }]);
     cluster.sync(A, &[B]);
     assert!(cluster.is_whole());
+}
+
+#[test]
+fn no_doubt_is_cast_before_a_joining_disk_has_been_heard() {
+    let mut cluster = Cluster::new();
+    cluster.make(Change::StartMove { partition: P, from: C, to: D });
+    [A, B, C].into_iter().for_each(|disk| cluster.roll_back(disk, 1));
+    assert_eq!(cluster.0.grade(P, A, &[B, C]), None);
+    assert_eq!(cluster.0.grade(P, A, &[B, C, D]), Some(Grade::Doubtful));
 }
 
 #[test]
@@ -423,6 +437,14 @@ fn a_rebuilt_map_trusts_nobody_and_reuses_no_epoch() {
         cluster.sync(disk, &peers);
     }
     assert!(cluster.is_whole());
+}
+
+/// They may have been placed, and written to unequally, in the history that was lost.
+#[test]
+fn disks_that_are_first_placed_after_a_rebuild_do_not_vote_before_a_round() {
+    let mut cluster = Cluster(Cluster::unplaced().0.rebuilt(Epoch(0)));
+    cluster.make(Change::Place { seats: vec![[A, B, C]] });
+    assert_eq!([A, B, C].map(|disk| cluster.member(disk).votes), [false; 3]);
 }
 
 #[test]

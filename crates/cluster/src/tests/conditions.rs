@@ -110,6 +110,25 @@ async fn a_conditional_write_is_not_shown_while_a_member_lacks_it_and_is_not_on_
     assert!(stage.is_behind(3));
 }
 
+/// Two voters know of no unfinished write: one has the failed put, and the other never heard of it.
+#[tokio::test(start_paused = true)]
+async fn a_failed_put_that_was_found_and_could_not_be_copied_is_not_forgotten_by_the_next_try() {
+    let (stage, value) = (Stage::new().await, body(3, 10));
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.obstruct(&[(2, "", Fate::Refused), (3, "Commit", Fate::Refused)]);
+    stage.put("k", &body(2, 10)).await.unwrap_err();
+    let obstacles = [(1, "Stat"), (2, "Pull"), (3, "Pull")];
+    stage.obstruct(&obstacles.map(|(node, what)| (node, what, Fate::Refused)));
+    assert_eq!(stage.put_if(4, &value, PRESENT).await.err(), Some(Error::Unavailable));
+
+    stage.obstruct(&[]);
+    stage.put_if(4, &value, PRESENT).await.unwrap();
+    for down in 1..=3 {
+        stage.down(&[down]);
+        assert_eq!(stage.get("k").await.as_ref(), Ok(&value));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_counter_that_many_raise_at_once_misses_nobody() {
     let stage = Stage::new().await;

@@ -91,6 +91,20 @@ async fn abandoned_uploads_expire_and_young_ones_do_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_whose_record_reached_only_a_disk_that_reads_avoid_expires_too() {
+    let lifetime = 2 * Stage::config().sweep_every;
+    let stage =
+        Stage::with(3, vec![[1, 2, 3]], Config { upload_lifetime: lifetime, ..Stage::config() })
+            .await;
+    stage.obstruct(&[2, 3].map(|node| (node, "Commit", Fate::Refused)));
+    stage.client.create_upload(&stage.bucket, "k", Bytes::new()).await.unwrap_err();
+    assert_eq!(stage.objects_on(1).await, 1);
+    stage.obstruct(&[(1, "Stat", Fate::Refused)]);
+    sleep(3 * lifetime).await;
+    assert_eq!(stage.objects_on(1).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn parts_left_by_an_interrupted_abort_are_swept() {
     let stage = Stage::new().await;
     let id = stage.begin("k").await;

@@ -157,6 +157,28 @@ fn a_failed_put_that_is_still_on_its_way_is_fenced_off() {
 }
 
 #[test]
+fn a_conditional_write_that_has_no_quorum_does_not_end_one_epoch_after_another() {
+    holds(async |stage| {
+        let condition = stage.unchanged().await;
+        let _no_votes = [A, B].map(|node| stage.hold_rounds(node));
+        // The condition is read first, and takes a quorum too.
+        let search = stage.hold(WRITER, [A, B, C], "Unfinished");
+        let write = stage.client(WRITER).put_if(KEY, 200, condition);
+        stage.until_caught(&search, 3).await?;
+        [A, B].into_iter().for_each(|node| stage.restart(node));
+        let is_back = |node| stage.disk(node).unsynced.contains(PARTITION);
+        until("both are back", || is_back(A) && is_back(B)).await?;
+        search.release();
+        assert!(write.await.is_err());
+        let fences = stage.registry.revisions().into_iter().filter(|revision| {
+            revision.changes.iter().any(|change| matches!(change, Change::Fence { .. }))
+        });
+        assert_eq!(fences.count(), 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn with_a_member_away_a_conditional_write_is_refused_only_where_a_put_has_failed() {
     for voters_restart in [false, true] {
         holds(async move |stage| {

@@ -15,6 +15,7 @@ mod excuses;
 mod failed_puts;
 mod full_disks;
 mod growth;
+mod handing_over;
 mod healing;
 mod last_copies;
 mod late_news;

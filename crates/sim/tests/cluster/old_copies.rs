@@ -7,6 +7,7 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, trace};
 use cairn_sim::cluster::{ms, until};
 
+use crate::answered_writes::expect_for_good;
 use crate::stage::*;
 
 /// The client of a put hangs up while its commits to `held` are still on their way.
@@ -17,7 +18,7 @@ async fn abandon_a_put(stage: &Stage, held: [NodeId; 2]) -> Hold {
 }
 
 /// Deletes [`KEY`], and waits until the members have dropped the tombstone.
-async fn delete_without_trace(stage: &Stage) -> Played {
+pub async fn delete_without_trace(stage: &Stage) -> Played {
     stage.client(WRITER).delete(KEY).await.expect("all are well");
     stage.raise_the_floor().await?;
     sleep(stage.layout.upkeep.seal_every).await;
@@ -73,5 +74,25 @@ fn a_failed_put_on_one_member_does_not_make_a_lost_disk_hand_over_a_deleted_valu
         let _unasked = stage.cut(READER, [first]);
         stage.client(READER).get(KEY).await.ok();
         Ok(())
+    });
+}
+
+#[test]
+fn an_old_member_does_not_keep_a_deleted_value_on_the_word_of_one_that_has_gone_back_since() {
+    holds(async |stage| {
+        let images = [A, B].map(|node| stage.snapshot(node));
+        let [image_of_a, image_of_b] = images;
+        delete_without_trace(&stage).await?;
+        let question = stage.hold(A, [B], "LookUp");
+        stage.bring_back(A, image_of_a);
+        stage.until_caught(&question, 1).await?;
+        // B has the value again, and has yet to find out that it was deleted.
+        let uninformed = stage.hold(B, [C], "");
+        stage.bring_back(B, image_of_b);
+        until("B is open", || !stage.machine(B).replicas().is_empty()).await?;
+        question.release();
+        sleep(ms(1000)).await;
+        drop(uninformed);
+        expect_for_good(&stage, None).await
     });
 }

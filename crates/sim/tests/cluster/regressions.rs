@@ -283,7 +283,9 @@ fn a_lost_disk_is_not_erased_for_a_sole_member_whose_copy_has_rotted_unnoticed()
         stage.order(Operation::DeclareLost(vec![stage.disk(B).id, stage.disk(C).id])).await?;
         sleep(ms(2000)).await;
         stage.machine(C).offer_drives();
-        sleep(ms(1000)).await;
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(200)));
         Ok(())
     });
 }

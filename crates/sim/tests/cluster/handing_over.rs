@@ -1,0 +1,68 @@
+//! A disk that is leaving gets rid of its keys in the end, and brings back nothing on the way.
+
+use cairn_cluster::Operation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::{Layout, Workload, ms, until, until_nothing};
+use cairn_store::Version;
+
+use crate::answered_writes::{expect_for_good, fail_a_put};
+use crate::old_copies::delete_without_trace;
+use crate::stage::*;
+
+#[test]
+fn a_hand_over_that_stalls_while_the_floor_rises_does_not_bring_back_a_deleted_value() {
+    // Each step of the claim by which the value is handed over.
+    for step in ["Reserve", "Commit"] {
+        let patient = |layout: &mut Layout| layout.config.lease = ms(60_000);
+        holds_with(patient, async move |stage| {
+            stage.add_newcomer().await?;
+            let leaver = stage.disk(A).id;
+            drop(fail_a_put(&stage, [B, C]).await);
+            let away = stage.isolate(A);
+            stage.give_up(A).await?;
+            until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+            let stalled = stage.hold(A, [B, C, D], step);
+            drop(away);
+            stage.until_caught(&stalled, 1).await?;
+            delete_without_trace(&stage).await?;
+            stalled.release();
+            sleep(ms(500)).await;
+            stage.probe().await;
+            expect_for_good(&stage, None).await
+        });
+    }
+}
+
+#[test]
+fn a_hand_over_ends_though_its_own_calls_are_more_than_a_member_takes_at_once() {
+    let short_queues = |layout: &mut Layout| {
+        layout.config.disk_queue_bytes = 64 * 1024;
+        // A look-up waits in the queue only if it has to read the disk.
+        (layout.store.index_cache_bytes, layout.store.memtable_bytes) = (0, 500);
+    };
+    holds_with(short_queues, async |stage| {
+        for name in (0..40).map(Workload::name) {
+            stage.client(WRITER).put(&name, 10).await.expect("all are well");
+        }
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        until("it is handed over", || trace::counted("lost-disk-redundant") > 0).await
+    });
+}
+
+/// It may have got them in a history of the map that a restored registry has lost.
+#[test]
+fn a_disk_hands_over_and_forgets_the_keys_of_a_partition_that_the_map_never_gave_it() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let (machine, key) = (stage.machine(D), stage.store_key("stray"));
+        let (store, epoch) = (machine.replicas()[0].store.clone(), stage.map().epoch().0);
+        let version = Version { epoch, born: epoch, counter: 1, ..Version::default() };
+        store.delete(key.clone(), version).await.expect("it has room");
+        until_nothing(async || {
+            let kept = store.stat(key.clone()).await.expect("it is well");
+            kept.map(|_| "D keeps the key".into())
+        })
+        .await
+    });
+}
