@@ -4,7 +4,6 @@ Each entry records one decision: the problem, the options, the measurements, and
 [the words of their time](../docs/glossary.md#older-words), so this index says where a **later** one has overturned them. [ARCHITECTURE.md](../ARCHITECTURE.md) and `docs/` describe Cairn as it is now.
 
 Start with [Keeping the last copy](keeping-the-last-copy.md) and [An oracle that knows the truth](an-oracle-that-knows-the-truth.md), which tell how a design
-| [The seeds that still fail](the-seeds-that-still-fail.md) | What the last campaign's failures were, which are mended, and which are open. |
 that passed all its tests could still lose data.
 
 ## Reading and writing a key
@@ -99,6 +98,8 @@ Only the first three entries were measured with the present rules for safety, or
 |---|---|
 | [An independent check](independent-check.md) | An audit from outside, repeated by people who wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
+| [The seeds that still fail](the-seeds-that-still-fail.md) | What the last campaign's failures were, which are mended, and which are open. |
+| [Testing the fixes](testing-the-fixes.md) | Fixes that only a seed had vouched for now have scenes. Three fixes of accepting survivors were partial, and one rule replaces them. |
 | [Reading the oracles](reading-the-oracles.md) | An independent reading lists where the oracles still excuse too much, and which changed tests had become weaker. |
 | [Simulating the cluster](simulating-the-cluster.md) | A seeded executor of our own runs the shipped code under every fault. Its clean campaigns were [**overturned**](an-oracle-that-knows-the-truth.md): the oracle had excused real losses. |
 | [Modelling the protocol](modelling-the-protocol.md) | One key is searched exhaustively, with the real map. It **later** proved too lenient about [failed writes](a-write-that-is-answered-is-over.md), and its promotions are [gone](keeping-the-last-copy.md). |

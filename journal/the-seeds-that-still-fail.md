@@ -1,7 +1,7 @@
 # The seeds that still fail
 
 **The problem.** At cc30367 the cluster's simulator failed 41 of 1.8 million runs ([the campaigns](an-oracle-that-knows-the-truth.md#what-it-found-in-the-mended-protocol)).
-They were then traced, in a quarter of an hour. Seeds drift, so replay these **at that commit**. None has a scripted test yet, and every fix below needs one:
+They were then traced, in a quarter of an hour. Seeds drift, so replay these **at that commit**. Every fix needs [a scripted test](testing-the-fixes.md):
 a seed that passes after a fix proves little if its run now goes another way before the fault.
 
 ## Mended
@@ -9,10 +9,10 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | Seeds | Cause | Evidence of the fix |
 |---|---|---|
 | 8355000657, 8440001493, 8524001690, 8210000734 | The rebuilt registry lacked a bucket. [The disks now keep a catalog](buckets-on-the-disks.md). | The scenes of `catalogs.rs` |
-| 8206000438 | A second try of the search for failed puts kept the voters' bounds, but not what they held. A failed put undid a conditional write. | The run parts at the cause |
-| 8541000089, 8175000301, 8425002977 | Survivors were accepted while a disk with the last copy was in the middle of opening. | The last two pass; the first did with a like fix |
-| 8360002719, 8122002395 | The same, while the disk was closed only because the registry had not answered. | The runs part at the cause |
-| 8472002743 | Under an old map, one disk that was rolled back kept a deleted value on the word of another. | Weak: the run parts earlier |
+| 8206000438 | A second try of the search for failed puts kept the voters' bounds, but not what they held. A failed put undid a conditional write. | `a_failed_put_that_was_found_and_could_not_be_copied_is_not_forgotten_by_the_next_try` fails without it |
+| 8541000089, 8175000301, 8425002977 | Survivors were accepted while a disk with the last copy was in the middle of opening. | `a_disk_that_is_in_the_middle_of_opening_is_waited_for` fails if no fresh attempt is asked for. The first fix was [partial](testing-the-fixes.md) |
+| 8360002719, 8122002395 | The same, while the disk was closed only because the registry had not answered. | `a_disk_that_is_closed_only_because_the_registry_does_not_answer_is_waited_for` failed with the first fix in place, which was [partial](testing-the-fixes.md) |
+| 8472002743 | Under an old map, one disk that was rolled back kept a deleted value on the word of another. | `an_old_member_does_not_keep_a_deleted_value_on_the_word_of_one_that_has_gone_back_since` fails without it |
 | 8104000463 | A report that had been sent by 3.1 s arrived at 5.08 s, after two later ones and 11 ms before the restarted node read it. A report now names the one that it replaces. | `a_report_that_arrives_late_does_not_replace_a_later_one` failed on the old code |
 | 8402000150 | A disk that had a write error was opened again, and its manifest was then damaged. A write of the failed store ended very late, and is inferred to have landed on it. An opening now [waits for such writes](opening-a-disk-again.md). | Weak: the seed passes, but its run parts two seconds earlier. The wait has scenes of its own. |
 | 8226001981, `forks` 8595001960 | A rebuilt map did not know the disks that had the write. [A roll call](a-roll-call-after-a-rebuild.md) now waits for them. | Five scenes in `roll_call.rs` fail without it |
@@ -20,9 +20,9 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8474001099 | The oracle's: a restored registry used epochs again, so a lost write looked newer than the doubt that covered it. | A scene fails without the correction |
 | 8317001635 | It looked like the first limit, but one disk alone had gone back in a power cut, which took its node's unflushed note. [The note is now flushed](noting-each-flush.md). | `two_disks_that_go_back_by_one_flush_during_a_power_cut_are_noticed` |
 | 8335002782 | Every copy and the registry were lost, which looks like the first limit. But a node that the rebuild did not hear still had a record, so the answer should have been an error. The roll call is meant for that. | Reasoned; not replayed with the roll call |
-| 8081002217 | An upload whose record had reached one disk never expired. | The seed passes |
-| 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | Weak for the second |
-| `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | Weak |
+| 8081002217 | An upload whose record had reached one disk never expired. | `an_upload_whose_record_reached_only_a_disk_that_reads_avoid_expires_too` fails without it |
+| 8047002192, 8364001388 | Members waited for ever for a lost disk that no longer opened (inferred). | `a_lost_disk_is_no_longer_waited_for_once_it_is_damaged_beyond_opening` fails without it |
+| `swarm` 8584002727 | Every pass of a hand-over gave up on a busy member. | `a_hand_over_ends_though_its_own_calls_are_more_than_a_member_takes_at_once` fails without it |
 | 8236000610, 8030004066, `swarm` 8584003282 | After a move every member lost or missed a write, one of them silently. They were believed while a former member still had it. | `a_former_member_is_heard_before_a_member_that_crashed_is_believed` |
 | 8102002236 | A disk dropped an old value on the word of a member that had been lost since. | The scenes of `erasing.rs` |
 | 8347000775, 8457001812 | The oracle's: that member went back a few milliseconds before the flush, when nobody could know. | The seeds pass with only the oracle changed |
