@@ -93,6 +93,9 @@ failed about 8 runs of 930,000.
 The same question, "may the members have lost something since?", replaced two special cases. It also closed a hole that no seed had shown: a lost disk that had handed over was
 asked again only for a doubt, and not when a member had crashed since and was about to be believed.
 
+A member's word can go out of date without the map, too. In one run the only member listed a copy as sound, another disk's read then found it rotten, and the check that follows passed over it because it was known
+to be damaged. A hand-over now gives its copy again whenever that check meets damage.
+
 No design closes the time between that read and the flush, so the oracle now holds a disk to the losses that were on record when it asked. It takes that moment from the node. A node that does not ask is
 held to every loss, and the scenes in `erasing.rs` check the outcome themselves.
 

@@ -1,12 +1,15 @@
 //! What the members said during a hand-over counts only while nothing has happened to them.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use cairn_cluster::Operation;
 use cairn_map::{NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{REGISTRY, trace};
+use cairn_sim::cluster::machinery::{Message, REGISTRY, trace};
 use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
 
+use crate::regressions::rot_at;
 use crate::stage::*;
 
 /// Gives the value of a put that is on every member.
@@ -94,4 +97,34 @@ fn a_lost_disk_hands_over_again_before_a_member_that_has_crashed_since_is_believ
     let rule = Rule::HandOversAreRechecked;
     let without = move |it: &mut Layout| (it.formats_unasked, it.omit) = (false, Some(rule));
     expect_broken_promise(rule, &play(without, scene));
+}
+
+#[test]
+fn a_copy_that_is_found_damaged_in_the_middle_of_a_hand_over_is_replaced() {
+    holds_uncached(async |stage| {
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        stage.until_whole().await?;
+        stage.machine(A).crash(Crash::Process);
+        stage.machine(B).crash(Crash::Process);
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        // The first says that C has it. The second is asked before C reads its copy.
+        let stats = AtomicU32::new(0);
+        let second = stage.network.hold(move |message: &Message| {
+            let is_stat = message.from == A && (message.text)().starts_with("Stat {");
+            is_stat && stats.fetch_add(1, Relaxed) == 1
+        });
+        stage.machine(A).start();
+        stage.until_caught(&second, 1).await?;
+        rot_at(&stage, C).await;
+        stage.operate(READER, Operation::Scrub).await.expect_err("B is down");
+        let damaged = || stage.machine(C).replicas()[0].damaged_count();
+        until("C finds the damage", || damaged() > 0).await?;
+        second.release();
+        until("A is redundant", || trace::counted("lost-disk-redundant") > 0).await?;
+        stage.wipe(B);
+        stage.until_whole().await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
 }

@@ -85,7 +85,7 @@ pub async fn rot_at_a(stage: &Stage) {
     rot_at(stage, A).await;
 }
 
-async fn rot_at(stage: &Stage, node: NodeId) {
+pub async fn rot_at(stage: &Stage, node: NodeId) {
     let (replica, key) = (stage.machine(node).replicas().remove(0), stage.store_key(KEY));
     let stat = stage.machine(node).perform(move |_| replica.store.stat(key)).await;
     let copy = stat.and_then(|stat| stat.ok()??.object).expect("the put reached it");

@@ -33,6 +33,13 @@ const QUORUM: usize = REPLICAS / 2 + 1;
 
 type Entry = (Key, Stat);
 
+/// What is known of the members' copies of one key.
+#[derive(PartialEq)]
+enum Copies {
+    NoneIsDamaged,
+    SomeAreDamaged,
+}
+
 /// One pass over one disk's keys.
 pub(in crate::upkeep) struct HandOver<'a> {
     host: &'a Host,
@@ -177,7 +184,11 @@ impl<'a> HandOver<'a> {
             self.give_by_claim(&route, &seats, key, *stat).await?;
         }
         self.give_to(needed, &route, &seats, key, *stat).await?;
-        self.verify(&route, &seats, key).await.map(|()| true)
+        if self.verify(&route, &seats, key).await? == Copies::SomeAreDamaged {
+            // That may have come to light only after they were counted.
+            self.give_to(needed, &route, &seats, key, *stat).await?;
+        }
+        Ok(true)
     }
 
     /// Done when `needed` of `seats` have `ours` or better, or there is nothing to give.
@@ -221,10 +232,13 @@ impl<'a> HandOver<'a> {
 
     /// Has one of `seats` read its copy, as an index knows nothing of rot that nobody has met. If
     /// that fails the copy is known to be damaged, and the next pass replaces it.
-    async fn verify(&self, route: &Route, seats: &[Seat], key: &Key) -> Result<(), Refusal> {
+    async fn verify(&self, route: &Route, seats: &[Seat], key: &Key) -> Result<Copies, Refusal> {
+        let mut copies = Copies::NoneIsDamaged;
         for &seat in seats {
             let theirs = self.stat(route, seat, key).await?;
-            if theirs.is_some_and(|it| it.object.is_some() && !it.is_damaged()) {
+            if theirs.is_some_and(|it| it.is_damaged()) {
+                copies = Copies::SomeAreDamaged;
+            } else if theirs.is_some_and(|it| it.object.is_some()) {
                 let (member, mut next) = (&route.disks[seat], Some(0));
                 while let Some(offset) = next {
                     let read = Question::Verify { disk: member.disk, key: key.clone(), offset };
@@ -236,7 +250,7 @@ impl<'a> HandOver<'a> {
                 break;
             }
         }
-        Ok(())
+        Ok(copies)
     }
 
     /// Waits for a member that is busy. The pass itself may be what keeps it so, and then the next
