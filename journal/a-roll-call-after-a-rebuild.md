@@ -43,4 +43,4 @@ I expected one cause for the three seeds. There were three, and one of them was 
 - A device that no saved map knows and that cannot be read during the roll call is treated in the same way.
 - **8546000412 has no rebuild in it, and is not mended.** The registry and every machine went back to a moment at which a put had reached one disk and was not yet acknowledged.
   That is exactly what a power cut at that moment leaves, and after one the other two members must serve without the third. No rule can tell the two apart.
-  The only cure is that two members which crashed never merge while the third is away, at [its price](keeping-the-last-copy.md#what-is-still-open).
+  The only cure is that two members which crashed never merge while the third is away, at [its price](keeping-the-last-copy.md#two-disks-that-lose-their-last-flush).

@@ -103,7 +103,7 @@ Three other runs had a disk that was rolled back drop an old value, because a me
 second before, and the read of the map now sees it. In the others the member went back 1 and 6 ms before the flush. Asking two members would not help, as only one had not gone back already. Copying the later value in place of forgetting
 would, but a disk that is full could then never show its keys again, and all that it would save is a value which an acknowledged write had replaced. So the oracle was corrected.
 
-## What is still open
+## Two disks that lose their last flush
 
 Two members come back from a power cut without a write that they had flushed, and with no record of it in their folders or the registry. The third, which
 has the write, is away. To the cluster this is the same state as a power cut one second earlier, in which it must serve, and so it gives a wrong answer. One such
@@ -124,7 +124,21 @@ Comparing counts at each report left up to a second in which such a machine coul
 the vote from members that are behind would have made a partition unavailable whenever two are briefly behind at once. So a read prefers a quorum that
 rests on no single machine, and if the third member is away, the machine that it does rest on first reads its last report from the registry. Readers that
 arrive together share one reading. What is left needs the member that is behind to be cut off from the registry too, and never to have heard of its own
-record: then both live in one consistent past, and only a lease, and so a clock, could tell them. That case is reasoned, and has not been staged.
+record: then both live in one consistent past.
+
+**Without a clock, that can be cured only by a price on every read.** Let A be saved at some moment, C be cut off, A and B flush a put, and A be turned back. Only B and the registry
+now know of the put. A, C and a coordinator that is cut off with them are exactly as they could have been in a healthy cluster in which no put was made. So nothing that C has seen of A helps.
+Any read that is answered by two members alone is open to this, including the ordinary get of a healthy cluster. To be safe, every read and every reservation must hear the third member or the registry after it began.
+
+We tried that: ask all three at once, and if one does not answer, have both others check their last reports. It is about ten lines, and a staged read then failed as it should. It was not kept.
+
+| Price | How we know |
+|---|---|
+| A third vote for every get, and a third reservation for every put | The votes alone [cost `thumbnails` 5 to 9%](what-safety-costs.md#where-it-goes). |
+| While a node is away, every read of its partitions waits for the registry, and fails if that is down too | By construction. No promise forbids it. |
+| A read must then honour the highest of three answers | 18 tests failed. Some only count calls, but at least six are about a failed put that has rotted on one member, which must not cost the value before it. We did not trace them. |
+
+A cheaper form would ask the third member's node only for its epoch, with one question shared by all the reads that are waiting, as Raft's ReadIndex does. It would keep the second price. It has not been built.
 
 My first version of that check still gave two or three old values in each of the audit's runs with a real virtual machine. A read had its vote before the node
 found itself out, and its check came just after, when the disk had been closed and so was no longer compared. The check now names the disk, which must have served

@@ -6,7 +6,7 @@ Two members lose their power, and with it a write that both had flushed: a bit f
 which has the write, is away. Each node had noted its disk's flush count, but in a file that it did not flush, and saved it durably only once a second. So the two
 looked as if they had merely crashed. They merged, and served the value before.
 
-[This was known](keeping-the-last-copy.md#what-is-still-open). The simulator let it pass because its oracle counted any two silent losses as machines that were
+[This was known](keeping-the-last-copy.md#two-disks-that-lose-their-last-flush). The simulator let it pass because its oracle counted any two silent losses as machines that were
 turned back, which they are not. Seed 8317001635 was the same gap with one disk.
 
 ## The options
