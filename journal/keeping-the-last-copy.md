@@ -139,6 +139,7 @@ We tried that: ask all three at once, and if one does not answer, have both othe
 | A read must then honour the highest of three answers | 18 tests failed. Some only count calls, but at least six are about a failed put that has rotted on one member, which must not cost the value before it. We did not trace them. |
 
 A cheaper form would ask the third member's node only for its epoch, with one question shared by all the reads that are waiting, as Raft's ReadIndex does. It would keep the second price. It has not been built.
+[A form of the cure was kept after all](hearing-the-third-member.md).
 
 My first version of that check still gave two or three old values in each of the audit's runs with a real virtual machine. A read had its vote before the node
 found itself out, and its check came just after, when the disk had been closed and so was no longer compared. The check now names the disk, which must have served

@@ -32,6 +32,9 @@ pub struct Config {
     /// How long a write that has its quorum waits for the third replica, before recording it as
     /// behind.
     pub behind_after: Duration,
+    /// Whether a machine may be restored from a snapshot with its memory. If so, two members are no
+    /// proof: every read also hears the third, or has the registry confirm the two.
+    pub memory_snapshots: bool,
     /// The least time before a read turns to another replica. It adapts upwards from here.
     pub min_hedge: Duration,
     /// How long a disk that failed to answer is asked last, before it is tried again.
@@ -57,6 +60,7 @@ impl Default for Config {
             min_part_bytes: 5 * MIB,
             quorum_timeout: Duration::from_secs(5),
             behind_after: Duration::from_millis(200),
+            memory_snapshots: true,
             min_hedge: Duration::from_millis(10),
             breaker_cooldown: Duration::from_millis(500),
             latency_limits: LatencyLimits::default(),

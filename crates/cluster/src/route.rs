@@ -68,11 +68,6 @@ impl Route {
         self.is_quorum(|member| member.votes && self.chose(member, &chosen))
     }
 
-    /// Whether they do so even if one of their machines has been turned back.
-    pub fn can_corroborate(&self, chosen: impl Fn(Seat) -> bool) -> bool {
-        self.is_read_quorum(&chosen) && self.is_corroborated(|member| self.chose(member, &chosen))
-    }
-
     fn chose(&self, member: &Member, chosen: impl Fn(Seat) -> bool) -> bool {
         self.seat_of(member.disk).is_some_and(chosen)
     }

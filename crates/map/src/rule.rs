@@ -37,8 +37,8 @@ pub enum Rule {
     HandOver,
     /// Just before that it reads the map, to see that nothing has happened to those members since.
     HandOversAreRechecked,
-    /// A member whose word a read rests on alone first checks that it has not been turned back.
-    SoleWitnessesConfirm,
+    /// A quorum that the third member does not bear out checks that it has not been turned back.
+    WitnessesConfirm,
     /// A replica acknowledges a write only once its node cannot forget the map that it rests on.
     Vows,
     /// A disk gives the map the buckets, removals and revocations that the map has forgotten.
@@ -88,7 +88,7 @@ impl Rule {
         Self::DeletedValuesAreDropped,
         Self::HandOver,
         Self::HandOversAreRechecked,
-        Self::SoleWitnessesConfirm,
+        Self::WitnessesConfirm,
         Self::Vows,
         Self::Catalogs,
         Self::Probation,

@@ -58,7 +58,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         // In the model a disk hands over and forgets in one step. The simulator's `erasing` tests miss this.
         Rule::HandOversAreRechecked => return None,
         // No machine of the model is turned back. The simulator's `roll_backs` tests miss this.
-        Rule::SoleWitnessesConfirm => return None,
+        Rule::WitnessesConfirm => return None,
         // The model's roll-backs are noticed or silent by choice. The same tests miss this.
         Rule::FlushesAreNoted => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.

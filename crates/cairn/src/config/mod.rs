@@ -87,6 +87,7 @@ pub struct Cluster {
     #[serde(with = "humantime_serde")]
     pub upload_lifetime: Option<Duration>,
     pub scrub_rate: Option<ByteSize>,
+    pub memory_snapshots: Option<bool>,
     #[serde(with = "humantime_serde")]
     pub get_latency_limit: Option<Duration>,
     #[serde(with = "humantime_serde")]
@@ -167,6 +168,7 @@ impl Config {
         config.lead_bytes =
             self.disks.len().max(1) as u64 * cairn_cluster::Config::LEAD_BYTES_PER_DISK;
         config.latency_limits = self.cluster.latency_limits();
+        set(&mut config.memory_snapshots, self.cluster.memory_snapshots);
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
         config.sweep_every = config.sweep_every.min(config.upload_lifetime);
         config

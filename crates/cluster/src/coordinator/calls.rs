@@ -121,6 +121,12 @@ impl Calls {
         self.flights.retain(|flight| flight.seat != seat);
     }
 
+    /// Something slower than a vote has ended first, so the votes in flight are late.
+    pub fn outrun_votes(&mut self) {
+        let votes = self.flights.iter_mut().filter(|flight| flight.purpose == Purpose::Vote);
+        votes.for_each(|flight| flight.due = None);
+    }
+
     /// The request has succeeded; late reads count against their disks.
     pub fn succeeded(&self) {
         for flight in self.flights.iter().filter(|flight| flight.due.is_none()) {

@@ -1,8 +1,8 @@
-//! Reading from a quorum in which only one member must have every write.
+//! Reading from a quorum that the third member does not bear out.
 //!
-//! A machine that is restored from a snapshot, memory and all, does not know it. Another member
-//! usually makes up for what it has lost. Where that one is behind and the third is away, only the
-//! registry can tell, by a report that the machine does not remember making.
+//! A machine that is restored from a snapshot, memory and all, does not know it, and a member that
+//! is cut off may not know that it is behind. So any two members may agree on a past. Only the third
+//! can tell, or the registry, by a report that a machine does not remember making.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,24 +17,19 @@ use crate::route::Seat;
 /// Disks, each with its node.
 pub(super) type Witnesses = BTreeSet<(DiskId, NodeId)>;
 
-/// Those voters that `answered`, and for which no other that did can make up.
-pub(super) fn sole_witnesses(members: &Members, answered: impl Fn(Seat) -> bool) -> Witnesses {
-    let voters = || (0..REPLICAS).filter(|&seat| answered(seat) && members.disks[seat].votes);
-    let is_alone =
-        |&seat: &Seat| voters().all(|other| other == seat || members.disks[other].behind);
-    voters()
-        .filter(is_alone)
-        .map(|seat| (members.disks[seat].disk, members.disks[seat].node))
-        .collect()
+/// The voters that `answered`.
+pub(super) fn witnesses(members: &Members, answered: impl Fn(Seat) -> bool) -> Witnesses {
+    let voters = (0..REPLICAS).filter(|&seat| answered(seat) && members.disks[seat].votes);
+    voters.map(|seat| (members.disks[seat].disk, members.disks[seat].node)).collect()
 }
 
 /// Fails unless each of `witnesses` finds now that it was not turned back when it answered in `since`.
 pub(super) async fn confirm(
-    node: &Arc<Node>,
+    node: Arc<Node>,
     witnesses: Witnesses,
     since: Epoch,
 ) -> Result<(), Refusal> {
-    if !node.peek_map().obeys(Rule::SoleWitnessesConfirm) {
+    if !node.config.memory_snapshots || !node.peek_map().obeys(Rule::WitnessesConfirm) {
         return Ok(());
     }
     let ask = |(disk, id)| node.call(id, Request::Upkeep(Question::Confirm { disk, since }.into()));

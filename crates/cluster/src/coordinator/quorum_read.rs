@@ -1,19 +1,21 @@
 //! One attempt to learn what a key holds: whom to ask, for what, and when to ask another.
 //!
-//! With nothing amiss it is one round trip: one member is asked for the bytes and a second for its
-//! version. After every answer, failure or delay, [`QuorumRead::advance`] looks at what is still
-//! missing and asks for that, so hedging, failover and read repair are one mechanism.
+//! With nothing amiss it is one round trip: one member is asked for the bytes and the others for
+//! their versions. After every answer, failure or delay, [`QuorumRead::advance`] looks at what is
+//! still missing and asks for that, so hedging, failover and read repair are one mechanism.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::Rule;
+use cairn_map::{REPLICAS, Rule};
 use cairn_store::{Key, Stat, Version};
+use futures::future::{Either, FusedFuture, FutureExt, select};
 use smallvec::SmallVec;
 
 use super::behind::{Lacking, StragglerWait};
 use super::calls::{CallEvent, Calls, Purpose};
-use super::confirm::{confirm, sole_witnesses};
+use super::confirm::{confirm, witnesses};
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::message::{Contents, Op, Opener, Refusal, Reply, Reservation, Response};
@@ -70,6 +72,9 @@ pub(super) struct QuorumRead<'a> {
     /// Whether to ask every member, and take nothing newer than the votes demand. That costs more
     /// calls, but needs a read repair only where there is no other way.
     pub avoids_read_repair: bool,
+    /// Whether a version that one member alone has must be honoured, as the registry has not
+    /// confirmed the other two.
+    needs_unanimity: bool,
 }
 
 impl<'a> QuorumRead<'a> {
@@ -100,6 +105,8 @@ impl<'a> QuorumRead<'a> {
             verdict: Verdict::default(),
             opened: None,
             avoids_read_repair: false,
+            // To go higher costs a writer nothing.
+            needs_unanimity: matches!(goal, Goal::Bound(_)),
         }
     }
 
@@ -109,22 +116,21 @@ impl<'a> QuorumRead<'a> {
         {
             self.open(first, range, Terms::FIRST, true);
         }
-        while self.avoids_read_repair
-            && let Some(seat) = { self.unasked().next() }
-        {
-            self.vote(seat);
+        if self.avoids_read_repair {
+            self.ask_all(|_, _| true);
+        } else if self.calls.node.config.memory_snapshots {
+            self.ask_all(|calls, seat| seat < REPLICAS && !calls.is_tripped(seat));
         }
         loop {
             if let Some(holding) = self.advance() {
-                self.calls.succeeded();
-                // Before the wait, in which the bytes of a newer version may take their place.
+                // Before the waits, in which the bytes of a newer version may take their place.
                 let opened =
                     self.opened.take_if(|(stat, ..)| Some(stat.version) == version(&holding));
-                if self.tally.corroborated_least(&self.calls.route).is_none() {
-                    let Calls { node, route, .. } = &self.calls;
-                    let witnesses = sole_witnesses(route, |seat| self.tally.has_answered(seat));
-                    Box::pin(confirm(node, witnesses, route.epoch)).await?;
+                if !self.is_borne_out(&holding) && !Box::pin(self.corroborate(holding)).await? {
+                    opened.into_iter().for_each(|opened| self.keep_newer(opened));
+                    continue;
                 }
+                self.calls.succeeded();
                 if let Some(stat) = holding.filter(|stat| self.needs_every_seat(stat)) {
                     self.await_the_rest(stat).await?;
                 }
@@ -142,12 +148,65 @@ impl<'a> QuorumRead<'a> {
                     self.tally.holding(seat).into_iter().for_each(|stat| self.vote_ahead(stat));
                 }
                 CallEvent::Late => self.calls.node.counters.note(Event::Hedge),
-                CallEvent::Alarm if self.calls.node.now() >= self.deadline => {
-                    return Err(Refusal::Unreachable);
-                }
+                CallEvent::Alarm if self.is_past_deadline() => return Err(Refusal::Unreachable),
                 CallEvent::Alarm => self.check_votes()?,
             }
         }
+    }
+
+    /// Whether `holding` stands even if machines have been turned back with their memory.
+    fn is_borne_out(&self, holding: &Holding) -> bool {
+        !self.calls.node.config.memory_snapshots
+            || self.tally.unanimous_least().is_some_and(|least| version(&least) <= version(holding))
+    }
+
+    /// Waits until the third member bears `holding` out, or the registry the quorum. False if
+    /// neither does, and the third member's version must be taken instead.
+    async fn corroborate(&mut self, holding: Holding) -> Result<bool, Refusal> {
+        // One that is slow to read its disk can still vote.
+        for seat in 0..REPLICAS {
+            if !self.tally.has_answered(seat)
+                && !self.asked[seat].vote
+                && self.order.contains(&seat)
+            {
+                self.vote(seat);
+            }
+        }
+        let Calls { node, route, .. } = &self.calls;
+        let witnesses = witnesses(route, |seat| self.tally.has_answered(seat));
+        let mut confirmation = pin!(confirm(node.clone(), witnesses, route.epoch).fuse());
+        let mut is_overdue = false;
+        while !self.is_borne_out(&holding) {
+            let is_refused = confirmation.is_terminated();
+            if (is_refused || is_overdue) && self.tally.unanimous_least().is_some() {
+                self.needs_unanimity = true;
+                return Ok(false);
+            } else if is_refused && (self.calls.is_idle() || self.is_past_deadline()) {
+                return Err(Refusal::Unreachable);
+            }
+            let alarm = self.calls.node.now() + self.patience();
+            let event = match select(&mut confirmation, pin!(self.calls.next(alarm))).await {
+                Either::Left((confirmed, _)) => Either::Left(confirmed),
+                Either::Right((event, _)) => Either::Right(event),
+            };
+            match event {
+                Either::Left(Ok(())) => {
+                    self.calls.outrun_votes();
+                    break;
+                }
+                Either::Right(CallEvent::Answer(seat, response)) => self.record(seat, response),
+                Either::Right(CallEvent::Alarm) if is_refused && is_overdue => {
+                    return Err(Refusal::Unreachable);
+                }
+                Either::Right(CallEvent::Alarm) => is_overdue = true,
+                Either::Left(Err(_)) | Either::Right(CallEvent::Late) => {}
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_past_deadline(&self) -> bool {
+        self.calls.node.now() >= self.deadline
     }
 
     fn needs_every_seat(&self, stat: &Stat) -> bool {
@@ -186,8 +245,12 @@ impl<'a> QuorumRead<'a> {
     /// No answer need tell of a member that has opened again, or regained its vote. Only looking at
     /// the map ends the wait for one that is silent.
     fn alarm(&self) -> Instant {
-        let node = &self.calls.node;
-        self.deadline.min(node.now() + node.config.behind_after.max(node.config.min_hedge))
+        self.deadline.min(self.calls.node.now() + self.patience())
+    }
+
+    fn patience(&self) -> Duration {
+        let config = &self.calls.node.config;
+        config.behind_after.max(config.min_hedge)
     }
 
     fn check_votes(&self) -> Result<(), Refusal> {
@@ -233,17 +296,17 @@ impl<'a> QuorumRead<'a> {
 
     /// What the votes show that the key holds at least. Asks for more votes if they are too few.
     fn least(&mut self) -> Option<Holding> {
-        if let Some(least) = self.tally.corroborated_least(&self.calls.route) {
-            return Some(least);
-        }
         let Some(least) = self.tally.least(&self.calls.route) else {
             self.seek_votes();
             return None;
         };
-        // One of the quorum is behind. The third member is cheaper to ask than the registry.
-        self.vote_once_more();
-        let is_awaited = |(seat, _)| !self.tally.has_answered(seat);
-        (!self.calls.expected().any(is_awaited)).then_some(least)
+        // The third member is cheaper to wait for than the registry.
+        let is_awaited = |(seat, _)| seat < REPLICAS && !self.tally.has_answered(seat);
+        if self.calls.node.config.memory_snapshots && self.calls.expected().any(is_awaited) {
+            return None;
+        }
+        let unanimous = self.tally.unanimous_least().filter(|_| self.needs_unanimity);
+        unanimous.into_iter().chain([least]).max_by_key(version)
     }
 
     /// The oldest report from `least` on for which no more bytes are needed.
@@ -346,10 +409,15 @@ impl<'a> QuorumRead<'a> {
     /// Asks the seats that will be waited for if `stat` is the answer, while its bytes are read.
     fn vote_ahead(&mut self, stat: Stat) {
         if self.needs_every_seat(&stat) {
-            let is_unexcused = |&seat: &Seat| !self.calls.route.disks[seat].excused;
-            let seats: SmallVec<[_; MAX_SEATS]> = self.unasked().filter(is_unexcused).collect();
-            seats.into_iter().for_each(|seat| self.vote(seat));
+            self.ask_all(|calls, seat| !calls.route.disks[seat].excused);
         }
+    }
+
+    /// Asks for the vote of each `wanted` seat that has not been asked.
+    fn ask_all(&mut self, wanted: impl Fn(&Calls, Seat) -> bool) {
+        let seats = self.unasked().filter(|&seat| wanted(&self.calls, seat));
+        let seats: SmallVec<[_; MAX_SEATS]> = seats.collect();
+        seats.into_iter().for_each(|seat| self.vote(seat));
     }
 
     fn vote_once_more(&mut self) {

@@ -8,7 +8,7 @@ use cairn_store::Key;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::confirm::{Witnesses, confirm, sole_witnesses};
+use super::confirm::{Witnesses, confirm, witnesses};
 use super::tally::{Holding, Tally};
 use crate::entry::counts;
 use crate::message::{Op, Page, Refusal, Reply, Request, Scan, Target};
@@ -114,8 +114,9 @@ impl QuorumScan {
                 tally.record(seat, at.map(|at| entries[at].1).filter(|it| counts(it, route.floor)));
             }
         }
-        let least =
-            tally.corroborated_least(&route).filter(|least| tally.is_held(&route, least))?;
+        // Where a member is missing, the others have been confirmed.
+        let least = tally.unanimous_least().or_else(|| tally.least(&route));
+        let least = least.filter(|least| tally.is_held(&route, least))?;
         let Some(stat) = least else { return Some(None) };
         let is_committed = tally.lacking(&route, &least).next().is_none()
             || coordinator.knows_committed(&route, key, stat.version);
@@ -186,19 +187,18 @@ impl Pass {
                 None | Some(None) => return Err(verdict.refusal()),
             }
         }
-        confirm(node, self.sole_witnesses(), map.epoch()).await?;
+        confirm(node.clone(), self.unopposed_witnesses(), map.epoch()).await?;
         Ok(self)
     }
 
-    /// The disks on whose word alone it rests that some partition has no more keys.
-    fn sole_witnesses(&self) -> Witnesses {
-        let has_page = |member: &Member| self.pages.contains_key(&member.disk);
-        let partitions =
-            self.disks().into_iter().flat_map(|disk| self.map.seated(disk).behind.iter());
+    /// The members of those partitions in which one has given no page.
+    fn unopposed_witnesses(&self) -> Witnesses {
+        let has_page = |disk: &DiskId| self.pages.contains_key(disk);
+        let unheard = self.disks().into_iter().filter(|disk| !has_page(disk));
+        let partitions = unheard.flat_map(|disk| self.map.seated(disk).partitions.iter());
         let members =
             partitions.filter(|&id| self.concerns(id)).filter_map(|id| self.map.members(id));
-        let weak = members.filter(|members| !members.is_corroborated(has_page));
-        weak.flat_map(|it| sole_witnesses(&it, |seat| has_page(&it.disks[seat]))).collect()
+        members.flat_map(|it| witnesses(&it, |seat| has_page(&it.disks[seat].disk))).collect()
     }
 
     /// Only partitions with a member that is silent or may not vote can lack a quorum.

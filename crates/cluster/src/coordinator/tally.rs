@@ -50,21 +50,18 @@ impl Tally {
 
     /// The oldest report that some quorum of voters does not exceed; `None` without a quorum.
     pub fn least(&self, route: &Route) -> Option<Holding> {
-        self.least_by(|chosen| route.is_read_quorum(chosen))
-    }
-
-    /// The same, of the quorums that rest on no single machine.
-    pub fn corroborated_least(&self, route: &Route) -> Option<Holding> {
-        self.least_by(|chosen| route.can_corroborate(chosen))
-    }
-
-    fn least_by(&self, suffice: impl Fn(&dyn Fn(Seat) -> bool) -> bool) -> Option<Holding> {
         let bounds = |bound: &Holding| {
-            suffice(&|seat| {
+            route.is_read_quorum(|seat| {
                 self.0[seat].is_some_and(|[oldest, _]| version(&oldest) <= version(bound))
             })
         };
         self.0.iter().flatten().map(|[oldest, _]| *oldest).filter(bounds).min_by_key(version)
+    }
+
+    /// The oldest report that no member exceeds; `None` unless all three have answered.
+    pub fn unanimous_least(&self) -> Option<Holding> {
+        let [Some([a, _]), Some([b, _]), Some([c, _]), ..] = self.0 else { return None };
+        [a, b, c].into_iter().max_by_key(version)
     }
 
     /// Whether a quorum durably has `holding` or something newer.

@@ -15,12 +15,22 @@ pub async fn strand(stage: &Stage, bytes: &bytes::Bytes) {
 
 #[tokio::test(start_paused = true)]
 async fn a_get_is_two_calls_and_moves_the_bytes_once() {
-    let stage = Stage::new().await;
+    let stage = Stage::on_physical_machines().await;
     stage.put("k", &body(1, 1000)).await.unwrap();
     stage.calls("").await;
     stage.get("k").await.unwrap();
     let calls = stage.calls("").await;
     assert_eq!((calls.len(), calls.iter().map(|(_, bytes)| bytes).sum()), (2, 1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hearing_the_third_member_costs_a_get_and_a_put_one_call_each() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 1000)).await.unwrap();
+    assert_eq!(stage.calls("").await.len(), 6);
+    stage.get("k").await.unwrap();
+    let calls = stage.calls("").await;
+    assert_eq!((calls.len(), calls.iter().map(|(_, bytes)| bytes).sum()), (3, 1000));
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,7 +29,7 @@ async fn objects_of_every_size_reach_all_three_replicas() {
 
 #[tokio::test(start_paused = true)]
 async fn a_small_put_takes_two_votes_and_three_commits() {
-    let stage = Stage::new().await;
+    let stage = Stage::on_physical_machines().await;
     stage.put("k", &body(1, 100)).await.unwrap();
     assert_eq!(stage.calls("").await.len(), 5);
 }
@@ -340,7 +340,7 @@ async fn a_put_that_finds_a_write_of_an_epoch_that_never_comes_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn a_put_reserves_its_version_in_one_round_trip_to_two_voters() {
-    let stage = Stage::new().await;
+    let stage = Stage::on_physical_machines().await;
     for seed in 0..10 {
         stage.calls("").await;
         stage.put("k", &body(seed, 10)).await.unwrap();
@@ -350,7 +350,7 @@ async fn a_put_reserves_its_version_in_one_round_trip_to_two_voters() {
 
 #[tokio::test(start_paused = true)]
 async fn many_writers_of_one_key_all_succeed_within_two_reservations_each() {
-    let (stage, value) = (Stage::new().await, body(1, 10));
+    let (stage, value) = (Stage::on_physical_machines().await, body(1, 10));
     let puts = futures::future::try_join_all((0..100).map(|_| stage.put("k", &value)));
     let highest = puts.await.unwrap().iter().map(|info| info.version).max();
     assert!(stage.calls("Reserve").await.len() <= 100 * 2 * 2);

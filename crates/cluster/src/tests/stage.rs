@@ -43,6 +43,11 @@ impl Stage {
         Self::with(4, vec![[1, 2, 3]], Self::config()).await
     }
 
+    /// The same, where two members are enough for a read.
+    pub async fn on_physical_machines() -> Self {
+        Self::with(4, vec![[1, 2, 3]], Config { memory_snapshots: false, ..Self::config() }).await
+    }
+
     pub fn config() -> Config {
         Config {
             window_bytes: WINDOW as u64,

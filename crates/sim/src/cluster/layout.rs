@@ -128,6 +128,7 @@ impl Layout {
         config.quorum_timeout = dice::one_of([ms(500), ms(2000), ms(10_000)]);
         config.behind_after = dice::one_of([ms(1), ms(20), ms(200)]);
         config.min_hedge = dice::one_of([ms(1), ms(10)]);
+        config.memory_snapshots = dice::chance(0.5);
         upkeep.partitions_per_disk = dice::one_of([0, 0, 1, 2, 4]);
         upkeep.rebuild_after = dice::one_of([ms(2000), ms(4000), NEVER]);
         upkeep.seal_every = dice::one_of([ms(300), ms(1000), ms(3000)]);

@@ -93,10 +93,11 @@ fn a_lost_disk_hands_over_again_before_a_member_that_has_crashed_since_is_believ
         Ok(())
     };
     // The disk is left alone, where otherwise it would be formatted.
-    holds_in_production(scene);
-    let rule = Rule::HandOversAreRechecked;
-    let without = move |it: &mut Layout| (it.formats_unasked, it.omit) = (false, Some(rule));
-    expect_broken_promise(rule, &play(without, scene));
+    let adjust = |layout: &mut Layout| {
+        on_physical_machines(layout);
+        layout.formats_unasked = false;
+    };
+    holds_with_and_thanks_to(adjust, Rule::HandOversAreRechecked, scene);
 }
 
 #[test]

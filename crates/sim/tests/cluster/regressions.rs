@@ -59,7 +59,7 @@ fn a_registry_is_not_rebuilt_from_an_older_map_while_the_newest_is_cut_off_from_
 
 #[test]
 fn a_get_that_hears_of_a_new_epoch_does_not_wait_for_a_silent_replica() {
-    holds(async |stage| {
+    holds_with(on_physical_machines, async |stage| {
         let _stale = stage.cut(REGISTRY, [WRITER, B]);
         let _silent = stage.hold(WRITER, [C], "");
         stage.order(Operation::Split).await?;
@@ -186,8 +186,12 @@ fn a_disk_that_was_given_up_keeps_its_seat_while_it_may_have_the_last_good_copy(
 
 #[test]
 fn a_put_that_one_member_silently_loses_and_rots_at_the_other_is_not_taken_for_one_that_failed() {
+    let adjust = |layout: &mut Layout| {
+        on_physical_machines(layout);
+        layout.config.cache_bytes = 0;
+    };
     for third_is_behind in [true, false] {
-        holds_uncached(async move |stage| {
+        holds_with(adjust, async move |stage| {
             stage.let_reports_pass().await;
             let reports = stage.hold(B, [REGISTRY], "Report");
             let before = [B, C].map(|node| stage.snapshot(node));

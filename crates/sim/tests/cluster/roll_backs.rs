@@ -98,7 +98,7 @@ async fn leave_the_last_copy_on_a_former_member(stage: &Stage) -> Result<Cut, Vi
 
 #[test]
 fn a_former_member_is_heard_before_a_member_that_crashed_is_believed() {
-    holds_thanks_to(Rule::FormerMembersAreHeard, async |stage| {
+    holds_with_and_thanks_to(on_physical_machines, Rule::FormerMembersAreHeard, async |stage| {
         let _away = leave_the_last_copy_on_a_former_member(&stage).await?;
         sleep(ms(3000)).await;
         stage.probe().await;
@@ -108,7 +108,7 @@ fn a_former_member_is_heard_before_a_member_that_crashed_is_believed() {
 
 #[test]
 fn a_former_member_that_is_waited_for_is_named_and_can_be_declared_lost() {
-    holds(async |stage| {
+    holds_with(on_physical_machines, async |stage| {
         let _away = leave_the_last_copy_on_a_former_member(&stage).await?;
         let disk = stage.disk(A).id;
         let awaited = Trouble::Awaited { disk, partitions: 1 };
@@ -301,7 +301,7 @@ fn so_does_one_that_finds_a_report_from_a_later_opening_of_its_disk() {
 
 #[test]
 fn a_node_that_may_have_been_turned_back_is_not_believed_on_its_own() {
-    for omitted in [None, Some(Rule::SoleWitnessesConfirm)] {
+    for omitted in [None, Some(Rule::WitnessesConfirm)] {
         holds_with(
             move |layout| layout.omit = omitted,
             async move |stage| {
@@ -315,6 +315,23 @@ fn a_node_that_may_have_been_turned_back_is_not_believed_on_its_own() {
                 let _unreported = turn_a_back(&stage).await;
                 let answered = [reader().get("absent").await.is_ok(), list().await.is_ok()];
                 assert_eq!(answered, [omitted.is_some(); 2]);
+                Ok(())
+            },
+        );
+    }
+}
+
+/// A and C are as they would be if A and B had flushed a put since, and A were then turned back.
+#[test]
+fn a_node_that_was_turned_back_makes_no_quorum_with_one_that_has_not_heard_that_it_is_behind() {
+    for omitted in [None, Some(Rule::WitnessesConfirm)] {
+        holds_with(
+            move |layout| layout.omit = omitted,
+            async move |stage| {
+                let _unreported = turn_a_back(&stage).await;
+                let _cut = [A, C, READER].map(|node| stage.cut(node, [B, REGISTRY]));
+                let get = stage.client(READER).hanging_up_after(ms(3000)).get("absent").await;
+                assert_eq!(get.is_ok(), omitted.is_some());
                 Ok(())
             },
         );

@@ -53,7 +53,7 @@ fn a_joining_disk_and_one_that_is_behind_are_no_quorum() {
 
 #[test]
 fn a_disk_whose_last_write_is_lost_in_a_crash_does_not_vote_for_the_one_before() {
-    holds_thanks_to(Rule::UnsyncedDoNotVote, async |stage| {
+    holds_with_and_thanks_to(on_physical_machines, Rule::UnsyncedDoNotVote, async |stage| {
         let (_rounds, before_w) = (stage.hold_rounds(C), stage.back_up(A));
         // With no report of the flush, nothing shows that the machine has gone back.
         let unreported = stage.cut(A, [REGISTRY]);

@@ -65,8 +65,25 @@ pub fn holds_in_production(
 
 /// Like [`holds`], and shows that the scene is the dangerous one: without `rule` it goes wrong.
 pub fn holds_thanks_to(rule: Rule, scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static) {
-    holds(scene);
-    expect_broken_promise(rule, &play(move |layout| layout.omit = Some(rule), scene));
+    holds_with_and_thanks_to(|_| (), rule, scene);
+}
+
+pub fn holds_with_and_thanks_to(
+    adjust: impl Fn(&mut Layout) + Copy + Sync + 'static,
+    rule: Rule,
+    scene: impl AsyncFn(Stage) -> Played + Copy + Sync + 'static,
+) {
+    holds_with(adjust, scene);
+    let without = move |layout: &mut Layout| {
+        adjust(layout);
+        layout.omit = Some(rule);
+    };
+    expect_broken_promise(rule, &play(without, scene));
+}
+
+/// For a scene in which two members serve with neither the third nor the registry.
+pub fn on_physical_machines(layout: &mut Layout) {
+    layout.config.memory_snapshots = false;
 }
 
 /// A cluster that is merely stuck does not count, as that may be the script's own doing.
