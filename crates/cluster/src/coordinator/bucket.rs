@@ -18,6 +18,10 @@ impl Coordinator {
         self: &Arc<Self>,
         find: impl Fn(&Map) -> Result<T, E>,
     ) -> Result<Result<T, E>, Error> {
+        // A rebuilt map may have a key or a bucket back, until the disks have given their catalogs.
+        if self.node.peek_map().unheard().next().is_some() {
+            Box::pin(self.confirmed_map()).await?;
+        }
         if let Ok(found) = find(&self.node.peek_map()) {
             return Ok(Ok(found));
         }

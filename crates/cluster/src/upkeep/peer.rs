@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cairn_map::NodeId;
 
 use super::Host;
+use super::disk::Slot;
 use crate::message::{Answer, Question, Refusal};
 
 impl Host {
@@ -19,6 +20,14 @@ impl Host {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
         match question {
             Question::Probe => Ok(Answer::Serving(self.serving.lock().keys().copied().collect())),
+            Question::Opening(disk) => {
+                let is_opening =
+                    self.slots.read(|slots| slots.values().any(|it| it.may_soon_serve(disk)));
+                // No disk opens without the registry.
+                (is_opening && self.registry_problem().is_none())
+                    .then_some(Answer::Done)
+                    .ok_or(Refusal::Unreachable)
+            }
             Question::Compare { disk, under, partition_count, roots } => {
                 self.guard.vow(under).await?;
                 self.compare(&*serving(disk)?, partition_count, roots).await.map(Answer::Differing)
@@ -67,8 +76,11 @@ impl Host {
             }
             Question::Standing => {
                 let level = self.follower().is_level().await.ok_or(Refusal::Unreachable)?;
-                let map = self.node.map();
                 // If the folders have gone back too, only the disks remember.
+                let tried = self.slots.until(|slots| slots.values().all(Slot::has_been_tried));
+                let (runtime, limit) = (&self.node.env.runtime, self.upkeep.work_timeout() / 2);
+                let level = level && runtime.within(limit, tried).await.is_some();
+                let map = self.node.map();
                 let level = level && !self.disks_have_seen_more_than(&map);
                 Ok(Answer::Standing { level, ratified: map.ratified(), epoch: map.epoch() })
             }

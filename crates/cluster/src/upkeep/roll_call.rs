@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Change, Disk, Epoch, Map, PartitionSet};
+use cairn_map::{Change, Disk, Epoch, Loss, Map, PartitionSet, Presence};
 
 use super::Host;
+use super::disk::Slot;
 use crate::OperationError;
 use crate::jobs::Blocker;
 
@@ -35,13 +36,20 @@ impl Host {
     }
 
     /// The partitions of which this node's devices may have something that the members lack. `None`
-    /// if it cannot tell, as one of its disks is away.
+    /// if it cannot tell, as one of its disks is away or one of its devices fails.
     async fn not_handed_over(self: &Arc<Self>, map: &Map) -> Option<PartitionSet> {
         let serving = self.serving.lock().clone();
         let is_away = |disk: &Disk| {
             !disk.is_lost() && disk.opened_at > Epoch(0) && !serving.contains_key(&disk.id)
         };
-        let are_known = self.slots.read(|slots| slots.values().all(|it| it.is_known(&serving)));
+        let is_written_off = |path: &str| {
+            let mut disks = map.disks_of(self.id());
+            disks.any(|it| it.path == path && it.presence == Presence::Lost(Loss::Declared))
+        };
+        let is_known = |(path, slot): (&String, &Slot)| {
+            slot.is_known(&serving) && (!slot.is_failing() || is_written_off(path))
+        };
+        let are_known = self.slots.read(|slots| slots.iter().all(is_known));
         if !are_known || map.disks_of(self.id()).any(is_away) {
             return None;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cairn_cluster::Error;
 use cairn_map::registry::State;
-use cairn_map::{AccessKey, Bucket, Change, NodeId, Rule};
+use cairn_map::{AccessKey, Bucket, Change, Map, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -178,9 +178,31 @@ fn a_revoked_key_stays_revoked() {
         reshape(&stage, Change::PutAccessKey(key)).await;
         let backup = Backup::of(&stage).await;
         reshape(&stage, Change::RemoveAccessKey { id: "leaked".into() }).await;
+        let unheard = [A, B, C].map(|node| stage.hold_change(node, "Recall"));
         backup.rebuild(&stage).await?;
+        let machine = stage.machine(READER);
+        let is_accepted = machine.perform(async |host| {
+            let key = |map: &Map| map.access_key("leaked").map(drop).ok_or(());
+            host.coordinator().look_up(key).await == Ok(Ok(()))
+        });
+        assert_eq!(is_accepted.await, Some(false));
+        drop(unheard);
         stage.until_whole().await?;
         assert_eq!(stage.map().access_key("leaked"), None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_removed_bucket_is_not_found_under_its_name_after_a_rebuild() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        let backup = Backup::of(&stage).await;
+        stage.client(WRITER).in_bucket(bucket).remove_bucket().await.expect("it is empty");
+        backup.rebuild(&stage).await?;
+        assert!(find(&stage, READER).await.is_err());
+        stage.until_whole().await?;
+        assert_eq!(find(&stage, READER).await, Err(Error::NoSuchBucket));
         Ok(())
     });
 }

@@ -33,3 +33,4 @@ mod seeds;
 mod severed;
 mod stage;
 mod unreadable_disks;
+mod whole_restores;

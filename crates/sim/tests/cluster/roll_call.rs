@@ -1,7 +1,7 @@
 //! A registry that is rebuilt from maps which are older than what the disks hold.
 
 use cairn_cluster::Operation;
-use cairn_disk::Image;
+use cairn_disk::{Faults, Image};
 use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId};
 use cairn_sim::cluster::machinery::{executor::sleep, trace};
@@ -100,6 +100,23 @@ fn so_does_a_disk_that_the_saved_maps_have_in_no_seat() {
         assert!(stage.disk(WRITER).partitions.is_empty());
         let backup = back_up(&stage).await;
         forget_a_move_to_the_writer(&stage, backup).await
+    });
+}
+
+#[test]
+fn a_disk_that_no_saved_map_knows_is_waited_for_while_it_cannot_be_read() {
+    holds(async |stage| {
+        let backup = back_up(&stage).await;
+        stage.machine(WRITER).add_drive();
+        until("it serves", || !stage.machine(WRITER).replicas().is_empty()).await?;
+        write_after_a_move(&stage).await?;
+        restore(&stage, backup);
+        let drive = &stage.machine(WRITER).drives()[0];
+        drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+        stage.order(REBUILD).await?;
+        stage.probe().await;
+        drive.disk().set_faults(Faults::default());
+        Ok(())
     });
 }
 

@@ -185,6 +185,7 @@ impl Rounds<'_> {
         }
         self.confirm_sole_sources(map, &mut assignments).await;
         self.await_the_lost(map, &mut assignments).await;
+        self.await_the_opening(map, &mut assignments, present).await;
         let proved = |Assignment { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
@@ -301,6 +302,32 @@ impl Rounds<'_> {
         if !partitions.is_empty() && self.host.any_handing_over(&partitions).await.is_some() {
             assignments.retain(|assignment| !partitions.contains(&assignment.partition));
         }
+    }
+
+    /// Passes over the partitions that would rest on members which have all crashed, while another
+    /// member is being opened. They may have been restored from a backup along with the registry.
+    async fn await_the_opening(
+        &self,
+        map: &Map,
+        assignments: &mut Vec<Assignment>,
+        present: impl Fn(DiskId) -> bool,
+    ) {
+        let missing = |Assignment { partition, sources }: &Assignment| {
+            let members = map.members(*partition)?;
+            let members = || members.disks.iter().take(REPLICAS);
+            let took_part = |disk| disk == self.disk.id() || sources.contains(&disk);
+            let has_voter = members().any(|it| it.votes && took_part(it.disk));
+            let is_missing =
+                |&disk: &DiskId| !took_part(disk) && !present(disk) && !map.seated(disk).is_gone();
+            members().map(|it| it.disk).find(is_missing).filter(|_| !has_voter)
+        };
+        let disks: BTreeSet<_> = assignments.iter().filter_map(missing).collect();
+        let asked = disks.into_iter().map(|disk| async move {
+            let answer = self.host.ask_briefly(map.seated(disk).node, Question::Opening(disk));
+            answer.await.map(|_| disk)
+        });
+        let opening: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
+        assignments.retain(|it| missing(it).is_none_or(|disk| !opening.contains(&disk)));
     }
 
     /// Which of the peers that could help are there.

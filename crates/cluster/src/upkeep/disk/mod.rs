@@ -99,6 +99,8 @@ pub(super) struct Slot {
     state: DiskState,
     /// Whether its label has been looked for yet.
     examined: bool,
+    /// Whether the device failed when it was last looked for, and so may hold anything.
+    is_failing: bool,
     /// The disk whose label was found there.
     label: Option<DiskId>,
     /// What it has yet to hand over, if that disk is lost and can be read.
@@ -125,10 +127,20 @@ impl Slot {
     }
 
     /// Whether it is known what the device holds: one of the `serving` disks, a disk that is handing
-    /// over, or nothing that can be read.
+    /// over, or no disk that opens.
     pub fn is_known<T>(&self, serving: &BTreeMap<DiskId, T>) -> bool {
         let is_dealt_with = |disk| serving.contains_key(&disk) || self.handing_over.is_some();
         self.examined && self.label.is_none_or(is_dealt_with)
+    }
+
+    /// Whether it is still being tried, and fails before its label can be read.
+    pub fn is_failing(&self) -> bool {
+        self.has_task && self.is_failing
+    }
+
+    /// Whether it serves as `disk`, or is being opened and may turn out to.
+    pub fn may_soon_serve(&self, disk: DiskId) -> bool {
+        !self.state.is_problem() && self.label.is_none_or(|label| label == disk)
     }
 
     /// Whether it serves, or does not for a reason of its own.
@@ -206,6 +218,7 @@ impl Host {
                 let slot = Slot {
                     state: DiskState::Opening,
                     examined: false,
+                    is_failing: false,
                     label: None,
                     handing_over: None,
                     spare: None,

@@ -124,6 +124,8 @@ impl<'a> DiskOpener<'a> {
         let started = self.start(Start::Existing).await;
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
+        let is_failing = matches!(started, Err(OpenError::Io(_)));
+        self.host.update_slot(&self.spec.path, |slot| slot.is_failing = is_failing);
         let claimed = self.claim(disk);
         let unusable = |loss, needs, reason| Unusable {
             remains: if needs == Format::Blank { Remains::Nothing } else { Remains::Unreadable },

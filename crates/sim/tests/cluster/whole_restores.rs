@@ -1,0 +1,95 @@
+//! The registry is restored from a backup together with the machines that could tell.
+
+use cairn_cluster::OperationError;
+use cairn_disk::{Faults, Image};
+use cairn_map::registry::State;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, Files, ms, until};
+
+use crate::stage::*;
+
+/// All but the drive of A.
+pub struct Backup {
+    registry: State,
+    folders: Vec<Files>,
+    drives: [Image; 2],
+}
+
+impl Backup {
+    /// Takes one, and then makes a put that only A and B have.
+    pub async fn before_a_put(stage: &Stage) -> Self {
+        stage.let_reports_pass().await;
+        let backup = Self {
+            registry: stage.registry.backup(),
+            folders: stage.machines().iter().map(|it| it.folder().files()).collect(),
+            drives: [B, C].map(|node| stage.snapshot(node)),
+        };
+        stage.put_without(C).await.expect("two are well");
+        backup
+    }
+
+    /// Leaves A down.
+    pub fn restore(self, stage: &Stage) {
+        for (machine, files) in stage.machines().into_iter().zip(self.folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        [B, C].into_iter().zip(self.drives).for_each(|(node, it)| stage.roll_back(node, 0, it));
+        stage.registry.restore(self.registry);
+        [B, C, WRITER, READER].into_iter().for_each(|node| stage.machine(node).start());
+    }
+}
+
+#[test]
+fn members_that_crashed_wait_for_the_third_while_its_disk_is_opening() {
+    holds(async |stage| {
+        Backup::before_a_put(&stage).await.restore(&stage);
+        let late = [B, C].map(|node| stage.hold_change(node, "OpenDisk"));
+        stage.machine(A).drives()[0].stick_flushes(ms(3000));
+        stage.machine(A).start();
+        until("it runs", || stage.machine(A).host().is_some()).await?;
+        sleep(ms(100)).await;
+        drop(late);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+/// This is how the operator's guide says to do it.
+#[test]
+fn a_restore_that_begins_with_an_empty_registry_waits_for_every_disk() {
+    holds(async |stage| {
+        let backup = Backup::before_a_put(&stage).await;
+        Backup { registry: State::default(), ..backup }.restore(&stage);
+        stage.machine(A).drives()[0]
+            .disk()
+            .set_faults(Faults { failed: true, ..Faults::default() });
+        stage.machine(A).start();
+        stage.order(REBUILD).await?;
+        assert!(stage.client(READER).hanging_up_after(ms(3000)).get(KEY).await.is_err());
+        stage.machine(A).drives()[0].disk().set_faults(Faults::default());
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_registry_is_not_called_sound_before_the_disks_have_been_looked_at() {
+    holds(async |stage| {
+        let backup = Backup::before_a_put(&stage).await;
+        stage.restart(A);
+        sleep(ms(1000)).await;
+        stage.until_whole().await?;
+        let unopened = stage.hold_reports();
+        backup.restore(&stage);
+        stage.machine(A).start();
+        until("all run", || stage.machines().iter().all(|it| it.host().is_some())).await?;
+        let open = async {
+            sleep(ms(200)).await;
+            drop(unopened);
+        };
+        let (outcome, ()) = futures::join!(stage.operate(READER, REBUILD), open);
+        assert_ne!(outcome, Err(OperationError::RegistryIsSound.to_string()));
+        Ok(())
+    });
+}
