@@ -160,3 +160,15 @@ fn a_run_that_goes_in_circles_fails() {
     let is_named = |(_, it): &(u64, Violation)| it.0.contains("far too many steps");
     assert_eq!(summary.violations.iter().filter(|it| is_named(it)).count() as u64, summary.runs);
 }
+
+#[test]
+fn a_node_that_goes_back_with_the_registry_while_the_other_holder_is_away_is_counted_apart() {
+    let counters = holds_uncached(async |stage| {
+        crate::whole_restores::Backup::before_a_put(&stage).await.restore(&stage);
+        sleep(ms(2000)).await;
+        stage.probe().await;
+        stage.machine(A).start();
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::TurnedBackWithRegistry]);
+}

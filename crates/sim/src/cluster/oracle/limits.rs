@@ -93,9 +93,42 @@ impl<'a> Limits<'a> {
             let is_unheard = |it: &&Timeline| {
                 !self.is_member(it, now) || self.world.was_away(&it.drive, write.told, now)
             };
-            (silent.iter().filter(is_turned_back).count() > 1 && holders.iter().all(is_unheard))
-                .then_some(Excuse::TurnedBack)
+            let turned_back = silent.iter().filter(is_turned_back).count();
+            if turned_back > 1 && holders.iter().all(is_unheard) {
+                return Some(Excuse::TurnedBack);
+            }
+            (turned_back == 1 && self.is_taken_for_a_power_cut(write, &holders, now))
+                .then_some(Excuse::TurnedBackWithRegistry)
         }
+    }
+
+    /// Whether two members that lack the write end a round just `now`, under a registry that was
+    /// restored and not rebuilt, with nothing in their folders that it lacks; and every drive that
+    /// has the write has been out of reach since they both opened.
+    fn is_taken_for_a_power_cut(&self, write: Write, holders: &[&Timeline], now: Duration) -> bool {
+        let (registry, map) = (&self.world.registry, self.world.registry.map_at(now));
+        let is_holder = |it: &Timeline| holders.iter().any(|holder| holder.drive == it.drive);
+        let others = self.copies.0.iter().filter(|it| self.is_member(it, now) && !is_holder(it));
+        let disks: Vec<_> = others.clone().filter_map(|it| Some(it.at(now).disk?.0)).collect();
+        let revisions = registry.revisions();
+        let last = |is_it: &dyn Fn(&Change) -> bool| {
+            let since = revisions.iter().filter(|it| (write.told..=now).contains(&it.at));
+            since.filter(|it| it.changes.iter().any(is_it)).map(|it| it.at).next_back()
+        };
+        let opened =
+            last(&|it| matches!(it, Change::OpenDisk { disk, .. } if disks.contains(disk)));
+        let merged = last(&|it| {
+            matches!(it, Change::FinishRound { disk, .. } | Change::FinishRoundOfAll { disk, .. }
+                if disks.contains(disk))
+        });
+        let Some(opened) = opened.filter(|_| disks.len() > 1 && merged == Some(now)) else {
+            return false;
+        };
+        registry.was_lost(write.began, opened)
+            && map.rebuilt_at() == registry.map_at(write.told).rebuilt_at()
+            && others.clone().all(|it| map.has_passed(it.machine.folder().landmark_at(now)))
+            && !holders.is_empty()
+            && holders.iter().all(|it| self.world.was_away(&it.drive, opened, now))
     }
 
     fn is_member(&self, timeline: &Timeline, now: Duration) -> bool {

@@ -36,6 +36,8 @@ pub enum Excuse {
     GivenUp,
     /// Two machines that flushed the write were each restored, folder and all, to after their last report.
     TurnedBack,
+    /// One was, with the registry and so with its later reports, and the other holders were away.
+    TurnedBackWithRegistry,
     /// The key's newest version has no intact copy.
     NoIntactCopy,
     /// Two members lost their writes, and the third really was behind.
@@ -44,10 +46,11 @@ pub enum Excuse {
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
+        Self::TurnedBackWithRegistry,
         Self::NoIntactCopy,
         Self::SurvivorBehind,
     ];
@@ -58,6 +61,9 @@ impl Excuse {
             Self::LostWithoutRecord => "runs excused by limit 1: every copy was lost, unrecorded",
             Self::GivenUp => "runs excused by limit 2: an operator gave up the last copies",
             Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
+            Self::TurnedBackWithRegistry => {
+                "runs excused by limit 3: a node was turned back with the registry"
+            }
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
         }
