@@ -40,7 +40,27 @@ I expected one cause for the three seeds. There were three, and one of them was 
 
 - A node that no saved map knows, and that the operator does not name, is not waited for. It hands over when it joins, but reads may be old until then, and what a
   floor has passed meanwhile is dropped. Nothing that survives has any trace of it.
-- A device that no saved map knows and that cannot be read during the roll call is treated in the same way.
-- **8546000412 has no rebuild in it, and is not mended.** The registry and every machine went back to a moment at which a put had reached one disk and was not yet acknowledged.
-  That is exactly what a power cut at that moment leaves, and after one the other two members must serve without the third. No rule can tell the two apart.
-  The only cure is that two members which crashed never merge while the third is away, at [its price](keeping-the-last-copy.md#two-disks-that-lose-their-last-flush).
+
+A device that no saved map knows and that cannot be read was at first passed over too. Staged, members were then believed without the write, so its node now does not answer.
+A disk whose id has gone to another node (9109005000) was already covered: without its hand-over, the scene of partitions that are placed anew fails on 19 seeds of 24.
+
+## A restore that looks like a power cut
+
+Seeds 8546000412 and 9110007242 were filed together, and turned out to differ.
+
+**Where there was evidence.** In 9110007242 no disk had gone back, only the registry and folders. A disk's stamp knew better, but the operator was told that the registry was sound before
+that disk had been opened. A node now looks at its disks before it says so, and counts as a reason to rebuild if that takes too long. Staging the other seed showed that two members which had crashed
+did not wait for a third whose node was up and opening it. They now ask. Both scenes failed on 24 seeds of 24. A disk that hangs while it opens now holds up such partitions until it is given up.
+
+**Where there is none.** Let A, B and C be the members, with no marks at time t. Compare two runs.
+
+1. At t all lose power, and A never returns. We promise that B and C then serve.
+2. After t, A and B flush a put, C goes on record as behind, and the put is acknowledged. Then the registry and every machine but A are restored to t, and A is away.
+
+All that can be reached holds the same bytes in both runs and gets the same messages, and no answer may depend on a clock. So it acts alike: it serves in the second run, without the put, or breaks
+a promise in the first. Waiting for any fixed time changes nothing, as A may be away for longer. The argument needs each of its conditions. With a later report in the registry or a later vow in a folder the states differ, and
+with A in reach the messages do. A registry that is rebuilt differs too, which is why the operator's guide says never to restore one along with machines.
+
+B has been turned back to a moment after the last report that the registry has of it, and then restarted, so we file this under the third limit. That reads "its last report" as the last that survives, and
+the window is then the age of the backup and not one second. The oracle counts such runs apart, and only from the round in which the two members merge. The alternative is that two members which crashed never merge without the third,
+which gives up service after a blackout.

@@ -36,8 +36,15 @@ the flush before a disk's first write, one does. That scene at first passed with
 **What it costs.** A write looks its bucket up in a set. Each disk has one index entry for each bucket that there has been, and each revoked key. Creating or removing a bucket, revoking a key,
 listing the buckets and `NoSuchBucket` each take calls to most nodes, and fail without them; requests that arrive together share the calls. None of this was timed.
 
-**What is left.** Grants, CORS rules and new access keys are not in the catalog, as they can be taken back and would need an order between histories. If the registry and the folders all go back, they do too. A revoked key
-works from such a rebuild until the first disk opens. And if most nodes go back whole, disks and all, with the registry, they cannot tell that from the day of the backup until a disk that knows better opens.
+**What is left.** Grants, CORS rules and new access keys are not in the catalog, as they can be taken back and would need an order between histories. If the registry and the folders all go back, they do too. If most nodes go back whole, disks and all, with the registry, they cannot tell that from the day of the backup until a disk that knows better opens.
+
+## What a second look found
+
+Just after a rebuild, and before any disk had opened, a revoked key was accepted and a removed bucket was found under its name, each on 24 seeds of 24. Look-ups now confirm the catalog with most nodes while
+the roll call lasts. Under a registry that is restored and not rebuilt there is no roll call, and that window remains.
+
+Seed 9112006156 is not mended. Disks drop a removed bucket's tombstones with it, and a rebuilt map can have the bucket back. Staged, the oracle sees those tombstones go missing. By reasoning, a disk that had missed a delete
+then brings the value back under the recovered name. A cure must tell keys from before the removal from those written since, and epochs of two histories cannot.
 
 ## Found on the way
 

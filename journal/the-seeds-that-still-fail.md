@@ -17,6 +17,7 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8402000150 | A disk that had a write error was opened again, and its manifest was then damaged. A write of the failed store ended very late, and is inferred to have landed on it. An opening now [waits for such writes](opening-a-disk-again.md). | Weak: the seed passes, but its run parts two seconds earlier. The wait has scenes of its own. |
 | 8226001981, `forks` 8595001960 | A rebuilt map did not know the disks that had the write. [A roll call](a-roll-call-after-a-rebuild.md) now waits for them. | Five scenes in `roll_call.rs` fail without it |
 | 8056002172, 8275003502, `forks` 8612000829 | Stuck in or after a rebuild, for [three reasons](a-roll-call-after-a-rebuild.md#three-ways-to-get-stuck). The last was the simulated operator's. | Tests of the first two fail without the fixes |
+| 8546000412, and 9110007242 of a later campaign | The registry was restored with machines or their folders. [Part was a fault, and the rest is the third limit](a-roll-call-after-a-rebuild.md#a-restore-that-looks-like-a-power-cut). | The scenes of `whole_restores.rs`; the seeds were not replayed |
 | 8474001099 | The oracle's: a restored registry used epochs again, so a lost write looked newer than the doubt that covered it. | A scene fails without the correction |
 | 8317001635 | It looked like the first limit, but one disk alone had gone back in a power cut, which took its node's unflushed note. [The note is now flushed](noting-each-flush.md). | `two_disks_that_go_back_by_one_flush_during_a_power_cut_are_noticed` |
 | 8335002782 | Every copy and the registry were lost, which looks like the first limit. But a node that the rebuild did not hear still had a record, so the answer should have been an error. The roll call is meant for that. | Reasoned; not replayed with the roll call |
@@ -36,4 +37,4 @@ a seed that passes after a fix proves little if its run now goes another way bef
 
 | Seeds | What was seen |
 |---|---|
-| 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. [That looks exactly like a power cut](a-roll-call-after-a-rebuild.md#what-is-left). |
+| 9112006156, at 5e7bcfd | A removed bucket came back with a rebuilt map, [without its tombstones](buckets-on-the-disks.md#what-a-second-look-found). |
