@@ -85,7 +85,8 @@ pub enum Change {
     CancelMove { partition: PartitionId },
     /// Gives away the lost seats of a partition that has two or three. The survivor keeps its own.
     Reseat { partition: PartitionId, seats: [DiskId; REPLICAS] },
-    /// An operator takes what is left of a partition that is in doubt for the truth.
+    /// An operator takes what is left of a partition that is in doubt for the truth. Its disks that
+    /// are not up fall behind.
     AcceptSurvivor { partition: PartitionId },
     /// A [majority](crate::Map::is_majority) of the nodes have vowed to keep to the history that
     /// leads through this epoch.

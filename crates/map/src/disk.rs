@@ -166,6 +166,17 @@ impl Disk {
         [partitions, unsynced, rolled_back, behind, leftover]
     }
 
+    /// No round that has begun by `now` clears these marks.
+    pub(crate) fn fall_behind(
+        &mut self,
+        partitions: impl IntoIterator<Item = PartitionId>,
+        now: Epoch,
+    ) {
+        self.behind = self.behind.iter().chain(partitions).collect();
+        self.fell_behind_at = now;
+        self.catching_up_since = None;
+    }
+
     pub(crate) fn leave(&mut self, partition: PartitionId) {
         self.sets_mut().into_iter().for_each(|set| set.remove(partition));
         self.leftover.insert(partition);

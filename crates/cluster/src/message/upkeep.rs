@@ -135,7 +135,7 @@ pub enum OperationError {
     /// A disk that can be read may have newer values than the survivors.
     #[error(
         "{0} has yet to hand over what it has, so nothing was accepted; try again later, and see \
-         that the partitions have members with room"
+         that most nodes answer and that the partitions have members with room"
     )]
     HandingOver(String),
     /// There is nothing to rebuild.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cairn_map::{Change, Map, PartitionId, Presence};
+use cairn_map::{Change, DiskId, Map, NodeId, PartitionId, Presence};
 use futures::future::join_all;
 
 use super::Host;
@@ -31,7 +31,7 @@ impl Host {
                 None => self.any_unmerged(&map, &partitions).await,
                 busy => busy,
             };
-            let Some(disk) = busy else { break map.epoch() };
+            let Some(disk) = busy else { break map };
             if self.node.now() >= deadline {
                 return Err(OperationError::HandingOver(disk));
             }
@@ -42,26 +42,39 @@ impl Host {
         // A doubt that was cast meanwhile is of losses that the operator has not seen.
         let is_the_same = move |map: &Map| {
             let mut all = partitions.iter().filter_map(|&id| map.partition(id));
-            let is_merged = |disk| map.seated(disk).opened_at <= merged_under;
+            // The map puts those on record as behind that are not up, so those must be the ones
+            // that took no part.
+            let is_merged = |disk| {
+                map.seated(disk).opened_at <= merged_under.epoch()
+                    && is_up(map, disk) == is_up(&merged_under, disk)
+            };
             let is_same = all.all(|it| it.doubt <= Some(began) && it.disks().all(is_merged));
             is_same.then_some(()).ok_or(cairn_map::Refusal::Overtaken)
         };
         Ok(self.follower().propose_together(changes, is_the_same).await??)
     }
 
-    /// Has each member that is up copy what the others have, and names one that could not. A disk
+    /// Has each member within reach copy what the others have, and names one that could not. A disk
     /// may have come back, or been handed a key, since its peers' last rounds.
     async fn any_unmerged(&self, map: &Map, partitions: &[PartitionId]) -> Option<String> {
         let mut by_disk = BTreeMap::<_, Vec<_>>::new();
         for &id in partitions {
             let disks = map.partition(id).into_iter().flat_map(|it| it.disks());
-            for disk in disks.filter(|&disk| map.seated(disk).presence == Presence::Up) {
+            for disk in disks.filter(|&disk| !map.seated(disk).is_lost()) {
                 by_disk.entry(disk).or_default().push(id);
             }
         }
         let answers = join_all(by_disk.into_iter().map(|(disk, partitions)| async move {
-            let answer = self.ask(map.seated(disk).node, Question::Merge { disk, partitions });
-            answer.await.is_none().then(|| disk.to_string())
+            let node = map.seated(disk).node;
+            let is_unmerged = match is_up(map, disk) {
+                true => self.ask(node, Question::Merge { disk, partitions }).await.is_none(),
+                // Nobody copies from it until the controller has heard that it serves.
+                false => matches!(
+                    self.ask_if_within_reach(node, || Question::Probe).await,
+                    Some(Answer::Serving(disks)) if disks.contains(&disk)
+                ),
+            };
+            is_unmerged.then(|| disk.to_string())
         }));
         answers.await.into_iter().flatten().next()
     }
@@ -79,14 +92,22 @@ impl Host {
     async fn ask_all_within_reach(&self, question: impl Fn() -> Question) -> Vec<(String, Answer)> {
         let (map, question) = (self.node.map(), &question);
         let answers = join_all(map.nodes().map(|node| async move {
-            for _ in 0..TRIES {
-                if let Some(answer) = self.ask_briefly(node.id, question()).await {
-                    return Some((node.name.clone(), answer));
-                }
-            }
-            None
+            Some((node.name.clone(), self.ask_if_within_reach(node.id, question).await?))
         }));
         answers.await.into_iter().flatten().collect()
+    }
+
+    async fn ask_if_within_reach(
+        &self,
+        node: NodeId,
+        question: impl Fn() -> Question,
+    ) -> Option<Answer> {
+        for _ in 0..TRIES {
+            if let Some(answer) = self.ask_briefly(node, question()).await {
+                return Some(answer);
+            }
+        }
+        None
     }
 
     /// This node's devices that may have something of `partitions` that their members lack. Each
@@ -118,4 +139,8 @@ impl Host {
         paths.iter().for_each(|path| self.examine_again(path));
         paths
     }
+}
+
+fn is_up(map: &Map, disk: DiskId) -> bool {
+    map.disk(disk).is_some_and(|it| it.presence == Presence::Up)
 }

@@ -27,12 +27,8 @@ impl Map {
         };
         let is_outage = disk.behind.len() >= FEW_PARTITIONS;
         let others = disk.partitions.iter().filter(|it| is_outage && can_spare_it(it));
-        let behind = disk.behind.iter().chain([partition]).chain(others).collect();
-        let now = self.epoch;
-        let disk = self.disk_mut(id);
-        disk.behind = behind;
-        disk.fell_behind_at = now;
-        disk.catching_up_since = None;
+        let (partitions, now) = (Vec::from_iter(others.chain([partition])), self.epoch);
+        self.disk_mut(id).fall_behind(partitions, now);
         Ok(())
     }
 

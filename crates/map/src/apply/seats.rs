@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Applied, require};
-use crate::{DiskId, Epoch, Map, Move, Partition, PartitionId, REPLICAS, Refusal};
+use crate::{DiskId, Epoch, Map, Move, Partition, PartitionId, Presence, REPLICAS, Refusal};
 
 impl Map {
     pub(super) fn place(&mut self, placement: &[[DiskId; REPLICAS]]) -> Applied {
@@ -176,6 +176,12 @@ impl Map {
         let now = self.epoch;
         self.partitions.update(id, |it| (it.doubt, it.fenced_at) = (None, now));
         self.doubted.remove(&id);
+        // Those that are away have had no part in the merge, and may lack what was gathered.
+        for disk in self.placed(id).disks() {
+            if matches!(self.seated(disk).presence, Presence::Silent | Presence::GivenUp) {
+                self.disk_mut(disk).fall_behind([id], now);
+            }
+        }
         Ok(())
     }
 }

@@ -204,3 +204,63 @@ fn a_lost_disk_is_no_longer_waited_for_once_it_is_damaged_beyond_opening() {
         stage.order(Operation::AcceptSurvivors).await
     });
 }
+
+/// Lets A's disk open again, with the last copy.
+async fn mend_the_drive(stage: &Stage) -> Played {
+    set_failed(stage, false);
+    until("it is back", || stage.disk(A).presence == Presence::Up).await
+}
+
+#[test]
+fn a_member_that_was_away_while_the_others_merged_is_behind_afterwards() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        let _away = stage.isolate(C);
+        until("it is missed", || stage.disk(C).presence != Presence::Up).await?;
+        mend_the_drive(&stage).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        // A get would put it on record.
+        sleep(ms(500)).await;
+        assert!(stage.disk(C).behind.contains(PARTITION));
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_that_serves_is_waited_for_though_the_map_has_it_as_silent() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        let copies = [B, C].map(|node| stage.hold(node, [A], "Compare"));
+        mend_the_drive(&stage).await?;
+        let reports = stage.network.hold(|it: &Message| it.from == A && (it.text)() == "Report");
+        until("it is missed", || stage.disk(A).presence != Presence::Up).await?;
+        try_to_accept(&stage, value).await?;
+        drop((copies, reports));
+        accept_in_the_end(&stage, value).await
+    });
+}
+
+#[test]
+fn a_member_that_returns_after_the_others_have_merged_is_not_left_unmarked() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        let (away, rounds) = (stage.isolate(C), stage.hold_rounds(C));
+        until("it is missed", || stage.disk(C).presence != Presence::Up).await?;
+        mend_the_drive(&stage).await?;
+        let last_step = stage.hold_change(READER, "AcceptSurvivor");
+        let come_back = async {
+            stage.until_caught(&last_step, 1).await?;
+            drop(away);
+            until("it is back", || stage.disk(C).presence == Presence::Up).await?;
+            last_step.release();
+            Ok(())
+        };
+        let (accepted, came_back) =
+            futures::join!(stage.operate(READER, Operation::AcceptSurvivors), come_back);
+        sleep(ms(500)).await;
+        assert!(accepted.is_err() || stage.disk(C).behind.contains(PARTITION));
+        drop(rounds);
+        came_back.and(accept_in_the_end(&stage, value).await)
+    });
+}
