@@ -172,3 +172,34 @@ fn a_node_that_goes_back_with_the_registry_while_the_other_holder_is_away_is_cou
     });
     assert_eq!(needed(&counters), [Excuse::TurnedBackWithRegistry]);
 }
+
+#[test]
+fn a_failed_put_that_comes_back_from_below_the_floor_may_be_dropped() {
+    holds(async |stage| {
+        // A drive that has gone back once still shows what it flushes afterwards.
+        let oldest = stage.snapshot(C);
+        stage.put().await?;
+        stage.bring_back(C, oldest);
+        sleep(ms(1000)).await;
+        stage.until_whole().await?;
+
+        let before = [A, B].map(|node| (node, stage.snapshot(node)));
+        let away = stage.isolate(C);
+        let unrecorded = stage.hold_change(WRITER, "MarkBehind");
+        assert!(stage.client(WRITER).hanging_up_after(ms(300)).put("failed", 100).await.is_err());
+        stage.machine(WRITER).crash(Crash::Power);
+        let with_the_put = stage.snapshot(A);
+        before.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+        drop((away, unrecorded));
+        stage.machine(WRITER).start();
+        stage.raise_the_floor().await?;
+
+        stage.put_without(C).await?;
+        stage.until_whole().await?;
+        stage.bring_back(A, with_the_put);
+        sleep(ms(1000)).await;
+        stage.until_whole().await?;
+        assert_eq!(stage.client(READER).get("failed").await, Ok(None));
+        Ok(())
+    });
+}

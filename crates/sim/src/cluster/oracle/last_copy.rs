@@ -12,7 +12,7 @@ use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_map::{Change, Disk, DiskId, Map};
 use cairn_store::{Key, OpenError, Opened, Stat};
 
-use super::copies::Copies;
+use super::copies::{Copies, Timeline};
 use super::limits::{Limits, Write};
 use crate::Violation;
 use crate::cluster::machinery::{Autopsy, Contents, Drive, Revision, trace};
@@ -282,9 +282,17 @@ impl Destruction<'_> {
     }
 
     /// Whether some member has never flushed it, and has been a member and never on record as behind
-    /// since the write began. Then nobody has been told of it.
+    /// from when the write began until the floor had passed it with no drive showing it. Then nobody
+    /// has been told of it.
     fn still_awaits_a_member(&self, map: &Map, copies: &Copies) -> bool {
         let (version, revisions) = (self.entry.version, self.world.registry.revisions());
+        let is_over = |revision: &&Revision| {
+            let (map, at) = (&revision.map, revision.at);
+            let partition = key::partition(map, self.key).and_then(|id| map.partition(id));
+            partition.is_some_and(|it| version.born < it.floor.0)
+                && !copies.0.iter().any(|it| it.at(at).shows(version) || it.may_hide(at))
+        };
+        let end = revisions.iter().find(is_over).map_or(self.at, |it| it.at.min(self.at));
         self.world.members_for(map, self.key).into_iter().any(|member| {
             let is_awaited = |map: &Map| {
                 let members = self.world.members_for(map, self.key);
@@ -295,9 +303,11 @@ impl Destruction<'_> {
             };
             let drive = self.world.drive(member);
             let mut since =
-                revisions.iter().filter(|it| it.at <= self.at && it.map.epoch().0 >= version.born);
-            !drive.is_harmed()
-                && copies.0.iter().any(|it| it.drive == drive && !it.had_flushed(version, self.at))
+                revisions.iter().filter(|it| it.at <= end && it.map.epoch().0 >= version.born);
+            let never_flushed = |it: &Timeline| {
+                !it.until(end).iter().any(|state| state.shows(version) || it.may_hide(state.since))
+            };
+            copies.0.iter().any(|it| it.drive == drive && never_flushed(it))
                 && since.all(|it| is_awaited(&it.map))
         })
     }
