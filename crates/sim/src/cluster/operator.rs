@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::Image;
-use cairn_map::{Loss, Presence, VoterRole};
+use cairn_map::{Loss, NodeId, Presence, VoterRole};
 use futures::future::join_all;
 
-use super::machinery::executor;
-use super::{Machine, World, ms, oracle};
+use super::machinery::{dice, executor};
+use super::{Crash, Machine, World, ms, oracle};
 
 /// How long after the faults a drive that does not open is given to recover.
 const HOPE: Duration = ms(5000);
@@ -32,6 +32,16 @@ pub(super) async fn attend(world: Rc<World>) {
         write_off_the_dead(&world).await;
         accept_survivors(&world).await;
         executor::sleep(ms(500)).await;
+    }
+}
+
+/// Any node that runs, if there is one.
+fn node_to_ask(world: &World) -> NodeId {
+    let mut running = world.machines();
+    running.retain(|machine| machine.host().is_some());
+    match running.len() {
+        0 => world.any_machine().id,
+        count => running[dice::within(0..count)].id,
     }
 }
 
@@ -66,7 +76,7 @@ pub(super) async fn rebuild_registry(world: &World) {
         (names(&|it| is_absent(it) || cannot_start(it)), names(&|it| !it.is_dead()));
     let rebuild = Operation::RebuildRegistry { without, with };
     let restorations = registry.restorations();
-    let outcome = world.operate(world.any_machine().id, rebuild).await;
+    let outcome = world.operate(node_to_ask(world), rebuild).await;
     let still_so = registry.has_amnesia() && restorations == registry.restorations();
     if still_so && outcome == Err(OperationError::RegistryIsSound.to_string()) {
         registry.pass_for_current();
@@ -76,8 +86,14 @@ pub(super) async fn rebuild_registry(world: &World) {
 fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
     for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
         let slot = Machine::slot(&path);
-        let is_unreadable = state.to_string().contains("is unreadable); replace it")
-            && machine.drives()[slot].contents().autopsy().opened.is_err();
+        let drive = || machine.drives().remove(slot);
+        let is_reported = state.to_string().contains("is unreadable); replace it");
+        let is_unreadable = is_reported && drive().contents().autopsy().opened.is_err();
+        // The node reads what a process that died left in the drive's cache, and an autopsy does not.
+        if is_reported && !is_unreadable && drive().disk().unflushed_writes() > 0 {
+            machine.crash(Crash::Power);
+            return machine.start();
+        }
         // Its id was given out twice, since all who knew of the first time have forgotten it.
         let is_disowned =
             state.to_string().contains("put it back") && world.registry.restorations() > 0;
@@ -125,7 +141,7 @@ pub(super) async fn write_off_the_dead(world: &World) {
             Some(_) if disks.is_empty() => continue,
             Some(_) => Operation::DeclareLost(disks),
         };
-        world.operate(world.any_machine().id, operation).await.ok();
+        world.operate(node_to_ask(world), operation).await.ok();
     }
 }
 
@@ -136,6 +152,9 @@ async fn accept_survivors(world: &Rc<World>) {
         let hasty = || world.client(world.any_machine().id).hanging_up_after(ms(500));
         join_all(world.names().iter().map(|name| hasty().get(name))).await;
         tracing::info!(path = "an operator had to accept survivors");
-        world.operate(world.any_machine().id, Operation::AcceptSurvivor(partition)).await.ok();
+        // A refusal takes long, and may be for want of one of the operator's other duties.
+        if world.operate(node_to_ask(world), Operation::AcceptSurvivor(partition)).await.is_err() {
+            return;
+        }
     }
 }

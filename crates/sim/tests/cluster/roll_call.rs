@@ -1,5 +1,7 @@
 //! A registry that is rebuilt from maps which are older than what the disks hold.
 
+use std::time::Duration;
+
 use cairn_cluster::Operation;
 use cairn_disk::{Faults, Image};
 use cairn_map::registry::{Call, State};
@@ -8,6 +10,9 @@ use cairn_sim::cluster::machinery::{executor::sleep, trace};
 use cairn_sim::cluster::{Crash, Files, Machine, ms, until};
 
 use crate::stage::*;
+
+/// Both copies of the superblock lie within so many bytes from the start of a drive.
+const SUPERBLOCK_AREA_BYTES: u64 = 8192;
 
 /// The folders of the first five nodes, and the drives of the three members.
 struct Backup(Vec<Files>, [Image; 3]);
@@ -178,5 +183,34 @@ fn a_node_that_dies_before_it_has_answered_is_given_up_by_the_same_command() {
         assert!(stage.client(READER).hanging_up_after(ms(500)).get(KEY).await.is_err());
         stage.order(rebuild(&[WRITER], &[])).await?;
         stage.until_whole().await
+    });
+}
+
+/// The drive's durable state still opens, so an autopsy finds nothing wrong with it.
+#[test]
+fn a_drive_that_does_not_open_with_what_is_in_its_cache_does_not_hold_up_the_roll_call() {
+    holds(async |stage| {
+        let (machine, geometry) = (stage.machine(A), stage.layout.geometry);
+        let (drive, sector_bytes) = (machine.drives().remove(0), geometry.sector_bytes as usize);
+        let read = || drive.disk().peek(0, geometry.disk_bytes as usize);
+        stage.let_reports_pass().await;
+        stage.restart(A);
+        let before = read();
+        let superblock = || drive.disk().peek(0, sector_bytes);
+        while superblock() == before[..sector_bytes] {
+            sleep(Duration::from_micros(1)).await;
+        }
+        machine.crash(Crash::Process);
+        // The opening has written a manifest, and a superblock that is not flushed names it.
+        let after = read();
+        let sectors = before.chunks(sector_bytes).zip(after.chunks(sector_bytes));
+        for (offset, (was, is)) in (0..).step_by(sector_bytes).zip(sectors) {
+            if was != is && offset >= SUPERBLOCK_AREA_BYTES {
+                drive.disk().spoil_sector(offset);
+            }
+        }
+        machine.start();
+        stage.registry.restore(State::default());
+        stage.order(REBUILD).await
     });
 }
