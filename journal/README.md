@@ -36,6 +36,7 @@ that passed all its tests could still lose data.
 | [Buckets on the disks](buckets-on-the-disks.md) | Each disk keeps a catalog of buckets, so that objects outlast a registry and folders that all go back. |
 | [Two histories](two-histories.md) | Nodes vow to one history of the map, and a change of its shape needs most of them. So a restored registry costs only errors. |
 | [A roll call after a rebuild](a-roll-call-after-a-rebuild.md) | Saved maps can be older than the disks, so a rebuilt registry waits until every node has handed over what it really holds. |
+| [Accepting survivors with a member away](accepting-with-a-member-away.md) | A member that took no part in the merge is waited for, or marked. |
 | [Healing a large cluster](healing-a-large-cluster.md) | Eight changes let 1,000 nodes heal in under a minute, where they had not healed in two. |
 
 ## One disk
