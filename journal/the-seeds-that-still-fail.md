@@ -32,6 +32,8 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8480003628, 8530002575, 8243002054 | The oracle's: swapped drives left no good copy, so the error was right. | Read by a second person |
 | 8185001462 | The oracle's: a higher tombstone came and went between two looks. | The seed passes |
 | 8423001359, 8305003024 | The oracle's: a medium with the write was swapped in under a running node, and counted as within reach. | The first passes, and a scene in `excuses.rs` failed before |
+| 9209014689 (at 67b2ebc) | The oracle's: all three members went back to before a completion, two of them unrecorded, so the upload was open again and could be aborted. That is the first limit, and this check knew of no limits. The sweep of claims was suspected, and had no part in it. | The seed passes with only the oracle changed, and a scene in `excuses.rs` failed before |
+| 9209008564 (at 67b2ebc) | The oracle's: an object was lost under the first limit, its forerunner was given tags, and a later image of a drive brought the object back. Having seen it before and after, the check took the tags for its own. | The same |
 
 ## Open, and Cairn's
 

@@ -164,7 +164,7 @@ pub(crate) fn upload_for(object: &[u8], id: UploadId) -> Key {
 }
 
 /// Where the object is kept that the upload recorded at `upload` is to become.
-pub(crate) fn object_of(upload: &[u8]) -> Key {
+pub fn object_of(upload: &[u8]) -> Key {
     as_kind(&upload[..upload.len() - UPLOAD_TAIL_BYTES], Kind::Object)
 }
 

@@ -4,7 +4,6 @@ mod buckets;
 mod conditional;
 mod tags;
 
-use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +15,11 @@ use cairn_cluster::{
 };
 use cairn_map::{Bucket, NodeId};
 use cairn_store::{Key, Version};
+use futures::TryFutureExt;
 
 use super::layout::{NEVER, WINDOW_BYTES};
 use super::machinery::{dice, executor, trace};
+use super::oracle::{Ending, Endings};
 use super::{Value, World, oracle};
 
 /// Talks to the coordinator of one node.
@@ -98,7 +99,7 @@ impl Client {
         let create = self.ask(async move |client, node| {
             let value = client.world.history.new_value(size_bytes);
             let id = node.create_upload(&client.bucket, &name, value.metadata()).await?;
-            Ok(Upload { name, id, value, parts: Vec::new(), sent_bytes: 0, ending: Rc::default() })
+            Ok(Upload { name, id, value, parts: Vec::new(), sent_bytes: 0, endings: Rc::default() })
         });
         create.await
     }
@@ -123,25 +124,29 @@ impl Client {
 
     /// Completes an upload of which every byte has been sent.
     pub async fn complete(&self, upload: Upload) -> Result<Value, Error> {
-        let Upload { name, id, value, parts, ending, .. } = upload;
+        let Upload { name, id, value, parts, endings, .. } = upload;
         let complete = self.ask(async move |client, node| {
             let (bucket, etag) = (&client.bucket, value.etag());
-            let commit =
-                node.complete_upload(bucket, &name, id, &parts, etag, |_| value.metadata());
+            let record = key::upload(bucket, &name, id)?;
+            let commit = node
+                .complete_upload(bucket, &name, id, &parts, etag, |_| value.metadata())
+                .inspect_ok(|info| {
+                    endings.acknowledge(&client.world, &record, Ending::Completed(info.version));
+                });
             client.write(&name, value, commit).await
         });
         let value = complete.await?;
-        Ending::Completed.note(&ending);
         trace::count("acknowledged multipart uploads");
         Ok(value)
     }
 
     /// Aborts an upload.
     pub fn abort(&self, upload: &Upload) -> impl Future<Output = Result<(), Error>> + use<> {
-        let Upload { name, id, ending, .. } = upload.clone();
+        let Upload { name, id, endings, .. } = upload.clone();
         self.ask(async move |client, node| {
             node.abort_upload(&client.bucket, &name, id).await?;
-            Ending::Aborted.note(&ending);
+            let record = key::upload(&client.bucket, &name, id)?;
+            endings.acknowledge(&client.world, &record, Ending::Aborted);
             trace::count("acknowledged aborts");
             Ok(())
         })
@@ -292,22 +297,7 @@ pub struct Upload {
     parts: Vec<(u16, [u8; 16])>,
     sent_bytes: u64,
     /// Shared by its clones.
-    ending: Rc<OnceCell<Ending>>,
-}
-
-/// What a client has been told became of an upload.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Ending {
-    Completed,
-    Aborted,
-}
-
-impl Ending {
-    fn note(self, earlier: &OnceCell<Self>) {
-        if *earlier.get_or_init(|| self) != self {
-            executor::fail("an upload was both completed and aborted".into());
-        }
-    }
+    endings: Rc<Endings>,
 }
 
 /// Whether `error` says that a write had no effect.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Error, Operation};
 use cairn_map::{NodeId, Rule};
 use cairn_sim::cluster::machinery::executor::{limit_steps, sleep};
 use cairn_sim::cluster::{Crash, Excuse, ms, until, until_nothing};
@@ -14,12 +14,26 @@ fn needed(counters: &Counters) -> Vec<Excuse> {
     Excuse::ALL.into_iter().filter(|excuse| counters.get(excuse.counter()) > 0).collect()
 }
 
+async fn until_it_works<F: Future<Output = Result<(), Error>>>(request: impl Fn() -> F) -> Played {
+    until_nothing(async || Some(request().await.err()?.to_string())).await
+}
+
 /// A put is acknowledged, and `nodes` are then restored to before it.
 async fn undo_a_put(stage: &Stage, nodes: &[NodeId], is_on_record: bool) -> Played {
+    undo(stage, nodes, is_on_record, stage.put()).await
+}
+
+/// The same for any `write`.
+async fn undo(
+    stage: &Stage,
+    nodes: &[NodeId],
+    is_on_record: bool,
+    write: impl Future<Output = Played>,
+) -> Played {
     stage.let_reports_pass().await;
     let backups: Vec<_> = nodes.iter().map(|&node| (node, stage.back_up(node))).collect();
     let _unreported = (!is_on_record).then(|| stage.hold_reports());
-    stage.put().await?;
+    write.await?;
     if is_on_record {
         stage.let_reports_pass().await;
     }
@@ -118,10 +132,65 @@ fn tags_that_every_disk_loses_unrecorded_are_seen_to_be_missing() {
             stage.machine(node).folder().replace(files);
             stage.machine(node).start();
         }
-        until_nothing(async || Some(stage.client(READER).get_tags(KEY).await.err()?.to_string()))
-            .await
+        until_it_works(|| stage.client(READER).get_tags(KEY)).await
     });
     assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
+}
+
+/// An object is forgotten, its forerunner is given tags, and then the object turns up again.
+#[test]
+fn tags_that_are_set_while_an_object_is_lost_unrecorded_are_not_that_objects() {
+    let counters = holds_uncached(async |stage| {
+        let mut with_it = None;
+        let put = async {
+            stage.put().await?;
+            with_it = Some(stage.snapshot(A));
+            Ok(())
+        };
+        undo(&stage, &[A, B, C], false, put).await?;
+        until_it_works(|| stage.client(WRITER).set_tags(KEY)).await?;
+        stage.bring_back(A, with_it.expect("it was put"));
+        stage.probe().await;
+        until_it_works(|| stage.client(READER).get_tags(KEY)).await
+    });
+    assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
+}
+
+/// An upload is completed or aborted, every machine is restored, and a client asks for the opposite.
+async fn end_an_upload_twice(stage: Stage, completes_first: bool, is_on_record: bool) -> Played {
+    let client = stage.client(WRITER);
+    let mut upload = client.create_upload(KEY, 100).await.expect("all are well");
+    client.put_part(&mut upload, 100).await.expect("all are well");
+    let end = async |completes: bool| match completes {
+        true => client.complete(upload.clone()).await.map(drop),
+        false => client.abort(&upload).await,
+    };
+    let first = async {
+        until_it_works(|| end(completes_first)).await?;
+        // Its coordinator goes on to delete the parts, which must be undone too.
+        sleep(ms(100)).await;
+        Ok(())
+    };
+    undo(&stage, &[A, B, C], is_on_record, first).await?;
+    stage.probe().await;
+    until_it_works(|| end(!completes_first)).await
+}
+
+#[test]
+fn an_upload_whose_ending_every_disk_loses_unrecorded_may_end_the_other_way() {
+    for completes in [true, false] {
+        let scene = async move |stage| end_an_upload_twice(stage, completes, false).await;
+        assert_eq!(needed(&holds_uncached(scene)), [Excuse::LostWithoutRecord]);
+    }
+}
+
+/// A lost completion would be caught sooner, as a write that the members lack.
+#[test]
+fn an_upload_whose_abort_every_disk_loses_on_record_may_not_be_completed() {
+    let scene = async |stage| end_an_upload_twice(stage, false, true).await;
+    let summary = play(|layout| layout.omit = Some(Rule::OldDisks), scene);
+    let is_named = |(_, it): &(u64, Violation)| it.0.contains("both completed and aborted");
+    assert!(summary.violations.iter().any(is_named), "{summary}");
 }
 
 #[test]

@@ -136,6 +136,16 @@ impl Copies {
         states.filter(|state| state.shows(version)).map(|state| state.since).min()
     }
 
+    /// The highest tombstone that an answer given at `time` can have rested on.
+    pub fn tombstone_on_two(&self, time: Duration) -> Option<Version> {
+        let highest = self.highest_on_two(time);
+        if highest == Some(UNSEEN) {
+            return highest;
+        }
+        let tombstones = self.entries(time).filter(|it| it.object.is_none()).map(|it| it.version);
+        tombstones.filter(|&version| Some(version) <= highest).max()
+    }
+
     /// The highest version that two drives had reached by `time`, or [`UNSEEN`] if two may hide
     /// theirs. No answer shows a higher one.
     pub fn highest_on_two(&self, time: Duration) -> Option<Version> {

@@ -170,13 +170,31 @@ impl History {
 
     /// Whether a client had put or read `value` under `key`, and been answered, by `time`.
     pub(super) fn had_shown(&self, key: &Key, value: Value, time: u64) -> bool {
+        self.last_to_show(key, value, time).is_some()
+    }
+
+    /// From when, and why, the last such answer no longer binds.
+    pub(super) fn lapse_of_shown(
+        &self,
+        world: &World,
+        key: &Key,
+        value: Value,
+        time: u64,
+    ) -> Option<(Duration, Excuse)> {
+        let (entry, limits) = (self.last_to_show(key, value, time)?, Limits::of(world, key));
+        limits.lapse(entry.write(&limits, &self.keys.borrow()[key])?)
+    }
+
+    fn last_to_show(&self, key: &Key, value: Value, time: u64) -> Option<Entry> {
         let shows_it = |action: Action| match action.outcome() {
             Some(Outcome::Acknowledged) => action.value_put() == Some(value.id),
             _ => action == Action::Get(Some(value.id)),
         };
         self.keys.borrow()[key]
             .iter()
-            .any(|it| it.operation.end < time && shows_it(it.operation.action))
+            .filter(|it| it.operation.end < time && shows_it(it.operation.action))
+            .max_by_key(|it| it.operation.end)
+            .copied()
     }
 
     /// Checks it against the reference model. Only if that fails are the limits looked into.
@@ -204,17 +222,11 @@ impl Entry {
     /// The write that this answer acknowledged or showed.
     fn write(&self, limits: &Limits, all: &[Entry]) -> Option<Write> {
         let Operation { action, start, end, .. } = self.as_it_stands();
-        let highest = || limits.copies.highest_on_two(time(end));
         let version = match action {
             _ if self.version.is_some() => self.version,
             // These answers name no version, so it is taken from the drives.
-            Action::Unmet(_) => highest(),
-            Action::Get(None) if highest() == Some(UNSEEN) => highest(),
-            Action::Get(None) => {
-                let (highest, entries) = (highest(), limits.copies.entries(time(end)));
-                let tombstones = entries.filter(|it| it.object.is_none()).map(|it| it.version);
-                tombstones.filter(|&version| Some(version) <= highest).max()
-            }
+            Action::Unmet(_) => limits.copies.highest_on_two(time(end)),
+            Action::Get(None) => limits.copies.tombstone_on_two(time(end)),
             _ => None,
         }?;
         let wrote_it = |it: &&Entry| match action {

@@ -4,6 +4,7 @@
 //! that is let pass goes through `limits.rs`, and every lasting error through `errors.rs`.
 
 mod copies;
+mod endings;
 mod errors;
 mod flushed;
 mod history;
@@ -16,6 +17,7 @@ mod versions;
 use std::rc::Rc;
 
 pub use copies::Timelines;
+pub use endings::{Ending, Endings};
 pub use errors::{is_beyond_repair, may_be_in_doubt};
 pub use flushed::check_acknowledgement;
 pub use history::History;

@@ -1,7 +1,8 @@
 //! Invariant: an object is read only with tags that were set on it, and with the latest of those.
 //!
 //! A request to set tags does not say which object it met. That is known once the tags have been
-//! read, or if the same object was seen both before and after the request.
+//! read, or if the same object was seen both before and after the request, and no limit applied
+//! to it in between.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,13 +84,22 @@ impl Tags {
                     }
             };
             for (tags, write) in writes.iter().filter(|(_, write)| was_missed(write)) {
-                if !has_lapsed(world, tags, write, read) {
+                if !has_lapsed(world, tags, write, read)
+                    && !may_have_met_another(world, write, read)
+                {
                     return Err(Violation(format!("{read:?} misses {tags:?}")));
                 }
             }
         }
         Ok(())
     }
+}
+
+/// Whether tags that nobody has read were set when the object of `read` may have been forgotten.
+fn may_have_met_another(world: &World, write: &Tagging, read: &Reading) -> bool {
+    let lapse = world.history.lapse_of_shown(world, &read.key, read.value, write.start);
+    let lapse = lapse.filter(|(at, _)| write.owner.is_none() && Some(*at) <= write.told.map(time));
+    lapse.map(|(_, excuse)| excuse.invoke()).is_some()
 }
 
 /// Whether a limit applied to the tags by the end of `read`. Only the drives know their key and version.

@@ -1,0 +1,58 @@
+//! Invariant: a multipart upload is completed or aborted, but not both.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use cairn_cluster::key;
+use cairn_store::{Key, Version};
+
+use super::Excuse;
+use super::limits::{Limits, Write};
+use crate::cluster::World;
+use crate::cluster::machinery::executor;
+
+/// What a client has been told became of an upload.
+#[derive(Debug, Clone, Copy)]
+pub enum Ending {
+    /// It is now the object with this version.
+    Completed(Version),
+    /// It left no object.
+    Aborted,
+}
+
+/// Every ending of one upload that was acknowledged, and when.
+#[derive(Debug, Default)]
+pub struct Endings(RefCell<Vec<(Ending, Duration)>>);
+
+impl Endings {
+    /// Enters an ending of the upload whose key is `record`, and checks it against those before it.
+    pub fn acknowledge(&self, world: &World, record: &Key, ending: Ending) {
+        let is_abort = |it| matches!(it, Ending::Aborted);
+        let mut endings = self.0.borrow_mut();
+        for &(earlier, told) in endings.iter().filter(|it| is_abort(it.0) != is_abort(ending)) {
+            match earlier.excuses(world, record, told) {
+                Some(excuses) => excuses.into_iter().for_each(Excuse::invoke),
+                None => executor::fail("an upload was both completed and aborted".into()),
+            }
+        }
+        endings.push((ending, executor::now()));
+    }
+}
+
+impl Ending {
+    /// Why it no longer binds, if a limit has applied to everything that it wrote. A completion may
+    /// be acknowledged before the upload's record is deleted.
+    fn excuses(self, world: &World, record: &Key, told: Duration) -> Option<Vec<Excuse>> {
+        let tombstone = Limits::of(world, record).copies.tombstone_on_two(told);
+        let mut writes = Vec::from_iter(tombstone.map(|version| (record.clone(), version)));
+        if let Self::Completed(version) = self {
+            writes.push((key::object_of(record), version));
+        }
+        let excuse = |(key, version): &(Key, Version)| {
+            let limits = Limits::of(world, key);
+            let began = limits.copies.first_flush(*version).unwrap_or(told);
+            Some(limits.lapse(Write { version: *version, began, told })?.1)
+        };
+        writes.iter().map(excuse).collect::<Option<_>>().filter(|_| !writes.is_empty())
+    }
+}
