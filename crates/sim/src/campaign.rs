@@ -11,7 +11,7 @@ use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::{Counters, Run, Violation};
 
@@ -57,10 +57,39 @@ thread_local! {
     static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) };
 }
 
+/// Leave to run one seed. Tests start a campaign on every core, each with a thread for every core,
+/// and so many runs at once would only fight over memory.
+struct Permit;
+
+/// How many permits are out, among all the campaigns of this process.
+static PERMITS: Mutex<usize> = Mutex::new(0);
+static PERMIT_RETURNED: Condvar = Condvar::new();
+
+impl Permit {
+    /// Waits until fewer than `limit` are out.
+    fn acquire(limit: NonZeroUsize) -> Self {
+        let mut out = PERMITS.lock();
+        PERMIT_RETURNED.wait_while(&mut out, |out| *out >= limit.get());
+        *out += 1;
+        Self
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        *PERMITS.lock() -= 1;
+        PERMIT_RETURNED.notify_all();
+    }
+}
+
+fn cores() -> NonZeroUsize {
+    thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
 impl Campaign {
     /// `runs` seeds from `first_seed` on all cores, up to the first violation.
     pub fn new(first_seed: u64, runs: u64) -> Self {
-        let threads = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        let threads = cores();
         let (duration, run_timeout) = (Duration::MAX, Duration::MAX);
         Self { first_seed, runs, duration, run_timeout, threads, max_violations: 1, trace: false }
     }
@@ -72,6 +101,7 @@ impl Campaign {
         let taken = AtomicU64::new(0);
         let summary = Arc::new(Mutex::new(Summary::default()));
         let under_way = Mutex::new(BTreeMap::new());
+        let most_at_once = self.threads.max(cores());
         let work = |_is_working: mpsc::Sender<()>| {
             while started.elapsed() < self.duration
                 && summary.lock().violations.len() < self.max_violations
@@ -81,6 +111,7 @@ impl Campaign {
                     break;
                 }
                 let run = Run { seed: self.first_seed.wrapping_add(index), trace: self.trace };
+                let _permit = Permit::acquire(most_at_once);
                 under_way.lock().insert(run.seed, Instant::now());
                 let outcome = catching_panics(run.seed, &summary, || simulation(run));
                 summary.lock().record(run.seed, outcome);
@@ -198,6 +229,23 @@ mod tests {
     fn every_seed_runs_once_and_counters_add_up() {
         let summary = Campaign::new(1, 10).run(crash_as_often_as_the_seed);
         assert!(summary.to_string().ends_with("10 runs, 55 crashes, 0 violations"));
+    }
+
+    #[test]
+    fn campaigns_side_by_side_have_no_more_runs_under_way_than_there_are_cores() {
+        let under_way = AtomicU64::new(0);
+        let run = |_| {
+            let others = under_way.fetch_add(1, Ordering::SeqCst);
+            thread::sleep(Duration::from_millis(10));
+            under_way.fetch_sub(1, Ordering::SeqCst);
+            assert!(others < cores().get() as u64);
+            Ok(Counters::default())
+        };
+        thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| Campaign::new(0, 64).run(run).expect_no_violation());
+            }
+        });
     }
 
     #[test]

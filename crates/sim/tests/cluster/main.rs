@@ -34,3 +34,7 @@ mod severed;
 mod stage;
 mod unreadable_disks;
 mod whole_restores;
+
+/// With the C library's allocator, runs on many threads queue for the kernel to grow their heaps.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

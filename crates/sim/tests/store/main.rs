@@ -17,3 +17,7 @@ mod rollback;
 mod room;
 mod scale;
 mod sizes;
+
+/// With the C library's allocator, runs on many threads queue for the kernel to grow their heaps.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use cairn_map::DiskId;
 use futures::channel::oneshot;
-use parking_lot::Mutex;
 use tracing::field::{Field, Visit};
 use tracing::span::{Attributes, Id, Record};
 use tracing::subscriber::Interest;
@@ -31,6 +30,8 @@ thread_local! {
     static WATCHERS: RefCell<Vec<oneshot::Sender<String>>> = RefCell::default();
     static RECHECKS: RefCell<Vec<(u64, Duration)>> = RefCell::default();
     static COUNTERS: RefCell<Counters> = RefCell::default();
+    /// Each thread has its own, as all runs would queue for a lock on a shared one.
+    static PATH_NAMES: RefCell<BTreeSet<&'static str>> = RefCell::default();
 }
 
 pub(super) fn begin(printing: bool) {
@@ -165,11 +166,11 @@ impl Visit for Line {
 
 /// Paths are literals, but `tracing` forgets that they live for ever.
 fn interned(name: &str) -> &'static str {
-    static NAMES: Mutex<BTreeSet<&'static str>> = Mutex::new(BTreeSet::new());
-    let mut names = NAMES.lock();
-    names.get(name).copied().unwrap_or_else(|| {
-        let name = String::leak(name.into());
-        names.insert(name);
-        name
+    PATH_NAMES.with_borrow_mut(|names| {
+        names.get(name).copied().unwrap_or_else(|| {
+            let name = String::leak(name.into());
+            names.insert(name);
+            name
+        })
     })
 }
