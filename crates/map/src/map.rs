@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::disk_table::DiskTable;
 use crate::history::{Landmark, Trail};
 use crate::partition_table::PartitionTable;
-use crate::roll_call::RollCall;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
-    PartitionId, Partitioner, Rule,
+    PartitionId, PartitionSet, Partitioner, Rule,
 };
 
 /// The whole cluster at one epoch.
@@ -28,7 +27,9 @@ pub struct Map {
     pub(crate) trail: Trail,
     pub(crate) reshaped_at: Epoch,
     pub(crate) rebuilt_at: Epoch,
-    pub(crate) roll_call: RollCall,
+    /// The nodes that are still awaited, each with the partitions that wait for it; `None` is all.
+    /// They go by name, as a node that no saved map knows has no id until it has joined again.
+    pub(crate) roll_call: OrdMap<String, Option<PartitionSet>>,
     pub(crate) ratified: Epoch,
     /// Seats that count in no quorum until the given epoch is ratified.
     pub(crate) probation: OrdMap<(PartitionId, DiskId), Epoch>,
@@ -66,7 +67,7 @@ impl Map {
             trail: Trail::default(),
             reshaped_at: Epoch(0),
             rebuilt_at: Epoch(0),
-            roll_call: RollCall::new(),
+            roll_call: OrdMap::new(),
             ratified: Epoch(0),
             probation: OrdMap::new(),
             placed_at: Epoch(0),

@@ -5,13 +5,7 @@
 //! not have at all. So no round counts in a partition until each node has said that its devices
 //! have handed over all that they hold of it without being members.
 
-use imbl::OrdMap;
-
 use crate::{Epoch, Map, PartitionId, PartitionSet, Refusal};
-
-/// The nodes that are still awaited, each with the partitions that wait for it; `None` is all.
-/// They go by name, as a node that no saved map knows has no id until it has joined again.
-pub(crate) type RollCall = OrdMap<String, Option<PartitionSet>>;
 
 impl Map {
     /// This map, which has just been rebuilt, waiting for its nodes but for those that it must do
