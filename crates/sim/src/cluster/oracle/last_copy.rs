@@ -4,7 +4,6 @@
 //! and finds the very flush with which an entry disappeared. All that it takes from the node is when
 //! that last asked for the map.
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -194,7 +193,7 @@ impl Destruction<'_> {
     /// Whether a member had it intact at some time since this disk left the partition, or came by
     /// the entry if that was later. It cannot know of a fault that struck the member after that.
     fn was_handed_over(&self, maps: &[(Duration, Arc<Map>)]) -> bool {
-        let arrival = LazyCell::new(|| self.arrival());
+        let (mut arrival, mut earlier) = (self.at, self.times_held());
         let is_in = |map: &Map| {
             self.world.disks_for(map, self.key).iter().any(|it| it.id == self.disk && !it.is_lost())
         };
@@ -212,10 +211,19 @@ impl Destruction<'_> {
                 let mut others = members.iter().filter(is_trusted);
                 others.any(|member| self.was_held(member, since, until))
             };
-            let is_in = is_in(map);
-            if had_it(until) || (!is_in && had_it((*since).max(*arrival).min(until))) {
+            if had_it(until) {
                 return true;
-            } else if is_in || *since <= *arrival {
+            } else if is_in(map) {
+                break;
+            }
+            while *since <= arrival
+                && let Some(time) = earlier.next()
+            {
+                arrival = time;
+            }
+            if had_it((*since).max(arrival).min(until)) {
+                return true;
+            } else if *since <= arrival {
                 break;
             }
             until = *since;
@@ -223,11 +231,12 @@ impl Destruction<'_> {
         false
     }
 
-    /// Since when the drive has had the entry without a break.
-    fn arrival(&self) -> Duration {
+    /// When each state came about in which the drive had the entry, from the last back to a break.
+    /// Each takes an autopsy, and a full disk has thousands: go no further back than is needed.
+    fn times_held(&self) -> impl Iterator<Item = Duration> {
         let before = self.past.iter().rev().skip_while(|it| it.since >= self.at);
         let with_it = before.take_while(|it| it.autopsy().shows(self.key, self.entry.version));
-        with_it.last().map_or(self.at, |it| it.since)
+        with_it.map(|it| it.since)
     }
 
     /// Those of `maps` that had been made when the node asked for the map for the last time. Nothing
@@ -240,7 +249,7 @@ impl Destruction<'_> {
         let asked = trace::last_recheck(self.disk, self.at).filter(|&asked| {
             let has_restarted =
                 self.machine.starts().iter().any(|it| asked < it.at && it.at < self.at);
-            !has_restarted && self.arrival() <= asked
+            !has_restarted && (asked == self.at || self.times_held().any(|since| since <= asked))
         });
         &maps[..maps.partition_point(|(since, _)| *since <= asked.unwrap_or(self.at))]
     }
