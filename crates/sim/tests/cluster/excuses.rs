@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cairn_cluster::{Error, Operation};
+use cairn_disk::Image;
 use cairn_map::{NodeId, Rule};
 use cairn_sim::cluster::machinery::executor::{limit_steps, sleep};
 use cairn_sim::cluster::{Crash, Excuse, ms, until, until_nothing};
@@ -271,4 +272,27 @@ fn a_failed_put_that_comes_back_from_below_the_floor_may_be_dropped() {
         assert_eq!(stage.client(READER).get("failed").await, Ok(None));
         Ok(())
     });
+}
+
+/// Slips a blank medium under the running store of A, which goes on flushing to it.
+fn swap_the_medium_of_a(stage: &Stage) {
+    stage.machine(A).drives()[0].disk().swap_medium(Image::default());
+}
+
+#[test]
+fn a_read_of_a_delete_lapses_with_it_though_one_holder_had_its_medium_swapped_twice() {
+    let counters = holds_uncached(async |stage| {
+        let old = stage.snapshot(B);
+        stage.machine(C).die();
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        swap_the_medium_of_a(&stage);
+        stage.client(WRITER).delete(KEY).await.expect("two answer");
+        swap_the_medium_of_a(&stage);
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+        stage.wipe(A);
+        stage.bring_back(B, old);
+        until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+        stage.order(Operation::AcceptSurvivors).await
+    });
+    assert!(needed(&counters).contains(&Excuse::GivenUp));
 }

@@ -149,7 +149,13 @@ impl Copies {
     /// The highest version that two drives had reached by `time`, or [`UNSEEN`] if two may hide
     /// theirs. No answer shows a higher one.
     pub fn highest_on_two(&self, time: Duration) -> Option<Version> {
-        let highest = |it: &Timeline| match it.may_hide(time) {
+        // A further fault does not undo that a drive had flushed something unseen.
+        let last_write = |it: &Timeline| it.until(time).iter().rfind(|it| !it.by_fault).copied();
+        let hides = |it: &Timeline| match it.at(time).by_fault {
+            true => last_write(it).is_some_and(|state| it.may_hide(state.since)),
+            false => it.may_hide(time),
+        };
+        let highest = |it: &Timeline| match hides(it) {
             true => Some(UNSEEN),
             false => it.until(time).iter().filter_map(|it| Some(it.entry?.version)).max(),
         };
