@@ -296,3 +296,30 @@ fn a_read_of_a_delete_lapses_with_it_though_one_holder_had_its_medium_swapped_tw
     });
     assert!(needed(&counters).contains(&Excuse::GivenUp));
 }
+
+#[test]
+fn a_disk_that_was_formatted_since_cannot_deny_that_its_drive_flushed_a_write() {
+    let counters = holds_uncached(async |stage| {
+        let rounds = stage.hold_rounds(C);
+        stage.put_without(C).await?;
+        let _cut = stage.cut(WRITER, [C]);
+        let (disk, commits) = (stage.disk(A).id, stage.hold(WRITER, [A, B], "Commit"));
+        let lose_both = async {
+            stage.until_caught(&commits, 2).await?;
+            let writer = stage.machine(WRITER).life().expect("it runs").process;
+            writer.pause();
+            swap_the_medium_of_a(&stage);
+            commits.release();
+            sleep(ms(200)).await;
+            stage.wipe_a_and_b();
+            drop(rounds);
+            until("A has a new seat", || !stage.holders(KEY).contains(&disk)).await?;
+            sleep(ms(500)).await;
+            writer.resume();
+            Ok(())
+        };
+        let (_, lost) = futures::join!(stage.client(WRITER).delete(KEY), lose_both);
+        lost
+    });
+    assert!(counters.get("acknowledgements that rot kept from being checked") > 0);
+}

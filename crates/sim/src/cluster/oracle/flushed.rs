@@ -28,9 +28,11 @@ pub fn check_acknowledgement(world: &World, key: &Key, version: Version) {
         return trace::count("acknowledgements checked against the drives");
     }
 
-    // Rot can hide from an autopsy what a drive did flush. Its running store is asked instead.
+    // Rot can hide from an autopsy what a drive did flush. Its running store is asked instead,
+    // unless that was opened after the version was chosen, and so knows no more than an autopsy.
     let denies_it = |drive: &Drive| {
         let disk = seats.iter().find(|&&disk| world.drive(disk) == *drive);
+        let disk = disk.filter(|disk| disk.opened_at.0 <= version.born);
         let replica = disk.and_then(|&disk| world.replica(disk));
         let stat = replica.and_then(|it| it.store.peek(key));
         stat.is_some_and(|stat| stat.is_none_or(|stat| stat.version < version))
