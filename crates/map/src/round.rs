@@ -87,8 +87,11 @@ impl Map {
         let had_it = |it: &Disk| it.partitions.contains(id) || it.leftover.contains(id);
         let has_remains =
             |it: &&Disk| matches!(it.presence, Presence::Lost(loss) if loss != Loss::Blank);
-        let mut present = sources.iter().chain([&disk]).map(|&it| self.seated(it));
-        present.all(|it| !it.is_unmarked(id)) && self.disks().filter(has_remains).any(had_it)
+        // A joining disk has no mark either, but that says nothing of what it has.
+        let has_every_write =
+            |&it: &DiskId| self.placed(id).seat_of(it).is_some() && self.seated(it).is_unmarked(id);
+        !sources.iter().chain([&disk]).any(has_every_write)
+            && self.disks().filter(has_remains).any(had_it)
     }
 
     /// Whether `disk`, which is in partition `id`, may be asked what it has of it.

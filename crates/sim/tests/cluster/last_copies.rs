@@ -357,3 +357,25 @@ fn a_member_that_comes_back_with_more_is_heard_by_the_others_before_survivors_ar
         Ok(())
     });
 }
+
+#[test]
+fn a_joining_disk_does_not_spare_crashed_members_the_wait_for_a_lost_disk() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        stage.let_reports_pass().await;
+        let (image, backup) = (stage.snapshot(A), stage.back_up(B));
+        let unreported = stage.hold_reports();
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        // A is found to have lost the put, and B seems only to have crashed.
+        stage.roll_back(A, 0, image);
+        stage.restore(B, backup);
+        drop(unreported);
+        let slow = stage.hold(C, [A, B, D], "LookUp");
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        [A, B].into_iter().for_each(|node| stage.machine(node).start());
+        until("the move begins", || stage.holders(KEY).len() == 4).await?;
+        stage.probe().await;
+        drop(slow);
+        until_it_reads(&stage, value).await
+    });
+}
