@@ -40,3 +40,15 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | Seeds | What was seen |
 |---|---|
 | 9112006156, at 5e7bcfd | A removed bucket came back with a rebuilt map, [without its tombstones](buckets-on-the-disks.md#what-a-second-look-found). |
+
+| 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. [That looks exactly like a power cut](a-roll-call-after-a-rebuild.md#what-is-left). |
+
+## From a campaign at 67b2ebc
+
+Replay these at that commit. With the three changes applied to it, each seed runs as before up to its fault, and passes.
+
+| Seed | Cause | Scene that failed before |
+|---|---|---|
+| 9216011804 | Two members lost their last flush, one of them unnoticed, and the third was declared lost while it could still be read. A round waits for such a disk to hand over unless it has a member with no mark. It counted the joining disk as one, which has no mark because it has promised nothing. No earlier scene had a move under way at that point. | `a_joining_disk_does_not_spare_crashed_members_the_wait_for_a_lost_disk` |
+| 9207019178 | The oracle's. A delete was rightly given up by an operator, but a get that had shown it stayed binding. Such a get names no version, and the oracle overlooked a drive that had flushed it unseen, because the drive's latest state came from a second fault. | `a_read_of_a_delete_lapses_with_it_though_one_holder_had_its_medium_swapped_twice` |
+| 9220007480 | The oracle's. Two disks did flush the write, one onto a swapped medium that no autopsy can open. The answer came two seconds later, and the oracle asked the store of a new disk on that drive whether it had the write. | `a_disk_that_was_formatted_since_cannot_deny_that_its_drive_flushed_a_write` |
