@@ -52,3 +52,7 @@ Replay these at that commit. With the three changes applied to it, each seed run
 | 9216011804 | Two members lost their last flush, one of them unnoticed, and the third was declared lost while it could still be read. A round waits for such a disk to hand over unless it has a member with no mark. It counted the joining disk as one, which has no mark because it has promised nothing. No earlier scene had a move under way at that point. | `a_joining_disk_does_not_spare_crashed_members_the_wait_for_a_lost_disk` |
 | 9207019178 | The oracle's. A delete was rightly given up by an operator, but a get that had shown it stayed binding. Such a get names no version, and the oracle overlooked a drive that had flushed it unseen, because the drive's latest state came from a second fault. | `a_read_of_a_delete_lapses_with_it_though_one_holder_had_its_medium_swapped_twice` |
 | 9220007480 | The oracle's. Two disks did flush the write, one onto a swapped medium that no autopsy can open. The answer came two seconds later, and the oracle asked the store of a new disk on that drive whether it had the write. | `a_disk_that_was_formatted_since_cannot_deny_that_its_drive_flushed_a_write` |
+
+Looking for the first mistake elsewhere found it once more. A round had its source [check that it has not been turned back](keeping-the-last-copy.md#a-machine-that-is-turned-back-with-its-memory) only if it
+had a single source. A joining disk always has two, even where one is behind and so adds nothing. Every source is now checked unless all three members took part, as for a read.
+`a_move_does_not_end_on_the_word_of_one_member_that_may_have_been_turned_back` failed before.

@@ -356,3 +356,19 @@ fn a_vote_from_before_a_node_found_itself_out_is_not_confirmed_afterwards() {
         Ok(())
     });
 }
+
+#[test]
+fn a_move_does_not_end_on_the_word_of_one_member_that_may_have_been_turned_back() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let _rounds = stage.hold_rounds(B);
+        stage.put_without(B).await?;
+        let (leaver, _unreported) = (stage.disk(C).id, turn_a_back(&stage).await);
+        let _away = stage.isolate(C);
+        stage.give_up(C).await?;
+        until("the move begins", || stage.holders(KEY).contains(&stage.disk(D).id)).await?;
+        sleep(ms(3000)).await;
+        assert!(stage.holders(KEY).contains(&leaver));
+        Ok(())
+    });
+}

@@ -183,7 +183,7 @@ impl Rounds<'_> {
         for Assignment { partition, sources } in &mut assignments {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
         }
-        self.confirm_sole_sources(map, &mut assignments).await;
+        self.confirm_sources(map, &mut assignments).await;
         self.await_the_lost(map, &mut assignments).await;
         self.await_the_opening(map, &mut assignments, present).await;
         let proved = |Assignment { partition, sources }| {
@@ -275,21 +275,22 @@ impl Rounds<'_> {
         map.grade(id, disk.id, sources).filter(|&grade| wants_any || grade == Grade::Synced)
     }
 
-    /// Passes over the partitions that would rest on the word of one peer, if its node cannot show
+    /// Passes over the partitions in which a member was not heard, if a source's node cannot show
     /// that it has not been turned back. Nothing else would ever make up for what it has lost.
-    async fn confirm_sole_sources(&self, map: &Map, assignments: &mut Vec<Assignment>) {
-        let sole_source = |assignment: &Assignment| {
-            (assignment.sources.len() == 1).then(|| assignment.sources[0])
+    async fn confirm_sources(&self, map: &Map, assignments: &mut Vec<Assignment>) {
+        let witnesses = |Assignment { partition, sources }: &Assignment| {
+            let took_part = |seat: &DiskId| *seat == self.disk.id() || sources.contains(seat);
+            let all_heard =
+                map.partition(*partition).is_some_and(|it| it.seats.iter().all(took_part));
+            if all_heard { SmallVec::new() } else { sources.clone() }
         };
-        let sources: BTreeSet<_> = assignments.iter().filter_map(sole_source).collect();
+        let sources: BTreeSet<_> = assignments.iter().flat_map(witnesses).collect();
         let asked = sources.into_iter().map(|disk| async move {
             let question = Question::Confirm { disk, since: map.epoch() };
             self.host.ask(map.seated(disk).node, question).await.map(|_| disk)
         });
         let confirmed: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
-        assignments.retain(|assignment| {
-            sole_source(assignment).is_none_or(|disk| confirmed.contains(&disk))
-        });
+        assignments.retain(|it| witnesses(it).iter().all(|disk| confirmed.contains(disk)));
     }
 
     /// Passes over the partitions of which a lost disk within reach has yet to hand over what it has,
