@@ -41,8 +41,6 @@ a seed that passes after a fix proves little if its run now goes another way bef
 |---|---|
 | 9112006156, at 5e7bcfd | A removed bucket came back with a rebuilt map, [without its tombstones](buckets-on-the-disks.md#what-a-second-look-found). |
 
-| 8546000412 | The registry and all machines were restored, which lost a behind record and one copy. Nobody waited for the other holder. [That looks exactly like a power cut](a-roll-call-after-a-rebuild.md#what-is-left). |
-
 ## From a campaign at 67b2ebc
 
 Replay these at that commit. With the three changes applied to it, each seed runs as before up to its fault, and passes.
