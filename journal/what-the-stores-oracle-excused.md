@@ -72,4 +72,9 @@ None hid a fault in 21,157 short runs with heavy rot, of which 345 lost the disk
 
 **Four false alarms**, one in CI and three in 1.13 million seeds, were of a damaged object that no fault seemed to have hit. With barriers a batch's first sector is written last. In seed 275024615722720 the rest was misdirected,
 and with it seven bytes of a block of nine. The oracle traces so short a block by all of its bytes, and looked for them before it had seen the first two. It now looks again. The other three seeds were not traced, but have
-barriers and rot too, and pass with that change.
+barriers and rot too, and pass with that change. One of them, 9012055264, has been traced since: its only second look is at a hit on all but the first sector of batch 73.
+
+**That change caused three more**: 9238012459, 9238016988 and 9238039034. The oracle decoded the start of every write of the log as a frame, and most bytes decode. So the second part of a batch
+passed for a batch of up to hundreds of megabytes, and the oracle looked again at old hits all over the disk. Where the extent had been used again, it forgot whose bytes they had struck, while garbage
+collection had rightly carried the damage elsewhere. A log of every request showed this. The same mistake was older than the change, and had made the oracle too lenient as well: a hit on such an imagined batch could excuse
+the loss of the real one with that number. A frame is now known by its padding and the size of its checksums. The first attempt overlooked that an empty section has the checksum 0, and the fixed seeds caught that.

@@ -115,8 +115,7 @@ impl Damage {
 
     fn note_commit(&mut self, offset: u64, data: &[u8]) {
         self.commits.insert(offset, self.hits.len());
-        let frame = postcard::from_bytes::<Frame>(&data[CHECKSUM_BYTES as usize..]);
-        let Ok((number, .., sections)) = frame else { return };
+        let Some((number, .., sections)) = frame_in(data) else { return };
         let bytes: u64 = sections.iter().map(|section| u64::from(section.0)).sum();
         let (span, rest) = (offset..offset + FRAME_BYTES + bytes, offset + data.len() as u64);
         // With `Config::barriers`, all but the first sector was written earlier.
@@ -231,6 +230,20 @@ impl Damage {
     }
 }
 
+/// The frame that `data` begins with, if it does. Most bytes decode as one, and its checksum cannot
+/// be verified without the salt. So it is known by its padding, and by the size of its checksums.
+fn frame_in(data: &[u8]) -> Option<Frame> {
+    let fields = &data[CHECKSUM_BYTES as usize..FRAME_BYTES as usize];
+    let (frame, padding) = postcard::take_from_bytes::<Frame>(fields).ok()?;
+    let (number, _, previous, [next, next_but_one], sections) = frame;
+    let is_checksum = |it: u64| it >= 1 << 24;
+    let is_frame = padding.iter().all(|&byte| byte == 0)
+        && next != next_but_one
+        && (is_checksum(previous) || (number, previous) == (1, 0))
+        && sections.iter().all(|&section| is_checksum(section.1) || section == (0, 0));
+    is_frame.then_some(frame)
+}
+
 /// One hit that lasts is enough to lose something. Of those that pass, each read needs one.
 fn is_enough<'a>(hits: impl Iterator<Item = &'a Hit>) -> bool {
     hits.enumerate().any(|(nth, hit)| hit.harm.lasting || nth + 1 >= READS)
@@ -290,13 +303,19 @@ mod tests {
         assert_eq!(excuses, [false, false, false, true]);
     }
 
+    /// Two sectors that begin with the frame of batch 1, which has 800 bytes of chunks.
+    fn batch() -> [u8; 1024] {
+        let frame: Frame = (1, 0, 0, [1, 2], [(800, u64::MAX), (0, 0), (0, 0)]);
+        let mut batch = [0; 1024];
+        postcard::to_slice(&frame, &mut batch[CHECKSUM_BYTES as usize..]).unwrap();
+        batch
+    }
+
     #[test]
     fn a_short_block_is_traced_though_its_start_is_written_after_its_end_was_hit() {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
         let [spared, cut] = [9, 9].map(|bytes| noise::draw(&mut rng, bytes));
-        let frame: Frame = (1, 0, 0, [1, 2], [(800, 0), (0, 0), (0, 0)]);
-        let mut batch = [0; 1024];
-        postcard::to_slice(&frame, &mut batch[CHECKSUM_BYTES as usize..]).unwrap();
+        let mut batch = batch();
         batch[400..409].copy_from_slice(&spared);
         batch[510..519].copy_from_slice(&cut);
 
@@ -305,5 +324,19 @@ mod tests {
         damage.note_harm(&Harm { span: start + 512..start + 1024, lasting: true });
         damage.note_request(&write(start, &batch[..512], Activity::Commit));
         assert_eq!([spared, cut].map(|block| damage.has_hit_object(&[block])), [false, true]);
+    }
+
+    #[test]
+    fn the_rest_of_a_batch_is_not_taken_for_a_frame_though_it_decodes_as_one() {
+        let object = noise::draw(&mut Xoshiro256PlusPlus::seed_from_u64(0), 512);
+        let (mut damage, start) = (Damage::new(Geometry::tiny(32)), FIRST_EXTENT_OFFSET);
+        damage.note_request(&write(start + 512, &object, Activity::Commit));
+        damage.note_harm(&Harm { span: start + 600..start + 601, lasting: true });
+        // The object moves away with its damage, and its extent is used again.
+        damage.note_request(&write(start + 512, &[0; 512], Activity::Gc));
+        let mut lookalike = batch();
+        lookalike[100..].fill(1);
+        damage.note_request(&write(start, &lookalike[..512], Activity::Commit));
+        assert_eq!((damage.has_hit_object(&[object]), damage.has_hit_batch(1)), (true, false));
     }
 }

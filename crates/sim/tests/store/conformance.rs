@@ -37,6 +37,10 @@ const REGRESSIONS: &[u64] = &[
     9002041141,
     9005020319,
     9012055264,
+    // It took the second part for a frame, and so forgot what an earlier fault had hit.
+    9238012459,
+    9238016988,
+    9238039034,
 ];
 
 proptest! {
