@@ -197,6 +197,11 @@ impl History {
             .copied()
     }
 
+    /// Whether any answer has named `version` of `key`.
+    pub(super) fn has_named(&self, key: &Key, version: Version) -> bool {
+        self.keys.borrow().get(key).into_iter().flatten().any(|it| it.version == Some(version))
+    }
+
     /// Checks it against the reference model. Only if that fails are the limits looked into.
     pub fn check(&self, world: &World) -> Result<(), Violation> {
         for (key, entries) in self.keys.borrow().iter() {

@@ -283,7 +283,9 @@ impl Destruction<'_> {
             let began = limits.copies.first_flush(version).unwrap_or_default();
             let highest = limits.copies.highest_on_two(self.at);
             highest < Some(version)
-                || (highest == Some(version) && self.still_awaits_a_member(map, &limits.copies))
+                || (highest == Some(version)
+                    && !self.world.history.has_named(self.key, version)
+                    && self.still_awaits_a_member(map, &limits.copies))
                 || limits
                     .lapse(Write { version, began, told: began })
                     .is_some_and(|it| it.0 <= self.at)
