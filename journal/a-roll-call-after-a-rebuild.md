@@ -61,6 +61,6 @@ All that can be reached holds the same bytes in both runs and gets the same mess
 a promise in the first. Waiting for any fixed time changes nothing, as A may be away for longer. The argument needs each of its conditions. With a later report in the registry or a later vow in a folder the states differ, and
 with A in reach the messages do. A registry that is rebuilt differs too, which is why the operator's guide says never to restore one along with machines.
 
-B has been turned back to a moment after the last report that the registry has of it, and then restarted, so we file this under the third limit. That reads "its last report" as the last that survives, and
-the window is then the age of the backup and not one second. The oracle counts such runs apart, and only from the round in which the two members merge. The alternative is that two members which crashed never merge without the third,
+B has been turned back to a moment after the last report that the registry has of it, and then restarted, so we first filed this under the third limit. That reads "its last report" as the last that survives, and
+the window is then the age of the backup and not one second, so it is now listed as a known fault. The oracle counts such runs apart, and only from the round in which the two members merge. The alternative is that two members which crashed never merge without the third,
 which gives up service after a blackout.

@@ -110,3 +110,34 @@ searches for two rules did not allow such a record. They now do, and no assertio
 Two more are right by the rules, and worth knowing. In the model, a last survivor that is rolled back unnoticed used to give an error, and now gives a wrong
 answer under the first limit: that is the price of promoting one that only crashed. And the cluster's seeds that once failed have drifted, so they no longer replay
 their faults.
+
+## The changes since `cc42845`
+
+Somebody who wrote none of them read these, and asked of each whether the old check was wrong and what the new one can hide. But for the first row, the verdicts rest on reasoning: the seeds were not replayed.
+
+| Change | Verdict |
+|---|---|
+| The store's oracle looks again at a hit on a batch | Needed, but it [took other bytes for frames](what-the-stores-oracle-excused.md#a-second-reading). Mended. |
+| Superblocks and leaves; the freshness of tags, weather and wipes; the model's limits | Only stricter. |
+| The search for an entry's arrival stops early | The same verdicts. |
+| Versions are kept by disk and machine | Sound. |
+| A doubt covers a write that was acknowledged before it | Sound. It only quiets the check of marks, and reads are still judged. |
+| A later medium under a running store is out of reach | Sound. It counts only together with an operator's command. |
+| A value may give way to a tombstone that the floor has passed | Needed. A tombstone on one drive is enough, which is wider than its reason, but the history and the check of last copies still judge the loss. |
+| A disk is held to the losses on record when it asked for the map | Needed. If the only member with a copy is lost between that read and the flush, the last copy goes. No time bounds that, since a node may be paused. |
+| A disk may go by a later write that a member had until an unrecorded roll-back | Sound. What it drops had been replaced on two drives. |
+| A write that a member still awaits was told to nobody (two commits) | **Too wide.** It inferred that from a rule, so it would excuse a cluster that broke the rule. Now no answer in the history may have named the version either. This has no scene of its own. |
+| A drive still hides a write after a second swap | Sound. It needs two harmed drives, as before. |
+| A store that was opened later does not deny a flush | Needed. A harmed member that was opened again now counts as a flush, so such an acknowledgement goes unchecked, and is counted as that. |
+| The limits apply to an upload's ending, and to tags that nobody read | Sound. Each needs a limit to hold for the very write. |
+| The third limit needs two restored folders | Narrower. It is still granted if the registry was lost as well, and then covers the known fault of the next row. |
+| A node that is restored together with the registry | **Outside the three limits**, and now counted as a known fault. The argument that it looks like a power cut holds. Still too wide: one moment's absence of each holder is enough, where the argument needs it to be away when asked. |
+| The operator repeats commands, asks a node that runs, and cuts the power before judging a drive | Sound. The extra restart could hide a node that is stuck, but no wrong answer. |
+| The operator names every living node in a rebuild, and gives up one that cannot join | As the manual says. So no random run shows what happens when a node is forgotten. |
+
+**The wording of the limits** had grown twice. The second had come to include nodes that a rebuild knows nothing of, though nobody asks to give those up. The third had come to include
+a machine that goes back to before its last report, if the registry does too. Both are now listed as known faults.
+
+**The tests** that changed kept their assertions or gained some, and one threshold follows the code's. Scenes that need a silent loss now restore the folder with the drive, since a drive alone is noticed. One change is
+weaker: six scenes and four tests of call counts now run only with `memory_snapshots = false`. They need that to reach their danger, but under the default nothing scripted plays those schedules,
+or bounds the reservations of many writers.

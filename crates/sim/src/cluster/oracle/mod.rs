@@ -64,7 +64,7 @@ impl Excuse {
             Self::GivenUp => "runs excused by limit 2: an operator gave up the last copies",
             Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
             Self::TurnedBackWithRegistry => {
-                "runs excused by limit 3: a node was turned back with the registry"
+                "runs excused for a known fault: a node was restored with the registry"
             }
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
