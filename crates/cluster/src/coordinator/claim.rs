@@ -148,9 +148,12 @@ impl<'a> Proposer<'a> {
         self.take_ballot().await?;
         let stored = self.read_claim().await?.filter(|stored| stored.id == id);
         let claim = stored.ok_or(Error::Unavailable)?.claim;
-        (self.progress(&claim).await? != Progress::Expired)
-            .then_some(claim)
-            .ok_or(Error::Unavailable)
+        match self.progress(&claim).await? {
+            Progress::Due => Ok(claim),
+            // Committed again it would be born anew, and could outlive a tombstone that replaced it.
+            Progress::Done => Ok(Claim { write: None, ..claim }),
+            Progress::Expired => Err(Error::Unavailable),
+        }
     }
 
     /// Unlike a plain write's version, a ballot must be the highest at the moment it is reserved.

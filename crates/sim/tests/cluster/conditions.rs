@@ -344,3 +344,26 @@ fn the_sweep_finishes_a_completion_that_nobody_comes_back_for() {
     });
     assert!(counters.get("adopted_claims") > 0);
 }
+
+/// Written again it would be born anew, and so outlive the tombstone that replaced it.
+#[test]
+fn a_proposer_does_not_commit_its_claim_again_once_a_later_write_has_replaced_it() {
+    holds(async |stage| {
+        let (condition, commits) = (stage.unchanged().await, stage.hold_commits([A, B, C], false));
+        let put = stage.client(WRITER).put_if(KEY, 200, condition);
+        stage.until_caught(&commits, 3).await?;
+        let _sweeps = [A, B, C].map(|node| stage.hold(node, [A, B, C], "Reserve"));
+        stage.client(READER).delete(KEY).await.expect("all are well");
+        stage.raise_floor().await?;
+        let (store, key) = (stage.machine(C).replicas()[0].store.clone(), stage.store_key(KEY));
+        until("C drops the tombstone", || store.peek(&key) == Some(None)).await?;
+
+        let (_rounds, _cut) = (stage.hold_rounds(C), stage.cut(READER, [C]));
+        let _repairs = stage.hold(WRITER, [C], "Append");
+        stage.client(READER).put(KEY, 5000).await.expect("A and B flush it");
+        commits.release();
+        put.await.ok();
+        sleep(ms(500)).await;
+        Ok(())
+    });
+}
