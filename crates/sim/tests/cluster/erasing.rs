@@ -59,13 +59,13 @@ fn a_former_member_does_not_forget_if_the_members_are_lost_after_they_have_answe
     holds_thanks_to(Rule::HandOversAreRechecked, async |stage| {
         let value = put_on_all(&stage).await?;
         stage.add_newcomer().await?;
-        let look_ups = stage.hold(A, [B, C, D], "LookUp");
+        let last_question = stage.hold(A, [B, C, D], "Verify");
         let disk = stage.disk(A).id;
         stage.order(Operation::Drain(vec![disk])).await?;
-        stage.until_caught(&look_ups, 3).await?;
+        stage.until_caught(&last_question, 1).await?;
         let process = stage.machine(A).life().expect("it runs").process;
         process.pause();
-        look_ups.release();
+        last_question.release();
         sleep(ms(100)).await;
         lose(&stage, [B, C, D]).await?;
         process.resume();

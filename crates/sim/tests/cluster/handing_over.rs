@@ -8,6 +8,7 @@ use cairn_store::Version;
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::old_copies::delete_without_trace;
+use crate::regressions::rot_at;
 use crate::stage::*;
 
 #[test]
@@ -64,5 +65,25 @@ fn a_disk_hands_over_and_forgets_the_keys_of_a_partition_that_the_map_never_gave
             kept.map(|_| "D keeps the key".into())
         })
         .await
+    });
+}
+
+#[test]
+fn a_disk_that_has_left_keeps_the_last_good_copy_though_all_three_members_list_the_object() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        stage.until_whole().await?;
+        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        for member in [B, C, D] {
+            rot_at(&stage, member).await;
+        }
+        drop(away);
+        until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        let found = stage.client(READER).get(KEY).await;
+        assert_eq!(found.map(|it| it.map(|it| it.size_bytes)), Ok(Some(200)));
+        Ok(())
     });
 }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_map::{DiskId, Epoch, Map, PartitionId, Presence, REPLICAS, Rule, registry};
+use cairn_map::{DiskId, Epoch, Map, NodeId, PartitionId, Presence, REPLICAS, Rule, registry};
 use cairn_store::{Handle, Key, Span, Stat, Version};
 use futures::future::join_all;
 
@@ -79,12 +79,17 @@ impl<'a> HandOver<'a> {
             match self.judge(&entry, &theirs) {
                 Some(true) => released.push(entry),
                 Some(false) => {}
-                None => unsure.push(entry),
+                None => unsure.push((entry, theirs)),
             }
         }
         for entries in unsure.chunks(KEYS_AT_ONCE) {
-            let verdicts = join_all(entries.iter().map(|entry| self.settle(entry))).await;
-            for (entry, verdict) in entries.iter().zip(verdicts) {
+            let verdicts = join_all(entries.iter().map(async |(entry, theirs)| {
+                Ok::<_, Refusal>(
+                    self.is_well_kept(entry, theirs).await || self.settle(entry).await?,
+                )
+            }))
+            .await;
+            for ((entry, _), verdict) in entries.iter().zip(verdicts) {
                 match verdict {
                     Ok(may_go) => released.extend(may_go.then(|| entry.clone())),
                     Err(refusal) => {
@@ -104,15 +109,26 @@ impl<'a> HandOver<'a> {
         if !counts(stat, floor) || key::is_in_removed_bucket(self.map, key) {
             return Some(true);
         }
-        let holders = theirs.iter().filter(|&&it| holds(it, stat.version)).count();
+        let holders = holders(theirs, stat.version);
         if self.is_in(id) {
             let is_alive = theirs.iter().flatten().any(|it| it.version == stat.version);
             let stays = is_alive || !is_below(stat.version, floor);
             return (stays || holders > 0).then_some(!stays);
         }
-        // Among three holders is the one that took this disk's place, and its copy is fresh.
-        let is_safe = holders >= if stat.object.is_some() { REPLICAS } else { QUORUM };
+        // An object has to be read first, as an index knows nothing of rot that nobody has met.
+        let is_safe = stat.object.is_none() && holders >= QUORUM;
         (is_safe || !self.map.obeys(Rule::HandOver)).then_some(true)
+    }
+
+    /// The usual case after a move: all members have the object, and one of them can read it.
+    async fn is_well_kept(&self, (key, stat): &Entry, theirs: &[Option<Stat>]) -> bool {
+        let id = key::partition(self.map, key).filter(|&id| !self.is_in(id));
+        let Some(&member) = id.map(|id| live_members(self.map, id)).unwrap_or_default().first()
+        else {
+            return false;
+        };
+        holders(theirs, stat.version) >= REPLICAS
+            && self.have_read(self.map.seated(member).node, member, key).await.is_ok()
     }
 
     fn is_in(&self, id: PartitionId) -> bool {
@@ -230,8 +246,8 @@ impl<'a> HandOver<'a> {
         Ok(is_noted || self.store.flush().await == Err(cairn_store::Error::Unknown))
     }
 
-    /// Has one of `seats` read its copy, as an index knows nothing of rot that nobody has met. If
-    /// that fails the copy is known to be damaged, and the next pass replaces it.
+    /// Has one of `seats` read its copy. If that fails the copy is known to be damaged, and the next
+    /// pass replaces it.
     async fn verify(&self, route: &Route, seats: &[Seat], key: &Key) -> Result<Copies, Refusal> {
         let mut copies = Copies::NoneIsDamaged;
         for &seat in seats {
@@ -239,18 +255,24 @@ impl<'a> HandOver<'a> {
             if theirs.is_some_and(|it| it.is_damaged()) {
                 copies = Copies::SomeAreDamaged;
             } else if theirs.is_some_and(|it| it.object.is_some()) {
-                let (member, mut next) = (&route.disks[seat], Some(0));
-                while let Some(offset) = next {
-                    let read = Question::Verify { disk: member.disk, key: key.clone(), offset };
-                    match self.host.ask(member.node, read).await {
-                        Some(Answer::Verified(rest)) => next = rest,
-                        _ => return Err(Refusal::Unreachable),
-                    }
-                }
+                let member = &route.disks[seat];
+                self.have_read(member.node, member.disk, key).await?;
                 break;
             }
         }
         Ok(copies)
+    }
+
+    /// Has `disk` read all of an object from its medium.
+    async fn have_read(&self, node: NodeId, disk: DiskId, key: &Key) -> Result<(), Refusal> {
+        let mut next = Some(0);
+        while let Some(offset) = next {
+            match self.host.ask(node, Question::Verify { disk, key: key.clone(), offset }).await {
+                Some(Answer::Verified(rest)) => next = rest,
+                _ => return Err(Refusal::Unreachable),
+            }
+        }
+        Ok(())
     }
 
     /// Waits for a member that is busy. The pass itself may be what keeps it so, and then the next
@@ -390,6 +412,11 @@ impl ServingDisk {
 fn live_members(map: &Map, id: PartitionId) -> Vec<DiskId> {
     let seats = map.partition(id).into_iter().flat_map(|partition| partition.seats);
     seats.filter(|&seat| !map.seated(seat).is_gone()).collect()
+}
+
+/// How many of `theirs` are `version` or a higher one.
+fn holders(theirs: &[Option<Stat>], version: Version) -> usize {
+    theirs.iter().filter(|&&it| holds(it, version)).count()
 }
 
 fn is_there(map: &Map, id: PartitionId, disk: DiskId) -> bool {
