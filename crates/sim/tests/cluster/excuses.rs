@@ -323,3 +323,34 @@ fn a_disk_that_was_formatted_since_cannot_deny_that_its_drive_flushed_a_write() 
     });
     assert!(counters.get("acknowledgements that rot kept from being checked") > 0);
 }
+
+#[test]
+fn a_failed_put_on_one_member_and_a_joining_disk_may_be_dropped_below_the_floor() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let (leaver, rounds) = (stage.disk(A).id, stage.hold_rounds(D));
+        stage.order(Operation::Drain(vec![leaver])).await?;
+        until("D is joining", || stage.disk(D).partitions.contains(PARTITION)).await?;
+        sleep(ms(500)).await;
+        let (before, commits) = (stage.snapshot(D), stage.hold(WRITER, [B, C], "Commit"));
+        assert!(stage.client(WRITER).hanging_up_after(ms(300)).put("failed", 100).await.is_err());
+        stage.restart(WRITER);
+
+        // A stays away with its copy, and D loses its own.
+        let away = stage.isolate(A);
+        stage.bring_back(D, before);
+        drop((commits, rounds));
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        // Until the end of the move is ratified, only B and C make a quorum.
+        sleep(ms(1000)).await;
+        for member in [B, C] {
+            stage.put_without(member).await?;
+        }
+        stage.raise_the_floor().await?;
+        drop(away);
+        until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        assert_eq!(stage.client(READER).get("failed").await, Ok(None));
+        Ok(())
+    });
+}

@@ -285,11 +285,29 @@ impl Destruction<'_> {
             highest < Some(version)
                 || (highest == Some(version)
                     && !self.world.history.has_named(self.key, version)
-                    && self.still_awaits_a_member(map, &limits.copies))
+                    && (self.never_reached_two_members(&limits.copies)
+                        || self.still_awaits_a_member(map, &limits.copies)))
                 || limits
                     .lapse(Write { version, began, told: began })
                     .is_some_and(|it| it.0 <= self.at)
         }
+    }
+
+    /// Whether no two of the drives that flushed it have been members together since the write began.
+    /// A joining disk is no part of the previous members' quorum, so nobody has been told of it.
+    fn never_reached_two_members(&self, copies: &Copies) -> bool {
+        let version = self.entry.version;
+        let may_have = |it: &&Timeline| {
+            it.until(self.at).iter().any(|state| state.shows(version) || it.may_hide(state.since))
+        };
+        let holders: Vec<_> = copies.0.iter().filter(may_have).map(|it| &it.drive).collect();
+        let revisions = self.world.registry.revisions();
+        let mut since =
+            revisions.iter().filter(|it| it.at <= self.at && it.map.epoch().0 >= version.born);
+        since.all(|revision| {
+            let members = self.world.members_for(&revision.map, self.key).into_iter();
+            members.filter(|it| holders.contains(&&self.world.drive(it))).count() < 2
+        })
     }
 
     /// Whether some member has never flushed it, and has been a member and never on record as behind
