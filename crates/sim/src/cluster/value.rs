@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use cairn_bench::history::ValueId;
 use cairn_cluster::ObjectInfo;
+use cairn_store::Attributes;
 
 /// The contents of one put. No two puts of a run have the same.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -18,8 +19,12 @@ pub struct Value {
 impl Value {
     /// The value that an object claims to be.
     pub fn of(info: &ObjectInfo) -> Self {
-        let id = u128::from_le_bytes(info.attributes.etag) as u64;
-        Self { id: ValueId(id), size_bytes: info.size_bytes }
+        Self { id: Self::id_in(&info.attributes), size_bytes: info.size_bytes }
+    }
+
+    /// The id in an ETag.
+    pub(super) fn id_in(attributes: &Attributes) -> ValueId {
+        ValueId(u128::from_le_bytes(attributes.etag) as u64)
     }
 
     /// Its ETag, which holds its id and its size.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cairn_cluster::{Error, Operation};
 use cairn_disk::Image;
 use cairn_map::{NodeId, Rule};
+use cairn_sim::cluster::machinery::Hold;
 use cairn_sim::cluster::machinery::executor::{limit_steps, sleep};
 use cairn_sim::cluster::{Crash, Excuse, ms, until, until_nothing};
 use cairn_sim::{Counters, Violation};
@@ -353,4 +354,64 @@ fn a_failed_put_on_one_member_and_a_joining_disk_may_be_dropped_below_the_floor(
         assert_eq!(stage.client(READER).get("failed").await, Ok(None));
         Ok(())
     });
+}
+
+/// Lets the requests that `hold` has caught reach all three replicas, and keeps `node` from hearing
+/// the answers until it is resumed.
+async fn pause_before_the_answers(stage: &Stage, node: NodeId, hold: Hold) -> Played {
+    stage.until_caught(&hold, 3).await?;
+    stage.machine(node).life().expect("it runs").process.pause();
+    hold.release();
+    sleep(ms(200)).await;
+    Ok(())
+}
+
+#[test]
+fn a_put_that_is_read_and_given_up_before_its_acknowledgement_lapses_when_it_is_given_up() {
+    let counters = holds_uncached(async |stage| {
+        let old = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        let commits = stage.hold(WRITER, [A, B, C], "Commit");
+        let lose_it = async {
+            pause_before_the_answers(&stage, WRITER, commits).await?;
+            let new = stage.client(READER).get(KEY).await.expect("all are well");
+            old.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+            until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+            stage.order(Operation::AcceptSurvivors).await?;
+            assert_ne!(stage.client(READER).get(KEY).await.expect("it is accepted"), new);
+            stage.machine(WRITER).life().expect("it runs").process.resume();
+            Ok(())
+        };
+        futures::try_join!(stage.put(), lose_it).map(drop)
+    });
+    assert!(needed(&counters).contains(&Excuse::GivenUp));
+}
+
+#[test]
+fn a_read_of_nothing_lapses_with_its_delete_though_two_disks_flushed_a_later_one_meanwhile() {
+    let counters = holds_uncached(async |stage| {
+        let old = [A, B].map(|node| (node, stage.snapshot(node)));
+        let delete_twice = async {
+            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            let votes = stage.hold(READER, [A, B, C], "");
+            let delete_again = async {
+                pause_before_the_answers(&stage, READER, votes).await?;
+                let _missed = stage.cut(WRITER, [C]);
+                let _unrecorded = stage.hold_change(WRITER, "MarkBehind");
+                assert!(stage.client(WRITER).hanging_up_after(ms(300)).delete(KEY).await.is_err());
+                stage.machine(WRITER).crash(Crash::Power);
+                stage.machine(READER).life().expect("it runs").process.resume();
+                Ok(())
+            };
+            let reader = stage.client(READER);
+            let (found, deleted) = futures::join!(reader.get(KEY), delete_again);
+            assert_eq!(found, Ok(None));
+            old.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+            deleted
+        };
+        undo(&stage, &[C], false, delete_twice).await?;
+        stage.machine(WRITER).start();
+        stage.probe().await;
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
 }

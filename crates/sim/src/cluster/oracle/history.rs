@@ -2,13 +2,13 @@
 //! error never takes effect over one that began later and was acknowledged.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cairn_bench::history::{self, Action, Operation, Outcome, ValueId};
 use cairn_cluster::ObjectInfo;
 use cairn_map::NodeId;
-use cairn_store::{Key, Version};
+use cairn_store::{Key, Stat, Version};
 
 use super::Excuse;
 use super::copies::UNSEEN;
@@ -182,7 +182,7 @@ impl History {
         time: u64,
     ) -> Option<(Duration, Excuse)> {
         let (entry, limits) = (self.last_to_show(key, value, time)?, Limits::of(world, key));
-        limits.lapse(entry.write(&limits, &self.keys.borrow()[key])?)
+        limits.lapse(entry.write(entry.version?, &limits, &self.keys.borrow()[key]))
     }
 
     fn last_to_show(&self, key: &Key, value: Value, time: u64) -> Option<Entry> {
@@ -224,23 +224,39 @@ impl Entry {
         }
     }
 
-    /// The write that this answer acknowledged or showed.
-    fn write(&self, limits: &Limits, all: &[Entry]) -> Option<Write> {
+    /// The write that this answer acknowledged or showed. If it names no version, then every write
+    /// on the drives that it may rightly have shown.
+    fn writes(&self, limits: &Limits, all: &[Entry]) -> Vec<Write> {
         let Operation { action, start, end, .. } = self.as_it_stands();
-        let version = match action {
+        let highest = match action {
             _ if self.version.is_some() => self.version,
-            // These answers name no version, so it is taken from the drives.
             Action::Unmet(_) => limits.copies.highest_on_two(time(end)),
             Action::Get(None) => limits.copies.tombstone_on_two(time(end)),
             _ => None,
-        }?;
+        };
+        let mut versions = BTreeSet::from_iter(highest);
+        if self.version.is_none() && highest.is_some() {
+            let before = all.iter().filter(|it| it.operation.end < start);
+            let lowest = before.filter_map(|it| it.version).max();
+            let explains_it = |stat: &Stat| {
+                let value = stat.object.map(|it| Value::id_in(&it.attributes));
+                action.condition().map_or(value.is_none(), |it| !it.holds(value))
+            };
+            let fitting = limits.copies.entries(time(end)).filter(explains_it).map(|it| it.version);
+            versions.extend(fitting.filter(|&it| (lowest..highest).contains(&Some(it))));
+        }
+        versions.into_iter().map(|it| self.write(it, limits, all)).collect()
+    }
+
+    fn write(&self, version: Version, limits: &Limits, all: &[Entry]) -> Write {
+        let Operation { action, start, end, .. } = self.as_it_stands();
         let wrote_it = |it: &&Entry| match action {
             Action::Get(Some(value)) => it.operation.action.value_put() == Some(value),
             _ => it.operation == self.operation && action.outcome().is_some(),
         };
         let began = all.iter().find(wrote_it).map(|it| time(it.operation.start));
         let began = began.or_else(|| limits.copies.first_flush(version)).unwrap_or(time(start));
-        Some(Write { version, began, told: time(end) })
+        Write { version, began, told: time(end) }
     }
 }
 
@@ -257,22 +273,32 @@ fn check_within_limits(limits: &Limits, entries: &[Entry]) -> Result<(), history
     let mut known = BTreeMap::new();
     let mut lapse = |write: Write| {
         let unseen_at = (write.version == UNSEEN).then_some(write.told);
-        let lapse = known.entry((write.version, unseen_at)).or_insert_with(|| limits.lapse(write));
+        let &mut (told, lapse) = known
+            .entry((write.version, unseen_at))
+            .or_insert_with(|| (write.told, limits.lapse(write)));
+        // A write may be read, and lapse, before it is acknowledged.
+        let lapse = if write.told < told { limits.lapse(write) } else { lapse };
         lapse.map(|(at, excuse)| (at.as_micros() as u64, excuse))
     };
-    let lapses = entries.iter().map(|it| (it.as_it_stands(), it.write(limits, entries)));
-    let own: Vec<_> = lapses.map(|(it, write)| (it, write, write.and_then(&mut lapse))).collect();
+    let mut own = Vec::new();
+    for entry in entries {
+        let writes = entry.writes(limits, entries).into_iter();
+        own.push((entry.as_it_stands(), Vec::from_iter(writes.map(|it| (it.version, lapse(it))))));
+    }
     // A read that shows a lapsed write is still bound by the higher ones that it came after.
-    let bound = |&(read, shown, lapse): &(Operation, Option<Write>, Option<(u64, Excuse)>)| {
-        let higher = own.iter().filter(|(it, write, _)| {
-            it.action.outcome() == Some(Outcome::Acknowledged)
+    let bound = |read: &Operation, &(shown, lapse): &(Version, Option<(u64, Excuse)>)| {
+        let earlier = own.iter().filter(|(it, _)| {
+            read.action.outcome().is_none()
+                && it.action.outcome() == Some(Outcome::Acknowledged)
                 && it.end < read.start
-                && write.map(|it| it.version) > shown.map(|it| it.version)
         });
-        let mut lapses = higher.filter(|_| read.action.outcome().is_none()).map(|it| it.2);
-        (read, lapse.and_then(|own| lapses.try_fold(own, |last, it| Some(it?.max(last)))))
+        let mut higher = earlier.flat_map(|(_, writes)| writes).filter(|it| it.0 > shown);
+        higher.try_fold(lapse?, |last, it| Some(it.1?.max(last)))
     };
-    let lapses: Vec<_> = own.iter().map(bound).collect();
+    let lapses: Vec<Lapse> = own
+        .iter()
+        .map(|(it, writes)| (*it, writes.iter().filter_map(|write| bound(it, write)).min()))
+        .collect();
 
     let mut needed = Excuse::ALL.to_vec();
     check_between_lapses(&lapses, &needed)?;
