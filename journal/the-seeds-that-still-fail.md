@@ -62,3 +62,15 @@ had a single source. A joining disk always has two, even where one is behind and
 | 9302008514 | A disk that had left forgot the last good copy, because all three members listed the object. All three copies had rotted unnoticed. The hand-over took the newest member's copy for fresh, but any time may pass between a move and its hand-over. A member now always reads the object first. That costs one more read of whatever is moved, which was not measured. | `a_disk_that_has_left_keeps_the_last_good_copy_though_all_three_members_list_the_object` |
 | 9301010806 | A proposer whose epoch had ended committed its claim again, although later writes had replaced it. It landed on a member that had dropped the tombstone and missed the put after it. No answer was wrong, but the write had been born anew, so the floor no longer showed it to be deleted. The proposer now skips the write, as any other proposer that found the claim already did. | `a_proposer_does_not_commit_its_claim_again_once_a_later_write_has_replaced_it` |
 | 9303004964 | The oracle's. A failed put had reached one member and a joining disk, and was dropped below the floor. Those are two drives but no quorum. | `a_failed_put_on_one_member_and_a_joining_disk_may_be_dropped_below_the_floor` |
+
+## Histories that were not linearizable, at 66af3b0 and 03cd7bf
+
+| Seeds | Cause | Scene that failed before |
+|---|---|---|
+| 9303007231 (66af3b0) | The oracle's. A put was read, lost, given up, and only then acknowledged. The read was taken to bind until the acknowledgement. | `a_put_that_is_read_and_given_up_before_its_acknowledgement_lapses_when_it_is_given_up` |
+| 9324009559 (66af3b0) | The oracle's. A get of nothing names no version, and was tied to the highest that it might have shown. It had shown a lower one, which was lost under the first limit. A first change, which only looked past drives that may hide a write, left the seed failing. | `a_read_of_nothing_lapses_with_its_delete_though_two_disks_flushed_a_later_one_meanwhile` |
+| 9422016204, 9433007329, 9434022221, 9448013640 (03cd7bf) | They pass with the same two changes. Each lost a write under the first or second limit. | The same |
+| 9418001367 (03cd7bf) | **Open, and Cairn's.** Two members flushed a delete and the third went on record as behind. The registry was restored to before that, one of the two machines was restored too, and the other's disk failed for a time. The third had no mark in the restored map, so it was believed. | None |
+
+The last is the known fault of [a registry that is restored with a machine](a-roll-call-after-a-rebuild.md#a-restore-that-looks-like-a-power-cut), in a form that the oracle does not count apart, and it is left to fail.
+The node with the failed disk had seen the registry diverge a tenth of a second before the round ended. A round that waited for such a node would mend this seed, but not the same run with that node down.
