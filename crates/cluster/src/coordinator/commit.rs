@@ -1,4 +1,7 @@
 //! Making a write durable.
+//!
+//! The commit goes to every disk of the partition. It is done when a quorum has flushed it, and
+//! each of the others has too or is marked behind in the map.
 
 use std::sync::Arc;
 
@@ -161,6 +164,7 @@ impl Commit<'_> {
         Ok(())
     }
 
+    /// Has each member that missed the streamed body copy it from one that has flushed it.
     fn rescue(&mut self, rescued: &mut [bool; MAX_SEATS]) {
         let Some(holder) = self.progress.iter().position(|p| *p == Progress::Flushed) else {
             return;

@@ -4,8 +4,8 @@
 //! is on record as behind. Only then may it be acknowledged or shown, because a sole survivor with
 //! no record against it is taken to have everything. Rounds keep it so for ever.
 //!
-//! A read that does not know this of its answer has to ask the third member. Whatever lies below
-//! the floor is committed; for younger versions, this table spares a node asking more than once.
+//! A read that does not know this of its answer must find it out from every seat. Whatever lies
+//! below the floor is committed; for younger versions, this table spares a node doing so twice.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

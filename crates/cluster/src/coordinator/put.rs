@@ -1,4 +1,7 @@
 //! Taking a client's bytes, and deleting.
+//!
+//! A body is cut into blocks. If it is longer than a window, `put_stream.rs` sends it ahead. Then
+//! `reserve.rs` chooses its version, and `commit.rs` has it stored.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -215,7 +218,8 @@ impl Put {
         Ok(ObjectInfo { version: write.await?, size_bytes: *size_bytes, attributes })
     }
 
-    /// Makes the object visible. Done once two replicas have flushed it.
+    /// Makes the object visible. Done once two replicas have flushed it, and the third has too or
+    /// is marked behind.
     pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
         let (key, body) = self.finish().await?;
         let info =

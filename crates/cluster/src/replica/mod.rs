@@ -1,4 +1,4 @@
-//! One disk's side of the protocol: its store, behind the fence of the map.
+//! One disk's side of the protocol: its store, which serves only callers in the same epoch.
 
 mod copy;
 mod damage;

@@ -8,6 +8,8 @@
 //!
 //! The nodes' folders can go back too, so each disk keeps a [catalog] of the buckets, and a node
 //! [confirms](confirm) its own with most others before it says that there is no such bucket.
+//!
+//! A disk that goes back is found out by the notes of `flush_notes.rs`.
 
 mod archive;
 mod catalog;

@@ -57,7 +57,8 @@ impl Store {
         })
     }
 
-    /// Ends an upload. The object's body is those of `parts`, and then the upload's own.
+    /// Ends an upload, which here means any put, streamed or not. The object's body is those of
+    /// `parts`, and then the upload's own.
     pub fn commit(
         &mut self,
         upload: HoldId,
