@@ -5,7 +5,7 @@ use std::time::Duration;
 use cairn_cluster::Operation;
 use cairn_disk::{Faults, Image};
 use cairn_map::registry::{Call, State};
-use cairn_map::{Change, NodeId};
+use cairn_map::{Change, NodeId, Presence};
 use cairn_sim::cluster::machinery::{executor::sleep, trace};
 use cairn_sim::cluster::{Crash, Files, Machine, ms, until};
 
@@ -212,5 +212,19 @@ fn a_drive_that_does_not_open_with_what_is_in_its_cache_does_not_hold_up_the_rol
         machine.start();
         stage.registry.restore(State::default());
         stage.order(REBUILD).await
+    });
+}
+
+/// Two histories can each open a disk in the same epoch. If the map is rebuilt from the one in which
+/// that opening has stopped, the other one could never be up.
+#[test]
+fn a_disk_that_serves_opens_again_if_the_map_has_its_opening_as_stopped() {
+    holds(async |stage| {
+        let (disk, opened_at) = (stage.disk(A).id, stage.disk(A).opened_at);
+        let delta = Change::encode(&[Change::StopDisk { disk, opened_at, flush_count: 0 }]);
+        let after = stage.registry.backup().head().expect("it is founded");
+        stage.registry.execute(Call::Append { after, delta }).expect("nobody else writes");
+        assert_eq!(stage.disk(A).presence, Presence::Silent);
+        until("it is up", || stage.disk(A).presence == Presence::Up).await
     });
 }

@@ -81,6 +81,8 @@ impl ServingDisk {
     fn ending(&self, map: &Map) -> Option<Ending> {
         match map.disk(self.id()).filter(|disk| !disk.is_lost()) {
             None => Some(Ending::Dismissed),
+            // An opening that has stopped is not this one, though a fork gave both the same epoch.
+            Some(disk) if disk.stopped.is_some() => Some(Ending::Superseded),
             Some(disk) => (disk.opened_at != self.opened_at).then_some(Ending::Superseded),
         }
     }
