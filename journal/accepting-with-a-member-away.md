@@ -28,3 +28,22 @@ They came from the same campaign, at 67b2ebc, and looked like faults of this com
 | `forks` 9237011124 | A put reached two disks and failed, as the third could not be put on record. Both went back, the floor passed it, and older media brought it back, to be rightly dropped. The oracle held that it might have been acknowledged, because the third disk had gone back once, and fell behind after the floor had passed. |
 | 9209003107, 9209004214 | Dead nodes had to be written off before anything could be ratified. The simulated operator kept sending that command to nodes that were down, and between two tries spent up to 100 s on refusals to accept. The refusal now names the want of a majority too. These two have no scene. |
 | 9227013420 | A process died with a new superblock in its drive's cache, and sectors then went bad. The drive would not open, and the node said to replace it. The operator did not, since an autopsy sees only what is durable, and that still opened. It now cuts the power first. |
+
+## A command that held itself up
+
+Fifteen seeds of a campaign at 03cd7bf ended with a doubt that the operator had tried to accept 15 to 24 times.
+
+In 14 of them, such as 9457016646, a disk had been lost because it was damaged beyond opening, and was kept. Each command had it tried afresh. An attempt took from 5 to 14 s and the command
+waits for 5 s, so every command was refused for the sake of an attempt that it had begun itself. No scene had a disk that was both slow and broken. My first guess was a hand-over that stalled.
+
+| Option | Why, or why not |
+|---|---|
+| Wait longer | No bound is long enough, and it would be paid for every partition. |
+| Let the attempt of an earlier command count | An I/O error may have passed since, which is the reason for trying afresh. |
+| **Do not ask again about a device that was read and holds no disk** | Chosen. Recovery reads several times before it calls a disk damaged, and on that verdict the loss is already recorded and a hand-over is no longer waited for. |
+
+The node still tries such a device from time to time, and waits for it again if it opens. A drive that takes longer than the command to fail with an I/O error still holds the command up
+until it is taken out. The refusal names it. No seed showed that.
+
+In 9411014932, and in 9430025417 besides, two histories of the registry had each opened a disk in the same epoch, and the map was rebuilt from the one in which that opening had stopped. The other opening served on, and could never be up.
+A disk now opens again if the map has its opening as stopped.

@@ -19,6 +19,13 @@ fn set_failed(stage: &Stage, failed: bool) {
     drive_of_a(stage).disk().set_faults(Faults { failed, ..Faults::default() });
 }
 
+fn damage_beyond_opening(stage: &Stage) {
+    let (drive, geometry) = (drive_of_a(stage), stage.layout.geometry);
+    let sectors = (0..geometry.disk_bytes).step_by(geometry.sector_bytes as usize);
+    let mut disk = drive.disk();
+    sectors.for_each(|sector| disk.flip_bit(sector + 40));
+}
+
 /// All three disks go back to before a put. Gives its value, and A's disk as it was with it.
 async fn lose_a_put(stage: &Stage) -> Result<(Value, Image), Violation> {
     let old = [A, B, C].map(|node| (node, stage.snapshot(node)));
@@ -193,15 +200,25 @@ fn a_lost_disk_is_no_longer_waited_for_once_it_is_damaged_beyond_opening() {
         sleep(ms(2000)).await;
         assert_eq!(stage.map().doubted().count(), 0);
 
-        let (drive, geometry) = (drive_of_a(&stage), stage.layout.geometry);
-        let sectors = (0..geometry.disk_bytes).step_by(geometry.sector_bytes as usize);
-        {
-            let mut disk = drive.disk();
-            sectors.for_each(|sector| disk.flip_bit(sector + 40));
-        }
+        damage_beyond_opening(&stage);
         set_failed(&stage, false);
         until("it is in doubt", || stage.map().doubted().count() == 1).await?;
         stage.order(Operation::AcceptSurvivors).await
+    });
+}
+
+#[test]
+fn a_damaged_disk_that_takes_longer_to_examine_than_the_command_waits_is_given_up() {
+    holds(async |stage| {
+        leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        damage_beyond_opening(&stage);
+        set_failed(&stage, false);
+        let states = || stage.machine(A).host().expect("it runs").disks();
+        until("it is kept", || matches!(states()[0].1, DiskState::Kept(_))).await?;
+        drive_of_a(&stage).set_slowdown(20_000);
+        assert_eq!(stage.operate(READER, Operation::AcceptSurvivors).await, Ok(()));
+        drive_of_a(&stage).set_slowdown(1);
+        Ok(())
     });
 }
 

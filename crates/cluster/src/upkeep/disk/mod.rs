@@ -133,6 +133,11 @@ impl Slot {
         self.examined && self.label.is_none_or(is_dealt_with)
     }
 
+    /// Whether the device answered when it was last examined, and had no disk on it that opens.
+    fn holds_no_disk(&self) -> bool {
+        self.examined && self.label.is_none() && !self.is_failing
+    }
+
     /// Whether it is still being tried, and fails before its label can be read.
     pub fn is_failing(&self) -> bool {
         self.has_task && self.is_failing
@@ -203,9 +208,12 @@ impl Host {
     /// Has each device that has failed to open be tried afresh. An attempt that is under way does
     /// not count, as it may have met a fault that has passed since. A lost disk that is handing over
     /// is left to it: a pass can take hours, and it is known which partitions must wait for it.
+    /// So is a device that has been read and holds no disk. Finding that out again can take longer
+    /// than a command waits, and then each command would begin an attempt that held it up.
     pub(super) fn retry_disks(&self) {
         self.slots.update(|slots| {
-            for slot in slots.values_mut().filter(|it| it.handing_over.is_none()) {
+            let may_open = |it: &&mut Slot| it.handing_over.is_none() && !it.holds_no_disk();
+            for slot in slots.values_mut().filter(may_open) {
                 slot.retry_wanted = !matches!(slot.state, DiskState::Serving(_));
             }
         });
