@@ -41,10 +41,28 @@ listing the buckets and `NoSuchBucket` each take calls to most nodes, and fail w
 ## What a second look found
 
 Just after a rebuild, and before any disk had opened, a revoked key was accepted and a removed bucket was found under its name, each on 24 seeds of 24. Look-ups now confirm the catalog with most nodes while
-the roll call lasts. Under a registry that is restored and not rebuilt there is no roll call, and that window remains.
+the roll call lasts. Under a registry that is restored and not rebuilt there is no roll call, and the key was still accepted (24 of 24). Only a node that has started can follow such a
+registry, so each now confirms the catalog once before its first look-up. The price is that a node which starts while half of the nodes are away serves nothing.
 
-Seed 9112006156 is not mended. Disks drop a removed bucket's tombstones with it, and a rebuilt map can have the bucket back. Staged, the oracle sees those tombstones go missing. By reasoning, a disk that had missed a delete
-then brings the value back under the recovered name. A cure must tell keys from before the removal from those written since, and epochs of two histories cannot.
+**A removed bucket without its tombstones** (9112006156, at 5e7bcfd). Disks drop a removed bucket's tombstones with it, and a rebuilt map can have the bucket back. A disk that had missed a delete
+then has the only word on that key. Only the last option was built.
+
+| | Why not |
+|---|---|
+| Let the removal win. | It destroys what was acknowledged since the bucket came back. |
+| Let it win only once most nodes have flushed it. | The same, if those nodes go back whole. |
+| Doubt only the versions from before the recall. | A restored registry uses epochs again, so a version from before the removal can look newer. |
+| **Doubt the whole bucket for good, and have a disk flush the removal before it drops a tombstone.** | Chosen. Nothing is destroyed, and nothing is answered wrongly. |
+
+The doubt needs a catalog entry of its own. A disk used to forget the removal once the bucket was renamed, so a second restore would have undone it. Keeping the removal instead would
+have destroyed the later writes under a map that lacks the bucket.
+
+**A behind record that only the disks could remember** (9317010373, at 66af3b0). Two members took a put while the third was on record as behind. Then the registry and both their folders went back to before
+the record. Neither disk had raised its stamp since, so both opened, and each caught up with the unmarked third. A vow covers this, but was kept only in the folder. Now the disk keeps one
+too, and asks for a rebuild as it does for its stamp. At first every write in a later epoch raised it. The write then waited for a second flush, and in an existing test a slightly slow disk was put on record for that.
+Now only a write that some seat is excused from does, so a healthy cluster writes nothing more. It was not timed.
+
+The scenes of both failed before, the second on 24 seeds of 24.
 
 ## Found on the way
 

@@ -34,12 +34,8 @@ a seed that passes after a fix proves little if its run now goes another way bef
 | 8423001359, 8305003024 | The oracle's: a medium with the write was swapped in under a running node, and counted as within reach. | The first passes, and a scene in `excuses.rs` failed before |
 | 9209014689 (at 67b2ebc) | The oracle's: all three members went back to before a completion, two of them unrecorded, so the upload was open again and could be aborted. That is the first limit, and this check knew of no limits. The sweep of claims was suspected, and had no part in it. | The seed passes with only the oracle changed, and a scene in `excuses.rs` failed before |
 | 9209008564 (at 67b2ebc) | The oracle's: an object was lost under the first limit, its forerunner was given tags, and a later image of a drive brought the object back. Having seen it before and after, the check took the tags for its own. | The same |
-
-## Open, and Cairn's
-
-| Seeds | What was seen |
-|---|---|
-| 9112006156, at 5e7bcfd | A removed bucket came back with a rebuilt map, [without its tombstones](buckets-on-the-disks.md#what-a-second-look-found). |
+| 9112006156 (at 5e7bcfd) | A removed bucket came back with a rebuilt map, [without its tombstones](buckets-on-the-disks.md#what-a-second-look-found). It is now in doubt. | `a_value_does_not_come_back_with_a_removed_bucket` failed before |
+| 9317010373 (at 66af3b0) | A behind record was lost with the registry and the folders of both members that had the write. | `the_disks_remember_a_behind_record_that_the_registry_and_the_folders_have_lost` failed before |
 
 ## From a campaign at 67b2ebc
 

@@ -225,6 +225,11 @@ pub(crate) fn is_in_removed_bucket(map: &Map, key: &[u8]) -> bool {
     bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket))
 }
 
+/// Whether the bucket of `key` is [in doubt](Bucket::in_doubt).
+pub(crate) fn is_in_doubted_bucket(map: &Map, key: &[u8]) -> bool {
+    bucket_of(key).and_then(|bucket| map.bucket(bucket)).is_some_and(|it| it.in_doubt)
+}
+
 /// Whether the bucket of `key` takes no writes, while it is found out whether it is empty.
 pub(crate) fn is_in_closing_bucket(map: &Map, key: &[u8]) -> bool {
     bucket_of(key).and_then(|bucket| map.bucket(bucket)?.closing).is_some()
@@ -276,6 +281,7 @@ mod tests {
                 opened_at: Epoch(0),
                 grouping_depth,
                 closing: None,
+                in_doubt: false,
                 cors: Bytes::new(),
                 access: Default::default(),
             };

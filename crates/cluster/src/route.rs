@@ -32,6 +32,10 @@ impl Route {
     pub fn of(map: &Map, key: &[u8]) -> Option<Self> {
         let mut members = map.members(key::partition(map, key)?)?;
         members.doubt = members.doubt.filter(|&doubt| key::may_predate(map, key, doubt));
+        if key::is_in_doubted_bucket(map, key) {
+            // Epochs of two histories cannot tell which of its versions came after the removal.
+            members.doubt = Some(Epoch(u64::MAX));
+        }
         Some(Self { landmark: map.landmark(members.basis), members, map_epoch: map.epoch() })
     }
 

@@ -18,6 +18,8 @@ pub enum CatalogEntry {
     Created { id: BucketId, name: String, created_ms: u64, grouping_depth: u8 },
     /// An access key has been revoked so many times. It may have been added again since.
     Revoked { id: String, times: u64 },
+    /// A bucket came back after its removal, and is in doubt. These sort after its creation.
+    Doubted(BucketId),
 }
 
 impl Bucket {
@@ -34,7 +36,9 @@ impl Map {
         let removed = self.removed_buckets.iter().copied().map(CatalogEntry::Removed);
         let revoked = self.revocations.iter();
         let revoked = revoked.map(|(id, &times)| CatalogEntry::Revoked { id: id.clone(), times });
-        removed.chain(self.buckets().map(|bucket| bucket.catalog_entry())).chain(revoked)
+        let doubted =
+            self.buckets().filter(|it| it.in_doubt).map(|it| CatalogEntry::Doubted(it.id));
+        removed.chain(self.buckets().map(|it| it.catalog_entry())).chain(revoked).chain(doubted)
     }
 
     /// The last epoch in which that changed.
@@ -45,9 +49,8 @@ impl Map {
     /// Whether `entry` is news to this map.
     pub fn lacks(&self, entry: &CatalogEntry) -> bool {
         match entry {
-            CatalogEntry::Removed(id) => {
-                !self.removed_buckets.contains(id)
-                    && self.bucket(*id).is_none_or(|it| !it.name.ends_with(&recovered_suffix(*id)))
+            CatalogEntry::Removed(id) | CatalogEntry::Doubted(id) => {
+                !self.removed_buckets.contains(id) && self.bucket(*id).is_none_or(|it| !it.in_doubt)
             }
             CatalogEntry::Created { id, .. } => {
                 self.bucket(*id).is_none() && !self.removed_buckets.contains(id)
@@ -60,12 +63,9 @@ impl Map {
 /// The name of a bucket that cannot have its own, and whose keys must not be destroyed.
 pub(crate) fn recovered_name(name: &str, id: BucketId) -> String {
     const MAX_NAME_CHARS: usize = 63;
-    let suffix = recovered_suffix(id);
+    let suffix = format!("-recovered-{:x}", id.0);
+    let name = name.strip_suffix(&suffix).unwrap_or(name);
     name.chars().take(MAX_NAME_CHARS - suffix.len()).chain(suffix.chars()).collect()
-}
-
-fn recovered_suffix(id: BucketId) -> String {
-    format!("-recovered-{:x}", id.0)
 }
 
 #[cfg(test)]
@@ -99,5 +99,18 @@ mod tests {
         map.apply(&[Change::Recall(removal.clone())]).unwrap();
         assert!(map.bucket_named("photos").is_none() && !map.lacks(&removal));
         assert!(map.bucket(map.last_bucket).is_some() && map.removed_buckets().is_empty());
+    }
+
+    #[test]
+    fn the_doubt_of_a_bucket_outlives_another_loss_of_the_map() {
+        let mut map = with_bucket("photos", 1);
+        let id = map.last_bucket;
+        map.apply(&[Change::Recall(CatalogEntry::Removed(id))]).unwrap();
+        for mut old in [with_bucket("photos", 1), Map::new(ClusterId(1), (2, 3))] {
+            let lacking = map.catalog().filter(|entry| old.lacks(entry)).map(Change::Recall);
+            old.apply(&lacking.collect::<Vec<_>>()).unwrap();
+            let bucket = old.bucket_named(&map.bucket(id).unwrap().name).unwrap();
+            assert!(bucket.in_doubt && old.bucket_named("photos").is_none());
+        }
     }
 }

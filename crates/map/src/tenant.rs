@@ -27,6 +27,9 @@ pub struct Bucket {
     pub grouping_depth: u8,
     /// Since when it takes no writes, while somebody checks that it is empty and may be removed.
     pub closing: Option<Epoch>,
+    /// Whether it was removed, and has come back with an old map. Disks may have dropped its
+    /// tombstones, so it is read only by those who take "possibly stale".
+    pub in_doubt: bool,
     /// Who may use it.
     pub access: BucketAccess,
     /// Its rules for browsers, as the front door encodes them. Empty if it has none.
@@ -42,8 +45,19 @@ impl Bucket {
         grouping_depth: u8,
         created_at: Epoch,
     ) -> Self {
-        let (opened_at, (closing, access, cors)) = (created_at, Default::default());
-        Self { id, name, created_ms, created_at, opened_at, grouping_depth, closing, access, cors }
+        let (opened_at, (closing, in_doubt, access, cors)) = (created_at, Default::default());
+        Self {
+            id,
+            name,
+            created_ms,
+            created_at,
+            opened_at,
+            grouping_depth,
+            closing,
+            in_doubt,
+            access,
+            cors,
+        }
     }
 }
 

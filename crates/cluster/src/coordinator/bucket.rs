@@ -18,8 +18,7 @@ impl Coordinator {
         self: &Arc<Self>,
         find: impl Fn(&Map) -> Result<T, E>,
     ) -> Result<Result<T, E>, Error> {
-        // A rebuilt map may have a key or a bucket back, until the disks have given their catalogs.
-        if self.node.peek_map().unheard().next().is_some() {
+        if self.guard.must_confirm_catalog() {
             Box::pin(self.confirmed_map()).await?;
         }
         if let Ok(found) = find(&self.node.peek_map()) {
@@ -100,7 +99,10 @@ impl Coordinator {
     }
 
     async fn require_empty(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
-        let listing = self.list(bucket, &ListQuery { limit: 1, ..ListQuery::default() }).await?;
+        // The doubt of a bucket is about what may have come back, and not about what is missing.
+        let possibly_stale = bucket.in_doubt && self.node.peek_map().doubted().next().is_none();
+        let query = ListQuery { limit: 1, possibly_stale, ..ListQuery::default() };
+        let listing = self.list(bucket, &query).await?;
         if listing.entries.is_empty() { Ok(()) } else { Err(Error::BucketNotEmpty) }
     }
 

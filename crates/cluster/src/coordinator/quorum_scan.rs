@@ -70,12 +70,13 @@ impl QuorumScan {
         std::iter::once(&self.first).chain(&self.later)
     }
 
-    /// Whether keys of the bucket of `anchor` may be missing or stale, after a loss of two disks.
+    /// Whether keys of the bucket of `anchor` may be missing or stale.
     pub fn is_in_doubt(&self, anchor: &[u8]) -> bool {
         self.passes().any(|pass| {
             let doubted = pass.map.doubted().filter(|&id| pass.concerns(id));
             let mut doubts = doubted.filter_map(|id| pass.map.partition(id)?.doubt);
-            doubts.any(|doubt| key::may_predate(&pass.map, anchor, doubt))
+            key::is_in_doubted_bucket(&pass.map, anchor)
+                || doubts.any(|doubt| key::may_predate(&pass.map, anchor, doubt))
         })
     }
 

@@ -116,10 +116,11 @@ impl Maintenance {
 
     /// Drops `entries`, which are of buckets that `map` has as removed.
     ///
-    /// A registry that is rebuilt may lack a removal until that is ratified and saved. The bucket
-    /// would then be back without these tombstones, and a member that missed a delete would undo it.
+    /// If the bucket came back without these tombstones, a member that missed a delete would undo it.
+    /// So the removal must be ratified and saved, and in this disk's catalog in case that is lost too.
     async fn drop_removed(&self, map: &Map, entries: Vec<(Key, Version)>) -> Result<(), Refusal> {
         if !entries.is_empty() {
+            self.replica.catalog.sync().await?;
             self.guard.secure(map.shape()).await?;
         }
         let forget = |(key, version)| self.replica.store.forget(key, version);

@@ -27,7 +27,7 @@ use crate::counters::Event;
 use crate::entry::counts;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::policy::{CopyThrottle, Direction, DiskQueue};
-use crate::restore::Catalog;
+use crate::restore::{Catalog, DiskVow};
 use crate::route::Route;
 use crate::turns::Turns;
 use crate::{Node, RestoreGuard, key};
@@ -41,6 +41,7 @@ pub struct Replica {
     node: Arc<Node>,
     guard: Arc<RestoreGuard>,
     pub(crate) catalog: Catalog,
+    vow: DiskVow,
     fence: fence::Fence,
     noted_flush_count: AtomicU64,
     copy_throttle: CopyThrottle,
@@ -70,6 +71,7 @@ impl Replica {
             store,
             node: node.clone(),
             guard: guard.clone(),
+            vow: DiskVow::default(),
             fence: fence::Fence::new(),
             noted_flush_count: AtomicU64::new(0),
             copy_throttle: CopyThrottle::default(),
@@ -205,13 +207,22 @@ impl Handler<'_> {
                 Reply::Done
             }
             Op::Commit { key, version, content } => self.with_warning(
-                self.acknowledge(Box::pin(self.commit(key, version, content))).await?,
+                self.acknowledge_flushed(
+                    &key,
+                    Box::pin(self.commit(key.clone(), version, content)),
+                )
+                .await?,
             ),
             Op::Pull { key, version, from } => {
-                self.acknowledge(Box::pin(self.pull(key, version, from))).await?
+                self.acknowledge_flushed(&key, Box::pin(self.pull(key.clone(), version, from)))
+                    .await?
             }
             Op::HandOver { key, version, content } => {
-                self.acknowledge(Box::pin(self.take_over(key, version, content))).await?
+                self.acknowledge_flushed(
+                    &key,
+                    Box::pin(self.take_over(key.clone(), version, content)),
+                )
+                .await?
             }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
@@ -286,7 +297,7 @@ impl Handler<'_> {
 
     /// Has `write` answered only when this node cannot forget the map that it rests on. Any later
     /// quorum then has a member that refuses to go on from an older backup of the registry.
-    async fn acknowledge(&self, write: BoxFuture<'_, Response>) -> Response {
+    async fn acknowledge(&self, write: impl Future<Output = Response>) -> Response {
         let (node, guard, basis) = (self.node, &self.replica.guard, self.target.basis);
         if guard.vowed() < basis.epoch && node.peek_map().obeys(Rule::Vows) {
             let (response, vowed) = futures::join!(write, Box::pin(guard.vow(basis)));
@@ -294,6 +305,12 @@ impl Handler<'_> {
         } else {
             write.await
         }
+    }
+
+    /// The same for a write to the disk, which must not forget that map either.
+    async fn acknowledge_flushed(&self, key: &[u8], write: BoxFuture<'_, Response>) -> Response {
+        let vow = self.replica.vow.raise(&self.replica.store, self.node, self.target.basis, key);
+        self.acknowledge(async { Ok(futures::try_join!(vow, write)?.1) }).await
     }
 
     /// The key's version, once all that was admitted in earlier epochs has been written.

@@ -4,11 +4,19 @@
 //! from before the bucket was created. A change to the catalog is answered only when the disks of
 //! most nodes have it, and any two majorities share a node.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use super::ratify::canvass;
 use crate::RestoreGuard;
 use crate::message::{Answer, Question, Refusal};
 
 impl RestoreGuard {
+    /// Whether this node's map may have a revoked key or a removed bucket back. A running node
+    /// follows no registry that has gone back, so that takes a start or a rebuild.
+    pub(crate) fn must_confirm_catalog(&self) -> bool {
+        !self.has_confirmed_catalog.load(SeqCst) || self.node.peek_map().unheard().next().is_some()
+    }
+
     /// Done when most nodes have flushed this node's catalog to their disks, and this node's map has
     /// all that they and their disks knew. Callers share one round of calls.
     pub(crate) async fn confirm_catalog(&self) -> Result<(), Refusal> {
@@ -27,6 +35,7 @@ impl RestoreGuard {
                 };
                 canvass(&map, agrees).await.then_some(())?;
                 *confirmed_at = began_at;
+                self.has_confirmed_catalog.store(true, SeqCst);
             }
             Some(())
         };

@@ -6,14 +6,16 @@
 //! [rebuilt](rebuild). Refusing the log of another history is part of following it, and is in
 //! `follower/divergence.rs`.
 //!
-//! The nodes' folders can go back too, so each disk keeps a [catalog] of the buckets, and a node
-//! [confirms](confirm) its own with most others before it says that there is no such bucket.
+//! The nodes' folders can go back too, so each disk keeps a [vow](disk_vow) and a [catalog] of the
+//! buckets. A node [confirms](confirm) its own catalog with most others before it first uses it, and
+//! before it says that there is no such bucket.
 //!
 //! A disk that goes back is found out by the notes of `flush_notes.rs`.
 
 mod archive;
 mod catalog;
 mod confirm;
+mod disk_vow;
 mod flush_notes;
 mod ratifier;
 mod ratify;
@@ -29,6 +31,7 @@ use tokio::sync::Mutex;
 
 pub use self::archive::{Archive, FlushCounts};
 pub(crate) use self::catalog::Catalog;
+pub(crate) use self::disk_vow::DiskVow;
 use self::flush_notes::FlushNotes;
 pub use self::rebuild::found;
 use crate::{Instant, Node, Upkeep};
@@ -51,6 +54,8 @@ pub struct RestoreGuard {
     lacks_majority: AtomicBool,
     /// When the last confirmation began that succeeded. Held during one.
     catalog_confirmed_at: Mutex<Instant>,
+    /// Whether any has succeeded since this node started.
+    has_confirmed_catalog: AtomicBool,
 }
 
 impl RestoreGuard {
@@ -74,6 +79,7 @@ impl RestoreGuard {
             archived: Mutex::default(),
             lacks_majority: AtomicBool::new(false),
             catalog_confirmed_at: Mutex::default(),
+            has_confirmed_catalog: AtomicBool::new(false),
         })
     }
 

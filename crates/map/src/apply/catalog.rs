@@ -8,7 +8,12 @@ impl Map {
     pub(super) fn recall(&mut self, entry: &CatalogEntry) -> Applied {
         require(self.lacks(entry), Refusal::AlreadySo)?;
         match *entry {
-            CatalogEntry::Removed(id) => self.recall_removal(id),
+            CatalogEntry::Removed(id) if self.bucket(id).is_none() => {
+                self.last_bucket = self.last_bucket.max(id);
+                self.removed_buckets.insert(id);
+                Ok(())
+            }
+            CatalogEntry::Removed(id) | CatalogEntry::Doubted(id) => self.doubt_bucket(id),
             CatalogEntry::Created { id, ref name, created_ms, grouping_depth } => {
                 let name = match self.bucket_named(name) {
                     Some(_) => recovered_name(name, id),
@@ -26,17 +31,15 @@ impl Map {
         }
     }
 
-    /// A bucket that this map still has may have been written to since it came back. So it loses
-    /// its name and its readers, and keeps its keys.
-    fn recall_removal(&mut self, id: BucketId) -> Applied {
-        let Some(bucket) = self.bucket(id).cloned() else {
-            self.last_bucket = self.last_bucket.max(id);
-            self.removed_buckets.insert(id);
-            return Ok(());
-        };
+    /// A removed bucket that this map still has may have been written to since it came back. So it
+    /// loses its name and its readers, and keeps its keys.
+    fn doubt_bucket(&mut self, id: BucketId) -> Applied {
+        let bucket = self.bucket(id).cloned().ok_or(Refusal::NoSuchBucket)?;
         let (name, access) = (recovered_name(&bucket.name, id), BucketAccess::default());
-        self.add_bucket(Bucket { name, access, ..Bucket::clone(&bucket) })?;
+        require(self.bucket_named(&name).is_none_or(|it| it.id == id), Refusal::BucketExists)?;
         self.bucket_names.remove(&bucket.name);
-        Ok(())
+        // A coordinator that has not heard of the doubt must not be answered.
+        self.fenced_at = self.epoch;
+        self.add_bucket(Bucket { name, access, in_doubt: true, ..Bucket::clone(&bucket) })
     }
 }

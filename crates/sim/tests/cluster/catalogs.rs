@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use cairn_cluster::Error;
+use cairn_cluster::{Error, key};
 use cairn_map::registry::State;
 use cairn_map::{AccessKey, Bucket, Change, Map, NodeId, Rule};
 use cairn_sim::Violation;
@@ -165,27 +165,36 @@ fn a_name_stays_with_the_bucket_that_was_created_after_a_removal() {
     });
 }
 
+async fn revoke_after_a_backup(stage: &Stage) -> Backup {
+    let key = AccessKey {
+        id: "leaked".into(),
+        secret: "secret".into(),
+        name: "backups".into(),
+        all_buckets: None,
+        creates_buckets: false,
+    };
+    reshape(stage, Change::PutAccessKey(key)).await;
+    let backup = Backup::of(stage).await;
+    reshape(stage, Change::RemoveAccessKey { id: "leaked".into() }).await;
+    backup
+}
+
+async fn accepts_the_revoked_key(stage: &Stage) -> bool {
+    let machine = stage.machine(READER);
+    let is_accepted = machine.perform(async |host| {
+        let key = |map: &Map| map.access_key("leaked").map(drop).ok_or(());
+        host.coordinator().look_up(key).await == Ok(Ok(()))
+    });
+    is_accepted.await.expect("it runs")
+}
+
 #[test]
 fn a_revoked_key_stays_revoked() {
     holds(async |stage| {
-        let key = AccessKey {
-            id: "leaked".into(),
-            secret: "secret".into(),
-            name: "backups".into(),
-            all_buckets: None,
-            creates_buckets: false,
-        };
-        reshape(&stage, Change::PutAccessKey(key)).await;
-        let backup = Backup::of(&stage).await;
-        reshape(&stage, Change::RemoveAccessKey { id: "leaked".into() }).await;
+        let backup = revoke_after_a_backup(&stage).await;
         let unheard = [A, B, C].map(|node| stage.hold_change(node, "Recall"));
         backup.rebuild(&stage).await?;
-        let machine = stage.machine(READER);
-        let is_accepted = machine.perform(async |host| {
-            let key = |map: &Map| map.access_key("leaked").map(drop).ok_or(());
-            host.coordinator().look_up(key).await == Ok(Ok(()))
-        });
-        assert_eq!(is_accepted.await, Some(false));
+        assert!(!accepts_the_revoked_key(&stage).await);
         drop(unheard);
         stage.until_whole().await?;
         assert_eq!(stage.map().access_key("leaked"), None);
@@ -203,6 +212,71 @@ fn a_removed_bucket_is_not_found_under_its_name_after_a_rebuild() {
         assert!(find(&stage, READER).await.is_err());
         stage.until_whole().await?;
         assert_eq!(find(&stage, READER).await, Err(Error::NoSuchBucket));
+        Ok(())
+    });
+}
+
+/// The diskless nodes may answer before any disk has opened.
+#[test]
+fn a_restored_registry_does_not_bring_a_revoked_key_back_while_the_disks_are_closed() {
+    holds(async |stage| {
+        let backup = revoke_after_a_backup(&stage).await;
+        backup.restore(&stage);
+        let unheard = [A, B, C].map(|node| stage.hold_change(node, "Recall"));
+        stage.machines().iter().for_each(|machine| machine.start());
+        sleep(ms(500)).await;
+        assert!(!accepts_the_revoked_key(&stage).await);
+        drop(unheard);
+        stage.until_whole().await?;
+        assert!(!accepts_the_revoked_key(&stage).await);
+        Ok(())
+    });
+}
+
+/// Only C still has the value, and the others have dropped its tombstone with the bucket.
+#[test]
+fn a_value_does_not_come_back_with_a_removed_bucket() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        let backup = Backup::of(&stage).await;
+        stage.machine(C).crash(Crash::Power);
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.delete(KEY).await.expect("two members are well");
+        client.remove_bucket().await.expect("it is empty");
+        let key = key::object(&bucket, KEY).expect("it is short");
+        let has_it =
+            |node| stage.drive(&stage.disk(node)).contents().autopsy().stat(&key).is_some();
+        until("the tombstones are dropped", || !has_it(A) && !has_it(B)).await?;
+
+        backup.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        let client = stage.client(READER).in_bucket(bucket);
+        assert_eq!(client.get(KEY).await, Err(Error::PossiblyStale));
+        Ok(())
+    });
+}
+
+/// No disk opens or has a round between the backup and the put, so no stamp is later than the backup.
+#[test]
+fn the_disks_remember_a_behind_record_that_the_registry_and_the_folders_have_lost() {
+    holds(async |stage| {
+        let backup = Backup::of(&stage).await;
+        let away = stage.isolate(C);
+        stage.put().await?;
+        let gone = stage.isolate(WRITER);
+        for node in [A, B, READER] {
+            let machine = stage.machine(node);
+            machine.crash(Crash::Power);
+            machine.folder().replace(backup.folders[node.0 as usize - 1].clone());
+        }
+        stage.registry.restore(backup.registry);
+        drop(away);
+        [A, B, READER].into_iter().for_each(|node| stage.machine(node).start());
+        sleep(ms(2000)).await;
+        // C lacks the put and has no mark, so nobody may go on under this registry.
+        assert!([A, B].iter().all(|&node| stage.replica(&stage.disk(node)).is_none()));
+        drop(gone);
         Ok(())
     });
 }

@@ -84,6 +84,7 @@ impl Host {
         let mut from = (floors.iter().any(risen) || !possible.is_empty()).then(Key::new);
         while let Some(start) = from {
             // A floor rests on the shape too, since rounds pass over the keys of removed buckets.
+            disk.replica.catalog.sync().await.ok()?;
             self.guard.secure(map.shape()).await.ok()?;
             self.guard.archive_through(map.epoch()).await.ok()?;
             let page = self.browse(disk, None, start, |_| true).await.ok()?;

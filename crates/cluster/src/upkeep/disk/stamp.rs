@@ -12,18 +12,21 @@ use cairn_store::{Error, Handle, Key, Version};
 use parking_lot::Mutex;
 
 use crate::Node;
+use crate::restore::DiskVow;
 
 pub(super) struct Stamp {
     count: Mutex<u64>,
-    /// Where the node's map was when it was last raised before this opening. The epoch alone would
-    /// not do, as a restored registry may have come as far by another way.
+    /// Where the node's map was when it was last raised before this opening, or the disk's vow if
+    /// that is later. The epoch alone would not do, as a restored registry may have come as far by
+    /// another way.
     pub seen: Landmark,
 }
 
 impl Stamp {
     pub async fn read(store: &Handle) -> Result<Self, Error> {
         let version = store.stat(key()).await?.map(|stat| stat.version).unwrap_or_default();
-        let seen = Landmark::from_bits(Epoch(version.epoch), version.writer);
+        let raised = Landmark::from_bits(Epoch(version.epoch), version.writer);
+        let seen = std::cmp::max_by_key(DiskVow::read(store).await?, raised, |it| it.epoch);
         Ok(Self { count: Mutex::new(version.counter), seen })
     }
 

@@ -1,0 +1,67 @@
+//! A disk's own copy of its node's [vow](super::vows).
+//!
+//! A write may rest on a record that the third member is behind. If the registry and the nodes'
+//! folders all go back, only the disks that have the write can tell that the record is missing. So
+//! a disk keeps the latest epoch on which it took such a write, and opens under no map that lacks it.
+//!
+//! It is the version of a tombstone, as those can be written to a full disk.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use cairn_map::{Epoch, Landmark, Rule};
+use cairn_store::{Error, Handle, Key, Version};
+use tokio::sync::Mutex;
+
+use crate::Node;
+use crate::message::Refusal;
+
+/// How far the vow on one disk is known to go.
+#[derive(Default)]
+pub(crate) struct DiskVow {
+    flushed: AtomicU64,
+    flushing: Mutex<()>,
+}
+
+impl DiskVow {
+    pub async fn read(store: &Handle) -> Result<Landmark, Error> {
+        let version = store.stat(key()).await?.map(|stat| stat.version).unwrap_or_default();
+        Ok(Landmark::from_bits(Epoch(version.epoch), version.writer))
+    }
+
+    /// Done when the disk will open under no map that lacks `basis`, unless a write of `written`
+    /// must reach every seat anyway.
+    pub async fn raise(
+        &self,
+        store: &Handle,
+        node: &Arc<Node>,
+        basis: Landmark,
+        written: &[u8],
+    ) -> Result<(), Refusal> {
+        let is_needless = || self.flushed.load(SeqCst) >= basis.epoch.0;
+        if is_needless() || !node.peek_map().obeys(Rule::Vows) {
+            return Ok(());
+        }
+        let flush = async {
+            node.catch_up(basis.epoch).await;
+            if !node.route(written)?.disks.iter().any(|it| it.excused) {
+                return Ok(());
+            }
+            let _turn = self.flushing.lock().await;
+            if !node.peek_map().has_passed(basis) {
+                return Err(Refusal::Unreachable);
+            }
+            if !is_needless() {
+                let (epoch, writer) = (basis.epoch.0, basis.digest_bits());
+                store.delete(key(), Version { epoch, writer, ..Version::default() }).await?;
+                self.flushed.store(epoch, SeqCst);
+            }
+            Ok(())
+        };
+        Box::pin(flush).await
+    }
+}
+
+fn key() -> Key {
+    crate::key::local(b"vow")
+}
