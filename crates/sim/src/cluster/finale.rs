@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Error, ObjectInfo, Operation, Replica};
-use cairn_map::{Disk, Map};
+use cairn_map::{Bucket, Disk, Map};
 use cairn_store::Key;
 use futures::{StreamExt, TryStreamExt};
 
@@ -84,7 +85,12 @@ impl World {
     async fn read_everything(self: &Rc<Self>) -> Result<(), Violation> {
         tracing::info!("FINALE: everything must be readable");
         self.insist_for_each_object(async |client, key, name| {
-            let error = client.get(name).await.err()?;
+            let is_asked_for =
+                |it: &Arc<Bucket>| Parsed::of(key).is_some_and(|key| key.bucket == it.id);
+            let error = match self.doubted_buckets().iter().any(is_asked_for) {
+                true => client.get_salvaged(name).await.err()?,
+                false => client.get(name).await.err()?,
+            };
             if error == Error::Damaged && oracle::is_beyond_repair(self, key) {
                 if let Some(obstacle) = self.lacks_the_value_before(&client, key, name).await {
                     return Some(obstacle);
@@ -94,6 +100,10 @@ impl World {
             Some(format!("{name} cannot be read: {error}"))
         })
         .await
+    }
+
+    fn doubted_buckets(&self) -> Vec<Arc<Bucket>> {
+        self.map().buckets().filter(|it| oracle::is_rightly_doubted(self, it)).cloned().collect()
     }
 
     /// One drive can spoil only a put that failed, and that must not cost the last acknowledged
@@ -210,6 +220,14 @@ impl World {
         self.insist_for_each_object(async |client, _, name| {
             let error = client.delete(name).await.err()?;
             Some(format!("{name} cannot be deleted: {error}"))
+        })
+        .await?;
+        // Nothing in them can be known to be an orphan, so they are tidied only as a whole.
+        until_nothing(async || {
+            let bucket = self.doubted_buckets().pop()?;
+            let outcome =
+                self.client(self.any_machine().id).in_bucket(bucket).remove_bucket().await;
+            Some(format!("a bucket is in doubt, and its removal gives {outcome:?}"))
         })
         .await
     }

@@ -1,10 +1,10 @@
-//! The only two reasons for which a key may still give errors once the faults have been lifted.
+//! The only three reasons for which a key may still give errors once the faults have been lifted.
 //!
-//! The simulated operator gives up an object, or accepts a survivor, only for these. Any other
-//! error stays, and the run fails as stuck.
+//! The simulated operator gives up an object or a bucket, or accepts a survivor, only for these. Any
+//! other error stays, and the run fails as stuck.
 
 use cairn_cluster::Operation;
-use cairn_map::{Disk, Map, Partition, PartitionId};
+use cairn_map::{Bucket, Disk, Map, Partition, PartitionId};
 use cairn_store::Key;
 
 use super::Excuse;
@@ -62,6 +62,12 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
         _ => true,
     };
     is_excused.then(|| Excuse::NoIntactCopy.invoke()).is_some()
+}
+
+/// Whether `bucket` is in doubt, and some history of the map had truly removed it.
+pub fn is_rightly_doubted(world: &World, bucket: &Bucket) -> bool {
+    bucket.in_doubt
+        && world.registry.revisions().iter().any(|it| it.map.removed_buckets().contains(&bucket.id))
 }
 
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and

@@ -12,6 +12,7 @@ use cairn_map::{DiskId, Map, Member, Members, REPLICAS};
 use cairn_store::{Key, Version};
 
 use super::copies::Copies;
+use super::errors::is_rightly_doubted;
 use super::limits::Limits;
 use crate::cluster::machinery::{executor, trace};
 use crate::cluster::{World, ms};
@@ -52,11 +53,12 @@ fn is_doubted_since(world: &World, map: &Map, key: &Key, time: Duration) -> bool
 
 fn breach(world: &World, map: &Map, key: &Key, version: Version) -> Option<String> {
     let members = map.members(key::partition(map, key)?)?;
-    // A partition in doubt claims nothing about older writes, and a removed bucket has none.
+    // A partition in doubt claims nothing about older writes, and a removed bucket has none,
+    // even if it has come back in doubt.
     if members.doubt.is_some_and(|it| version.epoch < it.0 || version.epoch > map.epoch().0) {
         return None;
     }
-    map.bucket(key::Parsed::of(key)?.bucket)?;
+    map.bucket(key::Parsed::of(key)?.bucket).filter(|it| !is_rightly_doubted(world, it))?;
     trace::count("marks checked");
     let disks = members.disks.iter().map(|member| member.disk);
     let lacking: Vec<_> =

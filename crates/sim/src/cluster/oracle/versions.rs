@@ -13,6 +13,7 @@ use cairn_map::{Disk, DiskId, Map, NodeId};
 use cairn_store::{Key, Stat};
 
 use super::copies::Copies;
+use super::errors::is_rightly_doubted;
 use crate::cluster::World;
 use crate::cluster::machinery::{Drive, executor};
 
@@ -50,7 +51,8 @@ impl Versions {
         }
         let map = world.map();
         for key in world.history.keys() {
-            if key::Parsed::of(&key).is_none_or(|it| map.bucket(it.bucket).is_none()) {
+            let bucket = key::Parsed::of(&key).and_then(|it| map.bucket(it.bucket));
+            if bucket.is_none_or(|it| is_rightly_doubted(world, it)) {
                 continue;
             }
             let Some(partition) = key::partition(&map, &key).and_then(|id| map.partition(id))
