@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use cairn_cluster::Operation;
+use cairn_cluster::key::{Kind, Parsed};
 use cairn_map::{NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -126,6 +127,38 @@ fn a_copy_that_is_found_damaged_in_the_middle_of_a_hand_over_is_replaced() {
         stage.wipe(B);
         stage.until_whole().await?;
         assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}
+
+/// Unlike an object's, a part's earlier value is never served.
+#[test]
+fn a_part_that_was_replaced_may_be_erased_though_the_new_one_has_rotted_everywhere() {
+    holds_uncached(async |stage| {
+        let client = stage.client(WRITER);
+        let mut upload = client.create_upload(KEY, 200).await.expect("all are well");
+        client.put_part(&mut upload.clone(), 200).await.expect("all are well");
+        stage.until_whole().await?;
+        stage.machine(A).crash(Crash::Process);
+        client.put_part(&mut upload, 200).await.expect("B and C flush it");
+        // Rot in the last flush would pass for a torn write.
+        stage.put().await?;
+        for member in [B, C] {
+            let machine = stage.machine(member);
+            let (drive, autopsy) = (&machine.drives()[0], machine.drives()[0].contents().autopsy());
+            let is_part = |key: &[u8]| Parsed::of(key).is_some_and(|it| it.kind == Kind::Part);
+            let (_, part) = autopsy.entries.iter().find(|it| is_part(it.0)).expect("it was put");
+            drive.disk().flip_bit(part.object.expect("it has bytes").position + 100);
+            // Of a store that writes on after rot, the oracle cannot tell what it holds.
+            stage.restart(member);
+        }
+        sleep(ms(1000)).await;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        stage.machine(A).start();
+        until("A is formatted", || !stage.machine(A).replicas().is_empty()).await?;
+        // The oracle compares the drives as they are at each fault, so it sees A without the part.
+        stage.wipe(A);
+        client.abort(&upload).await.ok();
         Ok(())
     });
 }

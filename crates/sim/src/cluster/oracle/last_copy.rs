@@ -134,26 +134,30 @@ impl Destruction<'_> {
             }
             || self.is_void_below_the_floor(map)
             || self.was_passed_over()
-            || self.was_replaced_below_the_floor(map, &maps)
+            || self.was_replaced_for_good(map, &maps)
             || self.was_slipped_under_the_node()
     }
 
-    /// Whether it lies below the floor, and a member lists a later write that two drives had
-    /// flushed. Had the disk not gone back, that write would have replaced it there too.
-    fn was_replaced_below_the_floor(&self, map: &Map, maps: &[(Duration, Arc<Map>)]) -> bool {
+    /// Whether a member lists a later write that two drives had flushed, and it is of no use even if
+    /// that has rotted. Only an object's earlier value is ever served. And below the floor, the later
+    /// write would have replaced it here too, had the disk not gone back.
+    fn was_replaced_for_good(&self, map: &Map, maps: &[(Duration, Arc<Map>)]) -> bool {
         let (version, partition) = (self.entry.version, key::partition(map, self.key));
-        partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0)
-            && self.past.iter().any(|it| it.since <= self.at && it.is_spoilt())
-            && {
-                let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
-                self.world.members_for(map, self.key).into_iter().any(|member| {
-                    let since = self.vouches_since(member, maps);
-                    self.world.drive(member).between(since, self.at).iter().any(|state| {
-                        let theirs = state.autopsy().stat(self.key).map(|it| it.version);
-                        Some(version) < theirs && theirs <= highest
-                    })
+        let is_object = Parsed::of(self.key).is_some_and(|it| it.kind == Kind::Object);
+        let is_revived = || {
+            partition.and_then(|id| map.partition(id)).is_some_and(|it| version.born < it.floor.0)
+                && self.past.iter().any(|it| it.since <= self.at && it.is_spoilt())
+        };
+        (!is_object || is_revived()) && {
+            let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
+            self.world.members_for(map, self.key).into_iter().any(|member| {
+                let since = self.vouches_since(member, maps);
+                self.world.drive(member).between(since, self.at).iter().any(|state| {
+                    let theirs = state.autopsy().stat(self.key).map(|it| it.version);
+                    Some(version) < theirs && theirs <= highest
                 })
-            }
+            })
+        }
     }
 
     /// From when the disk may go by what `member` had: since the disk went back, and the member
