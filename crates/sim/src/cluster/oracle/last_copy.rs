@@ -80,7 +80,7 @@ fn search(
     let Some(disk) = world.disk_in(&before) else { return Ok(()) };
     // An operator who wipes a drive because Cairn has no use for it is held to the same rule.
     let is_accident = last.by_fault && !world.wipes.borrow().contains(&(machine.id, last.since));
-    if is_accident || !is_deliberate(&before, &after) {
+    if is_accident || !is_deliberate(&before, &after) || is_half_formatted(past, from) {
         return Ok(());
     }
     for (key, &entry) in missing.filter(|(key, entry)| before.holds(key, entry.version)) {
@@ -109,6 +109,16 @@ fn is_deliberate(before: &Autopsy, after: &Autopsy) -> bool {
         }
         (_, opened) => matches!(opened, Ok(_) | Err(OpenError::Blank)),
     }
+}
+
+/// Whether a drive that did not open opens in state `at` only because it is being formatted. The
+/// superblocks are erased one by one, and the one that is left may be from before the damage.
+fn is_half_formatted(past: &[Arc<Contents>], at: usize) -> bool {
+    let Some([before, half, after]) = past.get(at.saturating_sub(1)..at + 2) else { return false };
+    !half.by_fault
+        && !after.by_fault
+        && before.autopsy().opened.is_err()
+        && matches!(after.autopsy().opened, Err(OpenError::Blank))
 }
 
 /// Whether an autopsy at `time` sees all that the running store does. Rot that cuts the log short
