@@ -178,7 +178,11 @@ impl<'a> QuorumRead<'a> {
         let mut is_overdue = false;
         while !self.is_borne_out(&holding) {
             let is_refused = confirmation.is_terminated();
-            if (is_refused || is_overdue) && self.tally.unanimous_least().is_some() {
+            // A version that is damaged where it lies cannot be written back, so it saves no time.
+            let will_do = |third: Holding| {
+                is_refused || (is_overdue && !third.is_some_and(|it| it.is_damaged()))
+            };
+            if self.tally.unanimous_least().is_some_and(will_do) {
                 self.needs_unanimity = true;
                 return Ok(false);
             } else if is_refused && (self.calls.is_idle() || self.is_past_deadline()) {

@@ -1,8 +1,10 @@
 //! A put that fails after reaching one disk, and rots there.
 
+use cairn_cluster::Operation;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{ms, until};
+use futures::future::join;
 
 use crate::regressions::rot_at_a;
 use crate::stage::*;
@@ -62,5 +64,26 @@ fn a_member_that_catches_up_copies_the_acknowledged_put_beneath_a_failed_one() {
         drop(apart);
         sleep(ms(1000)).await;
         expect_the_acknowledged_put(&stage).await
+    });
+}
+
+#[test]
+fn a_read_waits_for_a_slow_confirmation_rather_than_take_a_failed_put_that_has_rotted() {
+    holds_uncached(async |stage| {
+        let _not_void = stage.hold(A, [B, C], "Attest");
+        let lost = stage.hold(WRITER, [B, C], "Commit");
+        assert!(stage.client(WRITER).put(KEY, 200).await.is_err());
+        drop(lost);
+        rot_at_a(&stage).await;
+        stage.order(Operation::Scrub).await?;
+        until("A knows", || stage.machine(A).replicas()[0].damaged_count() > 0).await?;
+
+        let slow = stage.hold(READER, [A, B, C], "Confirm");
+        let confirm_late = async {
+            sleep(ms(2000)).await;
+            slow.release();
+        };
+        let (read, ()) = join(stage.client(READER).get(KEY), confirm_late).await;
+        read.map(drop).map_err(|error| Violation(format!("the get failed: {error}")))
     });
 }
