@@ -114,7 +114,8 @@ impl World {
         key: &Key,
         name: &str,
     ) -> Option<String> {
-        if self.drives().filter(|(it, drive)| it.is_dead() || drive.is_harmed()).count() > 1 {
+        let harmed = self.drives().filter(|(it, drive)| it.is_dead() || drive.is_harmed());
+        if harmed.count() > 1 || oracle::was_left_to_one_disk(self, key) {
             return None;
         }
         match client.get_salvaged(name).await {

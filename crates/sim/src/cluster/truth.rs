@@ -79,7 +79,7 @@ impl World {
     }
 
     /// Whether the medium in `drive` is no longer the one that its running store opened.
-    fn is_swapped(&self, machine: &Machine, drive: &Drive) -> bool {
+    pub(super) fn is_swapped(&self, machine: &Machine, drive: &Drive) -> bool {
         let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
         let replica = slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?));
         replica.filter(|_| drive.is_harmed()).is_some_and(|replica| {

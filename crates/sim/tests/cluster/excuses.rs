@@ -10,6 +10,7 @@ use cairn_sim::cluster::machinery::executor::{limit_steps, sleep};
 use cairn_sim::cluster::{Crash, Excuse, ms, until, until_nothing};
 use cairn_sim::{Counters, Violation};
 
+use crate::regressions::{rot_at, rot_at_a};
 use crate::stage::*;
 
 fn needed(counters: &Counters) -> Vec<Excuse> {
@@ -414,4 +415,46 @@ fn a_read_of_nothing_lapses_with_its_delete_though_two_disks_flushed_a_later_one
         Ok(())
     });
     assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
+}
+
+#[test]
+fn nothing_need_be_left_of_a_key_that_rots_after_two_members_were_declared_lost_and_formatted() {
+    let counters = holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("nothing is amiss");
+        let _rounds = [B, C].map(|node| stage.hold_rounds(node));
+        let lost = [B, C].map(|node| stage.disk(node).id);
+        stage.order(Operation::DeclareLost(lost.to_vec())).await?;
+        let is_formatted = |node| {
+            stage.machine(node).offer_drives();
+            stage.machine(node).replicas().iter().any(|it| !lost.contains(&it.disk))
+        };
+        until("both are formatted", || [B, C].map(is_formatted) == [true; 2]).await?;
+        rot_at_a(&stage).await;
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::NoIntactCopy]);
+}
+
+#[test]
+fn a_copy_is_out_of_reach_on_a_medium_that_was_swapped_in_under_a_running_store() {
+    let counters = holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("nothing is amiss");
+        stage.client(WRITER).put("another", 10).await.expect("nothing is amiss");
+        sleep(ms(100)).await;
+        let image = stage.snapshot(A);
+        // Restarts move A's log, and a repair moves the object. So the old medium will still open.
+        for _ in 0..3 {
+            stage.restart(A);
+            sleep(ms(500)).await;
+            stage.until_whole().await?;
+        }
+        rot_at_a(&stage).await;
+        stage.order(Operation::Scrub).await?;
+        sleep(ms(100)).await;
+        stage.machine(A).drives()[0].disk().swap_medium(image);
+        rot_at(&stage, B).await;
+        rot_at(&stage, C).await;
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::NoIntactCopy]);
 }

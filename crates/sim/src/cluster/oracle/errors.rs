@@ -4,7 +4,7 @@
 //! other error stays, and the run fails as stuck.
 
 use cairn_cluster::Operation;
-use cairn_map::{Bucket, Disk, Map, Partition, PartitionId};
+use cairn_map::{Bucket, Disk, Loss, Map, Partition, PartitionId, Presence, REPLICAS};
 use cairn_store::Key;
 
 use super::Excuse;
@@ -29,7 +29,9 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
     let found = world.disks_for(&map, key).into_iter().filter_map(version).max();
     let Some(newest) = found.or(acknowledged.filter(|_| are_wrecks)) else { return false };
     let holds = |drive: &Drive| drive.contents().autopsy().holds(key, newest);
-    if world.drives().any(|(machine, drive)| !machine.is_dead() && holds(&drive)) {
+    // A running store goes by the index in its memory, and cannot find what another medium has.
+    let mut alive = world.drives().filter(|(machine, _)| !machine.is_dead());
+    if alive.any(|(machine, drive)| holds(&drive) && !world.is_swapped(&machine, &drive)) {
         return false;
     }
 
@@ -68,6 +70,20 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
 pub fn is_rightly_doubted(world: &World, bucket: &Bucket) -> bool {
     bucket.in_doubt
         && world.registry.revisions().iter().any(|it| it.map.removed_buckets().contains(&bucket.id))
+}
+
+/// Whether two members of `key` have stood declared lost since its last acknowledged write. They
+/// may be formatted once the third has it.
+pub fn was_left_to_one_disk(world: &World, key: &Key) -> bool {
+    let Some(born) = world.history.newest_acknowledged().get(key).map(|it| it.version.born) else {
+        return false;
+    };
+    let is_declared = |disk: &&Disk| disk.presence == Presence::Lost(Loss::Declared);
+    let was_so = |map: &Map| {
+        let seats = world.disks_for(map, key).into_iter().take(REPLICAS);
+        map.epoch().0 >= born && seats.filter(is_declared).count() > 1
+    };
+    world.registry.last_map_where(was_so).is_some()
 }
 
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and
