@@ -72,3 +72,13 @@ had a single source. A joining disk always has two, even where one is behind and
 
 The last is the known fault of [a registry that is restored with a machine](a-roll-call-after-a-rebuild.md#a-restore-that-looks-like-a-power-cut), in a form that the oracle does not count apart, and it is left to fail.
 The node with the failed disk had seen the registry diverge a tenth of a second before the round ended. A round that waited for such a node would mend this seed, but not the same run with that node down.
+
+## Runs that were stuck on damage, at 03cd7bf
+
+Each seed passes with these changes, and has a scene that failed before.
+
+| Seed | Cause | Scene |
+|---|---|---|
+| 9418000627 | A read that had waited too long for the registry took the third member's version, which was a failed put that had rotted. The registry was always that slow, so the read that makes such a put void always failed. It now goes on waiting if that version is damaged. | `failed_puts.rs` |
+| 9430018661 | The oracle's. Two members were declared lost and handed over, and the third then rotted. It held that one harmed drive can spoil only a failed put. | `excuses.rs` |
+| 9400007398 | The oracle's. The only good copy was on a medium that had been swapped in under a running store, whose index pointed elsewhere. | `excuses.rs` |
