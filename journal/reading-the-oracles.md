@@ -36,6 +36,8 @@ These can hide only a needless error, or leave a second check to do the work:
 - A long past is compared at about 128 points, and a drive of over 64 MiB has none.
 
 `was_passed_over` is sound: its entry never reached two drives, so no client was told of it.
+It was too strict, though. A drive that was harmed in use counts as having flushed anything, which elsewhere is in Cairn's favour. Here it made a second holder of the failed write,
+and three seeds failed at 03cd7bf (`cluster` 9455009303 and 9464006987, `swarm` 9466016060). Such a drive is now left out of the count if no answer has named the write. With that change applied there, all three pass.
 
 ### What became of the gaps in the cluster's oracle
 

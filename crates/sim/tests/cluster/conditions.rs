@@ -258,6 +258,27 @@ fn a_failed_put_on_a_disk_that_has_left_does_not_undo_a_later_conditional_write(
     }
 }
 
+/// The oracle allows that a drive which was harmed in use has flushed anything, the put included.
+#[test]
+fn a_failed_put_that_was_passed_over_may_be_dropped_though_a_member_was_harmed_in_use() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        let (condition, leaver) = (stage.unchanged().await, stage.disk(A).id);
+        let _lost = fail_a_put(&stage, [B, C]).await;
+        let away = stage.isolate(A);
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        sleep(ms(1000)).await;
+        let same = stage.snapshot(B);
+        stage.machine(B).drives()[0].disk().swap_medium(same);
+        let later = stage.client(READER).put_if(KEY, 300, condition).await.expect("all answer");
+        drop(away);
+        until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(later)));
+        Ok(())
+    });
+}
+
 #[test]
 fn making_a_rotten_failed_put_void_does_not_undo_a_conditional_write() {
     let scene = async |stage: Stage| {

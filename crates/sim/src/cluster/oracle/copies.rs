@@ -87,6 +87,11 @@ impl Timeline {
         self.machine.writes_on_after_harm(&self.drive, time)
     }
 
+    /// The highest version that its states show up to `time`.
+    fn highest(&self, time: Duration) -> Option<Version> {
+        self.until(time).iter().filter_map(|it| Some(it.entry?.version)).max()
+    }
+
     /// Whether it had flushed `version` or a higher one by `time`.
     pub fn had_flushed(&self, version: Version, time: Duration) -> bool {
         self.until(time).iter().any(|state| state.shows(version))
@@ -155,11 +160,16 @@ impl Copies {
             true => last_write(it).is_some_and(|state| it.may_hide(state.since)),
             false => it.may_hide(time),
         };
-        let highest = |it: &Timeline| match hides(it) {
-            true => Some(UNSEEN),
-            false => it.until(time).iter().filter_map(|it| Some(it.entry?.version)).max(),
-        };
-        let mut highest: Vec<_> = self.0.iter().map(highest).collect();
+        self.second_highest(|it| if hides(it) { Some(UNSEEN) } else { it.highest(time) })
+    }
+
+    /// The highest version that two drives are seen to have reached by `time`.
+    pub fn highest_seen_on_two(&self, time: Duration) -> Option<Version> {
+        self.second_highest(|it| it.highest(time))
+    }
+
+    fn second_highest(&self, of: impl Fn(&Timeline) -> Option<Version>) -> Option<Version> {
+        let mut highest: Vec<_> = self.0.iter().map(of).collect();
         highest.sort_unstable();
         highest.into_iter().nth_back(1).flatten()
     }

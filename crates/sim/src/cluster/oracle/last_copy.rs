@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_map::{Change, Disk, DiskId, Map};
-use cairn_store::{Key, OpenError, Opened, Stat};
+use cairn_store::{Key, OpenError, Opened, Stat, Version};
 
 use super::copies::{Copies, Timeline};
 use super::limits::{Limits, Write};
@@ -358,9 +358,13 @@ impl Destruction<'_> {
     /// Whether it failed on its way to a second drive, and a conditional write of a later epoch has
     /// replaced the value beneath it. It sorts higher than that write, but must never take effect.
     fn was_passed_over(&self) -> bool {
-        let own = self.entry.version;
-        let highest = Copies::of(self.world, self.key).highest_on_two(self.at);
-        highest.is_some_and(|it| it < own && it.step > 0 && it.born > own.born)
+        let (own, copies) = (self.entry.version, Copies::of(self.world, self.key));
+        let passes_it_over = |it: Version| it < own && it.step > 0 && it.born > own.born;
+        // A harmed drive may hide any version, so it passes for a second holder of this one. In
+        // that case the history must say that nobody was told of it.
+        copies.highest_on_two(self.at).is_some_and(passes_it_over)
+            || (copies.highest_seen_on_two(self.at).is_some_and(passes_it_over)
+                && !self.world.history.has_named(self.key, own))
     }
 
     /// Whether a later tombstone had replaced it on two drives. They may have dropped that since.
