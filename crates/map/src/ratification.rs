@@ -21,7 +21,7 @@ pub enum VoterRole {
 }
 
 impl Map {
-    /// The last epoch in which seats, disks, buckets or access keys changed.
+    /// The last epoch in which seats, disks, buckets or access keys changed, or a floor rose.
     pub fn shape(&self) -> Landmark {
         self.landmark(self.reshaped_at)
     }

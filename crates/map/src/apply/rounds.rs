@@ -102,6 +102,11 @@ impl Map {
                 }
             }
         });
+        // Once its tombstones are dropped, only the floor says that those keys were deleted. So no
+        // rebuilt registry may lack it.
+        if self.placed(partition).floor > entry.floor {
+            self.reshaped_at = now;
+        }
     }
 
     pub(super) fn forgot(

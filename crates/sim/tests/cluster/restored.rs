@@ -241,3 +241,32 @@ fn a_doubt_covers_a_write_that_was_lost_in_a_later_epoch_of_another_history() {
         Ok(())
     });
 }
+
+#[test]
+fn a_newer_map_of_another_history_does_not_undo_a_floor_whose_tombstones_are_gone() {
+    holds_uncached(async |stage| {
+        let with_the_value = stage.snapshot(C);
+        let unaware = stage.isolate(READER);
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        let deleted_at = stage.map().epoch();
+        let mut backup = stage.registry.backup();
+        while stage.map().partition(PARTITION).is_some_and(|it| it.floor <= deleted_at) {
+            backup = stage.registry.backup();
+            stage.registry.next_change().await;
+        }
+        sleep(stage.layout.upkeep.seal_every * 2).await;
+
+        // The one node that has not heard of the floor takes the restored registry further.
+        let aware = [A, B, C, WRITER].map(|node| stage.cut(node, [REGISTRY, READER]));
+        stage.registry.restore(backup);
+        drop(unaware);
+        for node in [A, B, C] {
+            stage.give_up(node).await?;
+        }
+        drop(aware);
+        stage.order(REBUILD).await?;
+        stage.bring_back(C, with_the_value);
+        stage.probe().await;
+        Ok(())
+    });
+}
