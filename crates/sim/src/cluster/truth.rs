@@ -102,17 +102,36 @@ impl World {
             || drive.has_failed()
     }
 
-    /// Whether a drive was seen to be out of reach at some time between two.
+    /// Whether its node has not opened `drive`, which lets no write through.
+    fn is_unwritable(&self, machine: &Machine, drive: &Drive) -> bool {
+        let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
+        let replica = || slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?));
+        let faults = drive.disk().faults();
+        faults.write_error.max(faults.flush_error) >= 1.0 && replica().is_none()
+    }
+
+    /// Whether a drive was out of reach at some time between two.
     pub(super) fn was_away(&self, drive: &Drive, since: Duration, until: Duration) -> bool {
         let absences = self.absences.borrow();
-        absences.iter().any(|(at, it)| it == drive && (since..=until).contains(at))
+        // A restart may be over before the next look.
+        let machines = self.drives().filter(|(_, it)| it == drive);
+        machines.flat_map(|(it, _)| it.starts()).any(|it| since < it.at && it.at <= until)
+            || absences.iter().any(|(at, it)| it == drive && (since..=until).contains(at))
+    }
+
+    /// Notes which drives no round could hear from just now.
+    pub(super) fn note_absences(&self) {
+        let is_absent = |(machine, drive): &(Rc<Machine>, Drive)| {
+            self.is_away(machine, drive) || self.is_unwritable(machine, drive)
+        };
+        let absent = self.drives().filter(is_absent).map(|(_, drive)| (executor::now(), drive));
+        self.absences.borrow_mut().extend(absent);
     }
 
     /// Notes which drives are away. A disk that was declared lost may go out of reach afterwards,
     /// before it has handed over.
     pub(super) fn review_reach(&self) {
-        let away = self.drives().filter(|(machine, drive)| self.is_away(machine, drive));
-        self.absences.borrow_mut().extend(away.map(|(_, drive)| (executor::now(), drive)));
+        self.note_absences();
         let is_declaration = |order: &Order| matches!(order.operation, Operation::DeclareLost(_));
         if self.orders().iter().any(is_declaration) {
             let away = self.out_of_reach();

@@ -197,6 +197,7 @@ impl World {
             ways.iter().map(|(from, to)| (from.0, to.0)).collect::<Vec<_>>()
         );
         ways.iter().for_each(|&(from, to)| self.network.cut(from, to));
+        self.note_absences();
         Cut { network: self.network.clone(), ways }
     }
 

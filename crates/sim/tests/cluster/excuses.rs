@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_cluster::{Error, Operation};
-use cairn_disk::Image;
+use cairn_disk::{Faults, Image};
 use cairn_map::{NodeId, Rule};
 use cairn_sim::cluster::machinery::Hold;
 use cairn_sim::cluster::machinery::executor::{limit_steps, sleep};
@@ -457,4 +457,38 @@ fn a_copy_is_out_of_reach_on_a_medium_that_was_swapped_in_under_a_running_store(
         Ok(())
     });
     assert_eq!(needed(&counters), [Excuse::NoIntactCopy]);
+}
+
+#[test]
+fn a_holder_whose_drive_takes_no_writes_is_away_from_two_nodes_that_go_back() {
+    let counters = holds_uncached(async |stage| {
+        let unwritable = Faults { write_error: 1.0, ..Faults::default() };
+        let put_and_fail = async {
+            stage.put().await?;
+            sleep(ms(100)).await;
+            stage.machine(C).drives()[0].disk().set_faults(unwritable);
+            stage.client(WRITER).put("another", 100).await.ok();
+            Ok(())
+        };
+        undo(&stage, &[A, B], false, put_and_fail).await?;
+        sleep(ms(3000)).await;
+        stage.client(READER).get(KEY).await.ok();
+        stage.machine(C).drives()[0].disk().set_faults(Faults::default());
+        Ok(())
+    });
+    assert!(needed(&counters).contains(&Excuse::TurnedBack));
+}
+
+#[test]
+fn a_holder_that_is_cut_off_between_two_looks_has_been_away() {
+    let counters = holds_uncached(async |stage| {
+        let _no_rounds = [A, B].map(|node| stage.hold(node, [C], ""));
+        undo_a_put(&stage, &[A, B], false).await?;
+        sleep(ms(1)).await;
+        drop(stage.isolate(C));
+        sleep(ms(3000)).await;
+        stage.client(READER).get(KEY).await.ok();
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::TurnedBack]);
 }
