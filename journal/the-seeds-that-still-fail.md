@@ -82,3 +82,15 @@ Each seed passes with these changes, and has a scene that failed before.
 | 9418000627 | A read that had waited too long for the registry took the third member's version, which was a failed put that had rotted. The registry was always that slow, so the read that makes such a put void always failed. It now goes on waiting if that version is damaged. | `failed_puts.rs` |
 | 9430018661 | The oracle's. Two members were declared lost and handed over, and the third then rotted. It held that one harmed drive can spoil only a failed put. | `excuses.rs` |
 | 9400007398 | The oracle's. The only good copy was on a medium that had been swapped in under a running store, whose index pointed elsewhere. | `excuses.rs` |
+
+## Three disks that had no mark and lacked a write, at 03cd7bf
+
+| Seed | Cause | Scene that failed before |
+|---|---|---|
+| 9429022852 | Cairn's. A floor rose and its tombstones were dropped. A restored registry then got one epoch further without that floor, and the rebuild took its map, since both were ratified equally far. An old disk handed a deleted value over, and nothing said that it was deleted. | `a_newer_map_of_another_history_does_not_undo_a_floor_whose_tombstones_are_gone`, on 24 seeds of 24 |
+| 9419004793 | The oracle's. Two machines went back unreported, which is the third limit, and the holder was cut off for 6 ms just as a round looked for it. Absences were sampled every 50 ms. | `a_holder_that_is_cut_off_between_two_looks_has_been_away` |
+| 9406007971 | The oracle's. The same, with a holder that did not open because every write to it failed. | `a_holder_whose_drive_takes_no_writes_is_away_from_two_nodes_that_go_back` |
+
+The first looked like a removed bucket that had come back, but the bucket had only been closed. A node saved its map before it dropped a tombstone, which is enough while
+there is one history. With two, only ratification decides which map survives, so the rise of a floor is now a change of shape. Merging the floors of all maps in the rebuild was the other way. It was not tried, as
+a floor means something only together with the seats that settled it. The price is a call for vows after floors rise, at the pace that the ratifier already keeps.
