@@ -94,3 +94,7 @@ Each seed passes with these changes, and has a scene that failed before.
 The first looked like a removed bucket that had come back, but the bucket had only been closed. A node saved its map before it dropped a tombstone, which is enough while
 there is one history. With two, only ratification decides which map survives, so the rise of a floor is now a change of shape. Merging the floors of all maps in the rebuild was the other way. It was not tried, as
 a floor means something only together with the seats that settled it. The price is a call for vows after floors rise, at the pace that the ratifier already keeps.
+
+**Narrowing an excuse found another fault.** Once the oracle demanded that a holder be away when it is asked after, `members_that_crashed_wait_for_the_third_while_its_disk_is_opening`
+failed on 24 seeds of 24. The third disk had stopped opening because it had seen a later map than the registry's, so its node said that it was not coming, and the other two served an old value.
+The reader's own cuts had counted as that disk's absence. Such a node now has the others wait for the rebuild.

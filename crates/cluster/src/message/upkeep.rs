@@ -15,7 +15,8 @@ const FEW_ROOTS: usize = 8;
 pub(crate) enum Question {
     /// Which disks serve. Gives [`Answer::Serving`].
     Probe,
-    /// Whether this disk serves or is being opened. It is refused otherwise.
+    /// Whether this disk serves, is being opened, or waits for the registry to be rebuilt. It is
+    /// refused otherwise.
     Opening(DiskId),
     /// Vow to keep to this map, finish what was accepted before, and say where the disk differs
     /// from these digests of whole partitions. Gives [`Answer::Differing`].

@@ -23,8 +23,10 @@ impl Host {
             Question::Opening(disk) => {
                 let is_opening =
                     self.slots.read(|slots| slots.values().any(|it| it.may_soon_serve(disk)));
+                // The registry has then been restored, and the others may have been too.
+                let awaits_rebuild = self.disks_have_seen_more_than(&self.node.map());
                 // No disk opens without the registry.
-                (is_opening && self.registry_problem().is_none())
+                ((is_opening || awaits_rebuild) && self.registry_problem().is_none())
                     .then_some(Answer::Done)
                     .ok_or(Refusal::Unreachable)
             }
