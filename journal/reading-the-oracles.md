@@ -133,7 +133,7 @@ Somebody who wrote none of them read these, and asked of each whether the old ch
 | A store that was opened later does not deny a flush | Needed. A harmed member that was opened again now counts as a flush, so such an acknowledgement goes unchecked, and is counted as that. |
 | The limits apply to an upload's ending, and to tags that nobody read | Sound. Each needs a limit to hold for the very write. |
 | The third limit needs two restored folders | Narrower. It is still granted if the registry was lost as well, and then covers the known fault of the next row. |
-| A node that is restored together with the registry | **Outside the three limits**, and now counted as a known fault. The argument that it looks like a power cut holds. Still too wide: one moment's absence of each holder is enough, where the argument needs it to be away when asked. |
+| A node that is restored together with the registry | **Outside the three limits**, and now counted as a known fault. The argument that it looks like a power cut holds. It was too wide, as one moment's absence of each holder was enough. Each must now be away between the round's question, less one timeout, and its record, and no other node with a drive that stayed in reach may have saved a later map. |
 | The operator repeats commands, asks a node that runs, and cuts the power before judging a drive | Sound. The extra restart could hide a node that is stuck, but no wrong answer. |
 | The operator names every living node in a rebuild, and gives up one that cannot join | As the manual says. So no random run shows what happens when a node is forgotten. |
 

@@ -492,3 +492,25 @@ fn a_holder_that_is_cut_off_between_two_looks_has_been_away() {
     });
     assert_eq!(needed(&counters), [Excuse::TurnedBack]);
 }
+
+/// The holder is in reach, and only the script keeps it from opening and from being heard.
+#[test]
+fn a_holder_that_is_back_long_before_it_is_asked_after_excuses_no_restore() {
+    let scene = async |stage: Stage| {
+        crate::whole_restores::Backup::before_a_put(&stage).await.restore(&stage);
+        let late = [B, C].map(|node| stage.hold(node, [B, C], "Compare"));
+        let _unheard = [B, C].map(|node| stage.hold(node, [A], ""));
+        let _unopened = stage.hold_change(A, "OpenDisk");
+        let has_opened = |node| !stage.disk(node).is_unmarked(PARTITION);
+        until("both have opened", || has_opened(B) && has_opened(C)).await?;
+        stage.machine(A).start();
+        sleep(ms(2000)).await;
+        drop(late);
+        sleep(ms(5000)).await;
+        stage.client(READER).hanging_up_after(ms(3000)).get(KEY).await.ok();
+        Ok(())
+    };
+    let summary = play(|layout| layout.config.cache_bytes = 0, scene);
+    let caught = summary.violations.iter().filter(|(_, it)| breaks_a_promise(it));
+    assert_eq!(caught.count() as u64, summary.runs, "{summary}");
+}
