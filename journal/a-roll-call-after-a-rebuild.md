@@ -64,3 +64,23 @@ with A in reach the messages do. A registry that is rebuilt differs too, which i
 B has been turned back to a moment after the last report that the registry has of it, and then restarted, so we first filed this under the third limit. That reads "its last report" as the last that survives, and
 the window is then the age of the backup and not one second, so it is now listed as a known fault. The oracle counts such runs apart, and only from the round in which the two members merge. The alternative is that two members which crashed never merge without the third,
 which gives up service after a blackout.
+
+## A peer that knows better
+
+In seed 9418001367 (at 03cd7bf) A's disk had failed, but its node was up and had a later map than the restored registry. B probed that node, heard that it served no disk, and caught up with C
+ten milliseconds later. Such a node ends the restored log, but only at its next read, and not at all if it cannot reach the registry, so
+safety rested on a race. The earlier scenes let it win that race.
+
+The answer to a probe now says how far the node knows the map to have come: its own map, its vow, and the stamp of any disk that stays closed for that reason. The asker reads the registry if its own map lacks any of it, and has no round if
+that lacks it too. The asker judges, because a node that is cut off from the registry cannot know that it has diverged.
+
+Looking for neighbours gave two more wrong answers. A's folder may have gone back as well, so that only its disk knows, and a disk that had refused to open was not waited for. And B and C may be restored to a clean stop, after which they
+vote with no round at all, so a clean opening now probes too. Before the change the three scenes failed on 69 runs of 72.
+
+| Option, judged by reasoning | Why not |
+|---|---|
+| A new question at the end of a round that lacks a member. | It waits for a dead node a second time, and the probe already reaches that node. |
+| Ask every node. | After a blackout every disk would dial every node. One that is no member still ends the log, if it gets there first. |
+
+A clean start now waits for one probe, which takes `peer_timeout` if a peer is dead; that was not measured. Two gaps are left. A member with no mark is believed while the third's disk is still being opened, if the third's folder went back too.
+And the node of a member that was declared lost is not asked before a round.

@@ -68,10 +68,10 @@ had a single source. A joining disk always has two, even where one is behind and
 | 9303007231 (66af3b0) | The oracle's. A put was read, lost, given up, and only then acknowledged. The read was taken to bind until the acknowledgement. | `a_put_that_is_read_and_given_up_before_its_acknowledgement_lapses_when_it_is_given_up` |
 | 9324009559 (66af3b0) | The oracle's. A get of nothing names no version, and was tied to the highest that it might have shown. It had shown a lower one, which was lost under the first limit. A first change, which only looked past drives that may hide a write, left the seed failing. | `a_read_of_nothing_lapses_with_its_delete_though_two_disks_flushed_a_later_one_meanwhile` |
 | 9422016204, 9433007329, 9434022221, 9448013640 (03cd7bf) | They pass with the same two changes. Each lost a write under the first or second limit. | The same |
-| 9418001367 (03cd7bf) | **Open, and Cairn's.** Two members flushed a delete and the third went on record as behind. The registry was restored to before that, one of the two machines was restored too, and the other's disk failed for a time. The third had no mark in the restored map, so it was believed. | None |
+| 9418001367 (03cd7bf) | Cairn's. Two members flushed a delete and the third went on record as behind. The registry was restored to before that, one of the two machines was restored too, and the other's disk failed for a time. The third had no mark in the restored map, so it was believed. | `a_member_with_no_mark_is_not_believed_while_the_node_of_a_failed_disk_knows_a_later_map` |
 
-The last is the known fault of [a registry that is restored with a machine](a-roll-call-after-a-rebuild.md#a-restore-that-looks-like-a-power-cut), in a form that the oracle does not count apart, and it is left to fail.
-The node with the failed disk had seen the registry diverge a tenth of a second before the round ended. A round that waited for such a node would mend this seed, but not the same run with that node down.
+The last is the known fault of [a registry that is restored with a machine](a-roll-call-after-a-rebuild.md#a-restore-that-looks-like-a-power-cut), in a form that the oracle does not count apart.
+The node with the failed disk had seen the registry diverge a tenth of a second before the round ended. Such a node now [stops the round](a-roll-call-after-a-rebuild.md#a-peer-that-knows-better). The same run with that node down is still wrong.
 
 ## Runs that were stuck on damage, at 03cd7bf
 

@@ -69,6 +69,7 @@ pub(crate) enum Blocker {
     Peers,
     Room,
     Registry,
+    Rebuild,
     Majority,
     StateDir,
 }
@@ -90,6 +91,7 @@ impl Blocker {
             Self::Peers => "other members of its partitions".into(),
             Self::Room => "room on the disk".into(),
             Self::Registry => "the registry".into(),
+            Self::Rebuild => "a rebuild of the registry, which lacks what a peer has seen".into(),
             Self::Majority => "a majority of the nodes".into(),
             Self::StateDir => "a write to `state_dir`".into(),
         }

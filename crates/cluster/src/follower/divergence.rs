@@ -5,6 +5,7 @@ use cairn_map::Map;
 use cairn_map::registry::{Error, Position};
 
 use super::Follower;
+use crate::message::Knowledge;
 
 impl Follower {
     /// Reads the registry, and says whether this node can follow it. `None` if it does not answer.
@@ -21,6 +22,19 @@ impl Follower {
             }
             Err(_) => Some(false),
         }
+    }
+
+    /// The positions that any log must have come through for this node to follow it.
+    pub fn known_positions(&self) -> Vec<Position> {
+        let log = self.log.lock();
+        log.vow.into_iter().chain([log.head]).collect()
+    }
+
+    /// Whether this node's map has all that a peer knows of.
+    pub fn covers(&self, known: &Knowledge) -> bool {
+        let (head, map) = self.head();
+        known.positions.iter().all(|&position| descends(&map, head, position))
+            && known.seen_by_disks.iter().all(|&seen| map.has_passed(seen))
     }
 
     /// Ends a restored log with an empty delta, which no node can apply.

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 pub(crate) use self::digest::{Digest, Root, SLICES, Selection, Slices};
 pub use self::report::{DiskReport, NodeReport};
 pub use self::upkeep::OperationError;
-pub(crate) use self::upkeep::{Answer, Listing, Question, Roster, Stretch};
+pub(crate) use self::upkeep::{Answer, Knowledge, Listing, Question, Roster, Stretch};
 use crate::{ByteRange, Frame, Lane};
 
 /// The first byte of every header.

@@ -13,7 +13,7 @@ const FEW_ROOTS: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// Which disks serve. Gives [`Answer::Serving`].
+    /// Which disks serve, and what the node knows of the map. Gives [`Answer::Serving`].
     Probe,
     /// Whether this disk serves, is being opened, or waits for the registry to be rebuilt. It is
     /// refused otherwise.
@@ -55,7 +55,7 @@ pub(crate) enum Question {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Done,
-    Serving(Vec<DiskId>),
+    Serving(Vec<DiskId>, Knowledge),
     /// The digest of each slice, for the partitions that differ.
     Differing(Vec<(PartitionId, Vec<Digest>)>),
     Entries(Stretch),
@@ -89,6 +89,15 @@ impl Question {
     pub fn is_listing(&self) -> bool {
         matches!(self, Self::List { .. } | Self::LookUp { .. })
     }
+}
+
+/// How far a node knows the map to have come. A registry that lacks any of it has gone back.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Knowledge {
+    /// Where its map is, and any vow that its map has yet to reach.
+    pub positions: Vec<registry::Position>,
+    /// What its disks have seen, if that keeps them closed.
+    pub seen_by_disks: Vec<Landmark>,
 }
 
 /// What an operator says of the nodes for a [rebuild](crate::Operation::RebuildRegistry).

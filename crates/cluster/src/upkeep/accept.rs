@@ -71,7 +71,7 @@ impl Host {
                 // Nobody copies from it until the controller has heard that it serves.
                 false => matches!(
                     self.ask_if_within_reach(node, || Question::Probe).await,
-                    Some(Answer::Serving(disks)) if disks.contains(&disk)
+                    Some(Answer::Serving(disks, _)) if disks.contains(&disk)
                 ),
             };
             is_unmerged.then(|| disk.to_string())

@@ -97,7 +97,7 @@ impl Host {
         let probe = self.node.call_remote(known.id, Request::Upkeep(Question::Probe.into()));
         let serves = match env.runtime.within(self.upkeep.peer_timeout, probe).await {
             Some(Ok(Reply::Upkeep(answer))) => {
-                matches!(*answer, Answer::Serving(disks) if disks.iter().any(|it| known.disks.contains(it)))
+                matches!(*answer, Answer::Serving(disks, _) if disks.iter().any(|it| known.disks.contains(it)))
             }
             _ => false,
         };

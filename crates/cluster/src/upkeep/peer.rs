@@ -19,7 +19,10 @@ impl Host {
     async fn answer_now(self: &Arc<Self>, question: Question) -> Result<Answer, Refusal> {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
         match question {
-            Question::Probe => Ok(Answer::Serving(self.serving.lock().keys().copied().collect())),
+            Question::Probe => {
+                let disks = self.serving.lock().keys().copied().collect();
+                Ok(Answer::Serving(disks, self.knowledge()))
+            }
             Question::Opening(disk) => {
                 let is_opening =
                     self.slots.read(|slots| slots.values().any(|it| it.may_soon_serve(disk)));

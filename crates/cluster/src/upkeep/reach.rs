@@ -4,13 +4,16 @@
 //! each question needs a new connection. So a node's disks share their probes, and only a few are
 //! out at a time: a thousand handshakes that start together all time out.
 //!
+//! A peer also says how far it knows the map to have come. If the registry lacks that, it has been
+//! restored from a backup and may have lost behind records, so no disk may get a vote on its word.
+//!
 //! A peer that goes on reporting to the registry, and yet never answers here, is *severed* from
 //! this node. Only this node can know, so it tells the controller, which gives its moves to others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{DiskId, NodeId, Presence};
+use cairn_map::{DiskId, NodeId, Presence, registry};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -18,7 +21,7 @@ use tokio::sync::Semaphore;
 use super::Host;
 use crate::Instant;
 use crate::jobs::Blocker;
-use crate::message::{Answer, Question};
+use crate::message::{Answer, Knowledge, Question};
 
 const PROBES_AT_ONCE: usize = 16;
 /// A peer is severed when it has failed to answer for so many times as long as the controller takes
@@ -34,10 +37,11 @@ pub(super) struct Reach {
 }
 
 /// The last probe of one peer.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Probe {
     ended: Option<Instant>,
     serving: Vec<DiskId>,
+    known: Knowledge,
 }
 
 impl Reach {
@@ -48,8 +52,41 @@ impl Reach {
 }
 
 impl Host {
-    /// The disks that `peer` serves; none if it does not answer.
-    pub(super) async fn probe(&self, peer: NodeId) -> Vec<DiskId> {
+    /// The disks that `peers` serve. `None` if one of them knows of a map that the registry lacks.
+    pub(super) async fn probe_all(
+        &self,
+        mut peers: BTreeSet<NodeId>,
+    ) -> Result<Option<BTreeSet<DiskId>>, registry::Error> {
+        // Each node starts with those after itself, or all would dial the same few at once.
+        let later = peers.split_off(&self.id());
+        let probes = join_all(later.into_iter().chain(peers).map(|peer| self.probe(peer))).await;
+        let are_covered = || probes.iter().all(|probe| self.follower().covers(&probe.known));
+        if !are_covered() {
+            // A peer may only have heard of the latest change first.
+            self.follower().refresh().await?;
+            if !are_covered() {
+                tracing::debug!(path = "peer-knows-more");
+                return Ok(None);
+            }
+        }
+        Ok(Some(probes.into_iter().flat_map(|probe| probe.serving).collect()))
+    }
+
+    /// What this node tells those who probe it.
+    pub(super) fn knowledge(&self) -> Knowledge {
+        let mut seen = self.seen_by_disks.lock().clone();
+        // The disk that saw it may have been replaced since.
+        self.slots.read(|slots| {
+            seen.retain(|path, _| {
+                slots.get(path).is_some_and(|it| it.has_task && !it.is_serving())
+            });
+        });
+        let positions = self.follower().known_positions();
+        Knowledge { positions, seen_by_disks: seen.into_values().collect() }
+    }
+
+    /// A peer that does not answer serves nothing and knows nothing.
+    async fn probe(&self, peer: NodeId) -> Probe {
         let asked = self.node.now();
         let probe = self.reach.probes.lock().entry(peer).or_default().clone();
         let mut probe = probe.lock().await;
@@ -63,10 +100,13 @@ impl Host {
             } else {
                 unanswered.remove(&peer);
             }
-            let serving = if let Some(Answer::Serving(disks)) = answer { disks } else { vec![] };
-            *probe = Probe { ended: Some(now), serving };
+            let (serving, known) = match answer {
+                Some(Answer::Serving(disks, known)) => (disks, known),
+                _ => Default::default(),
+            };
+            *probe = Probe { ended: Some(now), serving, known };
         }
-        probe.serving.clone()
+        probe.clone()
     }
 
     pub(super) fn severed(&self) -> Vec<NodeId> {

@@ -3,6 +3,7 @@
 use cairn_cluster::OperationError;
 use cairn_disk::{Faults, Image};
 use cairn_map::registry::State;
+use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Files, ms, until};
 
@@ -90,6 +91,68 @@ fn a_registry_is_not_called_sound_before_the_disks_have_been_looked_at() {
         };
         let (outcome, ()) = futures::join!(stage.operate(READER, REBUILD), open);
         assert_ne!(outcome, Err(OperationError::RegistryIsSound.to_string()));
+        Ok(())
+    });
+}
+
+/// Nobody that the reader can ask has the last put.
+async fn expect_no_answer(stage: &Stage) {
+    sleep(ms(2000)).await;
+    let answer = stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await;
+    assert!(answer.is_err(), "the value before the put was served");
+}
+
+/// C has not heard that it is behind, and so votes. A cannot end the restored log.
+#[test]
+fn a_member_with_no_mark_is_not_believed_while_the_node_of_a_failed_disk_knows_a_later_map() {
+    holds_uncached(async |stage| {
+        stage.let_reports_pass().await;
+        let away = [C, READER].map(|node| stage.isolate(node));
+        let (registry, machine) = (stage.registry.backup(), stage.back_up(B));
+        stage.put().await?;
+
+        let (_gone, _deaf) = (stage.isolate(WRITER), stage.cut(REGISTRY, [A]));
+        let drive = stage.machine(A).drives()[0].clone();
+        drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+        stage.restore(B, machine);
+        stage.registry.restore(registry);
+        stage.machine(B).start();
+        drop(away);
+        expect_no_answer(&stage).await;
+        drive.disk().set_faults(Faults::default());
+        Ok(())
+    });
+}
+
+#[test]
+fn members_that_crashed_do_not_merge_while_the_third_stays_closed_because_it_knows_a_later_map() {
+    holds_uncached(async |stage| {
+        Backup::before_a_put(&stage).await.restore(&stage);
+        stage.machine(A).start();
+        expect_no_answer(&stage).await;
+        Ok(())
+    });
+}
+
+/// They would get their votes back without a round.
+#[test]
+fn members_restored_to_a_clean_stop_do_not_vote_while_the_third_knows_a_later_map() {
+    holds_uncached(async |stage| {
+        for node in [B, C] {
+            stage.machine(node).stop().await;
+        }
+        let away = stage.isolate(READER);
+        let (registry, machines) = (stage.registry.backup(), [B, C].map(|it| stage.back_up(it)));
+        stage.machine(B).start();
+        until("it serves", || !stage.machine(B).replicas().is_empty()).await?;
+        stage.put().await?;
+
+        let (_gone, _deaf) = (stage.isolate(WRITER), stage.cut(REGISTRY, [A]));
+        [B, C].into_iter().zip(machines).for_each(|(node, it)| stage.restore(node, it));
+        stage.registry.restore(registry);
+        [B, C].into_iter().for_each(|node| stage.machine(node).start());
+        drop(away);
+        expect_no_answer(&stage).await;
         Ok(())
     });
 }

@@ -150,7 +150,7 @@ impl Rounds<'_> {
     /// One round. Gives the number of partitions that it recorded, or `None` if it achieved nothing.
     async fn run(&mut self, map: &Map) -> Option<usize> {
         let (host, job, id) = (self.host, self.job, self.disk.id());
-        let present = self.probe(map).await;
+        let present = self.probe(map).await?;
         let present = |disk| present.contains(&disk);
         let wanted = self.assignments(map, |_| true).into_iter().flat_map(|it| it.sources);
         let absent: BTreeSet<_> = wanted.filter(|&it| !present(it)).map(Blocker::Absent).collect();
@@ -180,6 +180,10 @@ impl Rounds<'_> {
             self.obstacles = vec![Blocker::Room];
         }
 
+        // A source that has refused may have gone on in another history since it was probed.
+        if failures.values().any(|why| matches!(why, Refusal::Unreachable)) {
+            self.probe(map).await?;
+        }
         for Assignment { partition, sources } in &mut assignments {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
         }
@@ -332,15 +336,18 @@ impl Rounds<'_> {
         assignments.retain(|it| missing(it).is_none_or(|disk| !opening.contains(&disk)));
     }
 
-    /// Which of the peers that could help are there.
-    async fn probe(&self, map: &Map) -> BTreeSet<DiskId> {
+    /// Which of the peers that could help are there. `None` if the map's marks cannot be trusted.
+    async fn probe(&mut self, map: &Map) -> Option<BTreeSet<DiskId>> {
         let assignments = self.assignments(map, |_| true);
         let sources = assignments.into_iter().flat_map(|assignment| assignment.sources);
-        let mut peers: BTreeSet<_> = sources.map(|disk| map.seated(disk).node).collect();
-        // Each node starts with those after itself, or all would dial the same few at once.
-        let later = peers.split_off(&self.host.id());
-        let serving = join_all(later.into_iter().chain(peers).map(|peer| self.host.probe(peer)));
-        self.job.wait(Blocker::Peers, serving).await.into_iter().flatten().collect()
+        let peers = sources.map(|disk| map.seated(disk).node).collect();
+        let obstacle = match self.job.wait(Blocker::Peers, self.host.probe_all(peers)).await {
+            Ok(Some(present)) => return Some(present),
+            Ok(None) => Blocker::Rebuild,
+            Err(_) => Blocker::Registry,
+        };
+        self.obstacles = vec![obstacle];
+        None
     }
 
     /// A behind record goes on covering new writes until a round has fenced them off.

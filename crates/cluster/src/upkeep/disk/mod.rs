@@ -126,6 +126,10 @@ impl Slot {
         self.state != DiskState::Opening
     }
 
+    pub fn is_serving(&self) -> bool {
+        matches!(self.state, DiskState::Serving(_))
+    }
+
     /// Whether it is known what the device holds: one of the `serving` disks, a disk that is handing
     /// over, or no disk that opens.
     pub fn is_known<T>(&self, serving: &BTreeMap<DiskId, T>) -> bool {
@@ -192,7 +196,7 @@ impl Host {
     /// serves after all.
     pub async fn release_disk(&self, path: &str) -> bool {
         self.update_slot(path, |slot| slot.released = true);
-        let settled = |slot: &Slot| !slot.has_task || matches!(slot.state, DiskState::Serving(_));
+        let settled = |slot: &Slot| !slot.has_task || slot.is_serving();
         self.slots.until(|slots| slots.get(path).is_none_or(settled)).await;
         self.update_slot(path, |slot| (slot.released, slot.spare) = (false, None));
         self.slots.read(|slots| slots.get(path).is_none_or(|slot| !slot.has_task))
@@ -214,7 +218,7 @@ impl Host {
         self.slots.update(|slots| {
             let may_open = |it: &&mut Slot| it.handing_over.is_none() && !it.holds_no_disk();
             for slot in slots.values_mut().filter(may_open) {
-                slot.retry_wanted = !matches!(slot.state, DiskState::Serving(_));
+                slot.retry_wanted = !slot.is_serving();
             }
         });
     }

@@ -343,8 +343,9 @@ impl<'a> DiskOpener<'a> {
         let Candidate { store, opened, events } = candidate;
         let node = &self.host.node;
         let before = node.map().disk(disk).ok_or(Refusal::NoSuchDisk(disk))?.clone();
+        let is_clean = opened.tail == Tail::Clean && self.may_keep_its_vote(&before).await?;
+        let closed = is_clean.then_some(opened.flush_count);
         let count = stamp.raise(&store, node).await?;
-        let closed = (opened.tail == Tail::Clean).then_some(opened.flush_count);
         let path = self.spec.path.clone();
         let verdict = self.host.insist(Change::OpenDisk { disk, path, stamp: count, closed }).await;
         // A refusal may be of the second of two tries, the first of which was made.
@@ -353,6 +354,18 @@ impl<'a> DiskOpener<'a> {
             Some(entry) => Ok(ReadyDisk { disk, opened_at: entry.opened_at, store, stamp, events }),
             None => Err(verdict.err().unwrap_or(Refusal::Overtaken).into()),
         }
+    }
+
+    /// Whether the map's record of a clean stop can be believed. A backup of a stopped machine looks
+    /// the same, if the registry was restored with it, and then only a peer can tell.
+    async fn may_keep_its_vote(&self, disk: &Disk) -> Result<bool, OpenFailure> {
+        if disk.stopped.is_none() {
+            return Ok(false);
+        }
+        let map = self.host.node.map();
+        let seats = map.partitions_of(disk).flat_map(|(_, partition)| partition.seats);
+        let peers = seats.map(|seat| map.seated(seat).node).collect();
+        Ok(self.host.probe_all(peers).await?.is_some())
     }
 
     /// Records the loss, and starts afresh if the remains cannot be wanted.
