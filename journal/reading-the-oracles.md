@@ -143,3 +143,47 @@ a machine that goes back to before its last report, if the registry does too. Bo
 **The tests** that changed kept their assertions or gained some, and one threshold follows the code's. Scenes that need a silent loss now restore the folder with the drive, since a drive alone is noticed. One change is
 weaker: six scenes and four tests of call counts now run only with `memory_snapshots = false`. They need that to reach their danger, but under the default nothing scripted plays those schedules,
 or bounds the reservations of many writers.
+
+## The changes since `a58ca23`
+
+A further reader, who wrote none of them, asked the same two questions. The verdicts rest on reasoning, and no seed was replayed. In each case the old check was wrong, or too wide.
+
+| Change | Verdict |
+|---|---|
+| `a58ca23`, what the store's oracle takes for a frame | Sound. A true frame that it failed to see would give a false alarm, and no excuse. |
+| `03cd7bf` and `0f50d23`, a write that was told to nobody | **Too wide.** They ask whether an answer named the version, but parts were not in the history, so an acknowledged part passed for untold. Parts now count. Tags, uploads' records, a 404 and an unmet condition still name nothing. |
+| `5eb0eab`, a harmed drive is no second holder | **Too wide** in one case. Whoever finishes a conditional write gives it a new `born`, so an answer could name the write and not match. It now matches. |
+| `7b0df31`, a read lapses from its own time | Sound. A limit must still hold for that write, at or after the read. |
+| `7b0df31`, an answer without a version lapses with any write that explains it | **Too wide, and left so.** It may have shown another of those writes, which still binds. None is below a version that was named before it began, so an acknowledged write is missed only if some later write has lapsed. To be exact, the oracle would have to be told which version the answer rested on. |
+| `86d646f`, a removed bucket that has come back in doubt | **Too wide, and left so.** Writes that were acknowledged between its return and the doubt are no longer checked for marks or versions. The last read accepts any value, or damage. The check of last copies still covers them. |
+| `839287a`, a replaced part or tags may be erased | Sound. A member overwrites them in the same way. |
+| `0f13727`, the middle of a format | Sound, with no scene. A drive that does not open was never checked. |
+| `a34d8a8`, two members were declared lost | **Too wide.** It held for the rest of the run, even once the key had three good copies again. It now ends there. |
+| `a34d8a8`, a copy on a swapped medium | Needed. It excuses an error, though a restart of that node might have found the copy. |
+| `bf88f11`, short absences and unwritable drives | Within the third limit. It also widens the first, as the list below says. |
+| `79f564d`, a restore with the registry | Only narrower. If the round never asked after the holder, any absence since the opening still counts. |
+| Scenes in `erasing.rs`, `accepting.rs` and `catalogs.rs` | The same assertions. One pause moved to what is now the hand-over's last question. |
+
+The three narrowings have no scenes of their own, and no campaign was run with them. The 68 neighbouring scenes pass.
+
+## What the cluster's oracle excuses beyond the three limits
+
+Wrong answers:
+
+1. **A machine is restored together with the registry** while the other holders are away. This is a known fault, and is counted. If two machines are, it is counted under the third limit, even if they went back to before their last reports.
+2. **An answer that names no version** is let pass if any write that would explain it has lapsed. While two drives write on after harm, that may be a write which no autopsy shows and no client sent.
+3. **A damaged entry is no record** for the first limit if its member has been away since the write, however briefly. A restart counts, and so does a cut from any one node.
+4. **A disk that its node reports as failed or blank** after a fault counts as having lost the write, even if an autopsy finds it.
+5. **A disk that was declared lost while in reach** counts as given up if it goes out of reach at any later time.
+6. **A write that has lapsed** need not bind again when it comes back and is read.
+
+Destroyed copies:
+
+7. Damaged entries, the value that is kept beside one, and everything on a drive that does not open are not checked.
+8. A hand-over counts if a member had the copy at any time since the disk left, unless that member's loss was on record when the disk last asked for the map. A member whose log is cut short by rot is believed.
+9. A value may go once a later delete has reached two drives, even if they have lost that since. A part, tags, an upload's record, or an object below the floor on a harmed drive may go for a later write that has rotted.
+   Two drives that write on after harm count as having flushed anything.
+10. A write on two drives may go if no answer named it, and it is below the floor and cannot have had its quorum, or was passed over by a conditional write. A 404 or an unmet condition may have shown it, and tags and uploads' records are never named.
+11. A running store may write over what a fault slipped under it. A key whose last good copy is there is given up.
+12. The value before a spoiled put need not be kept if two drives were harmed, or two members were declared lost and the key has not had three copies since.
+13. A removed bucket's entries may go. If it comes back in doubt, it is removed again without its values being compared.

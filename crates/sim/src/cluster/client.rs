@@ -114,6 +114,7 @@ impl Client {
             let info = put.commit([number as u8; 16], Bytes::new()).await?;
             let part = key::part(&key::upload(&client.bucket, &name, id)?, number);
             oracle::check_acknowledgement(&client.world, &part, info.version);
+            client.world.history.acknowledge_part(part, info.version);
             trace::count("acknowledged parts");
             Ok(info)
         });

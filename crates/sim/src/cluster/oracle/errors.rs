@@ -10,7 +10,7 @@ use cairn_store::Key;
 use super::Excuse;
 use super::copies::{Copies, Timeline};
 use crate::cluster::World;
-use crate::cluster::machinery::{Drive, executor};
+use crate::cluster::machinery::{Drive, Revision, executor};
 
 /// Whether the newest version that a member has of `key` is intact on no drive within reach.
 ///
@@ -72,18 +72,27 @@ pub fn is_rightly_doubted(world: &World, bucket: &Bucket) -> bool {
         && world.registry.revisions().iter().any(|it| it.map.removed_buckets().contains(&bucket.id))
 }
 
-/// Whether two members of `key` have stood declared lost since its last acknowledged write. They
-/// may be formatted once the third has it.
+/// Whether two members of `key` have stood declared lost since its last acknowledged write, and it
+/// has not had three good copies since. They may be formatted once the third has it.
 pub fn was_left_to_one_disk(world: &World, key: &Key) -> bool {
-    let Some(born) = world.history.newest_acknowledged().get(key).map(|it| it.version.born) else {
+    let Some(version) = world.history.newest_acknowledged().get(key).map(|it| it.version) else {
         return false;
     };
     let is_declared = |disk: &&Disk| disk.presence == Presence::Lost(Loss::Declared);
     let was_so = |map: &Map| {
         let seats = world.disks_for(map, key).into_iter().take(REPLICAS);
-        map.epoch().0 >= born && seats.filter(is_declared).count() > 1
+        map.epoch().0 >= version.born && seats.filter(is_declared).count() > 1
     };
-    world.registry.last_map_where(was_so).is_some()
+    let (revisions, copies) = (world.registry.revisions(), Copies::of(world, key));
+    let is_whole = |revision: &Revision| {
+        let has_it = |disk: &&Disk| {
+            let mut own = copies.0.iter().filter(|it| it.drive == world.drive(disk));
+            own.any(|it| it.at(revision.at).holds(version))
+        };
+        world.members_for(&revision.map, key).into_iter().filter(has_it).count() == REPLICAS
+    };
+    let last = revisions.iter().rposition(|it| was_so(&it.map));
+    last.is_some_and(|last| !revisions[last..].iter().any(is_whole))
 }
 
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and

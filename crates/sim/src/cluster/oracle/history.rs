@@ -22,6 +22,8 @@ use crate::cluster::{Value, World, ms};
 pub struct History {
     keys: RefCell<BTreeMap<Key, Vec<Entry>>>,
     newest_acknowledged: RefCell<BTreeMap<Key, Write>>,
+    /// The parts that were acknowledged. They are never read alone, so they have no entries.
+    parts: RefCell<BTreeSet<(Key, Version)>>,
     values: Cell<u64>,
     /// In microseconds, but never the same twice, as the checker takes equal times to overlap.
     last_time: Cell<u64>,
@@ -93,6 +95,11 @@ impl History {
         let newest = newest.entry(key.clone()).or_insert(write);
         *newest = std::cmp::max_by_key(*newest, write, |write| write.version);
         self.answer(Ticket(key, at), Outcome::Acknowledged, Some(version));
+    }
+
+    /// A part of an upload is acknowledged, with `version`.
+    pub fn acknowledge_part(&self, key: Key, version: Version) {
+        self.parts.borrow_mut().insert((key, version));
     }
 
     /// A write is answered now with an error, which may mean that it had no effect.
@@ -197,9 +204,11 @@ impl History {
             .copied()
     }
 
-    /// Whether any answer has named `version` of `key`.
+    /// Whether any answer has named `version` of `key`, or the same write as another node finished it.
     pub(super) fn has_named(&self, key: &Key, version: Version) -> bool {
-        self.keys.borrow().get(key).into_iter().flatten().any(|it| it.version == Some(version))
+        let names_it = |entry: &Entry| entry.version.is_some_and(|it| it.is_same_write(version));
+        self.keys.borrow().get(key).into_iter().flatten().any(names_it)
+            || self.parts.borrow().contains(&(key.clone(), version))
     }
 
     /// Checks it against the reference model. Only if that fails are the limits looked into.
