@@ -300,6 +300,39 @@ fn a_read_of_a_delete_lapses_with_it_though_one_holder_had_its_medium_swapped_tw
 }
 
 #[test]
+fn a_slow_read_of_a_delete_lapses_with_it_though_a_swapped_holder_restarts_before_the_answer() {
+    let counters = holds_uncached(async |stage| {
+        let old = stage.snapshot(B);
+        stage.machine(C).die();
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        swap_the_medium_of_a(&stage);
+        stage.client(WRITER).delete(KEY).await.expect("two answer");
+        let confirmations = stage.hold(READER, [A, B], "Confirm");
+        let restart = async {
+            stage.until_caught(&confirmations, 2).await?;
+            let reader = stage.machine(READER).life().expect("it runs").process;
+            reader.pause();
+            confirmations.release();
+            sleep(ms(100)).await;
+            stage.restart(A);
+            sleep(ms(10)).await;
+            reader.resume();
+            Ok(())
+        };
+        let (found, restarted): (_, Played) =
+            futures::join!(stage.client(READER).get(KEY), restart);
+        restarted?;
+        assert_eq!(found, Ok(None));
+        sleep(ms(10)).await;
+        stage.wipe(A);
+        stage.bring_back(B, old);
+        until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+        stage.order(Operation::AcceptSurvivors).await
+    });
+    assert!(needed(&counters).contains(&Excuse::GivenUp));
+}
+
+#[test]
 fn a_disk_that_was_formatted_since_cannot_deny_that_its_drive_flushed_a_write() {
     let counters = holds_uncached(async |stage| {
         let rounds = stage.hold_rounds(C);

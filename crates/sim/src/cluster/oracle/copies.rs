@@ -87,6 +87,15 @@ impl Timeline {
         self.machine.writes_on_after_harm(&self.drive, time)
     }
 
+    /// The same, but a further fault does not undo that it had flushed something unseen.
+    fn may_have_hidden(&self, time: Duration) -> bool {
+        let last_write = self.until(time).iter().rfind(|state| !state.by_fault);
+        match self.at(time).by_fault {
+            true => last_write.is_some_and(|state| self.may_hide(state.since)),
+            false => self.may_hide(time),
+        }
+    }
+
     /// The highest version that its states show up to `time`.
     fn highest(&self, time: Duration) -> Option<Version> {
         self.until(time).iter().filter_map(|it| Some(it.entry?.version)).max()
@@ -141,9 +150,10 @@ impl Copies {
         states.filter(|state| state.shows(version)).map(|state| state.since).min()
     }
 
-    /// The highest tombstone that an answer given at `time` can have rested on.
-    pub fn tombstone_on_two(&self, time: Duration) -> Option<Version> {
-        let highest = self.highest_on_two(time);
+    /// The highest tombstone that an answer can have rested on, if it was asked for at `asked` and
+    /// given at `time`.
+    pub fn tombstone_on_two(&self, asked: Duration, time: Duration) -> Option<Version> {
+        let highest = self.highest_on_two_during(asked, time);
         if highest == Some(UNSEEN) {
             return highest;
         }
@@ -154,11 +164,15 @@ impl Copies {
     /// The highest version that two drives had reached by `time`, or [`UNSEEN`] if two may hide
     /// theirs. No answer shows a higher one.
     pub fn highest_on_two(&self, time: Duration) -> Option<Version> {
-        // A further fault does not undo that a drive had flushed something unseen.
-        let last_write = |it: &Timeline| it.until(time).iter().rfind(|it| !it.by_fault).copied();
-        let hides = |it: &Timeline| match it.at(time).by_fault {
-            true => last_write(it).is_some_and(|state| it.may_hide(state.since)),
-            false => it.may_hide(time),
+        self.highest_on_two_during(time, time)
+    }
+
+    /// The same for an answer that was asked for at `asked`. It may rest on what a drive said at any
+    /// moment since, even if that drive's node has restarted before the answer.
+    pub fn highest_on_two_during(&self, asked: Duration, time: Duration) -> Option<Version> {
+        let hides = |it: &Timeline| {
+            let changes = it.until(time).iter().map(|state| state.since).filter(|&at| at > asked);
+            changes.chain([asked, time]).any(|at| it.may_have_hidden(at))
         };
         self.second_highest(|it| if hides(it) { Some(UNSEEN) } else { it.highest(time) })
     }

@@ -43,7 +43,7 @@ impl Ending {
     /// Why it no longer binds, if a limit has applied to everything that it wrote. A completion may
     /// be acknowledged before the upload's record is deleted.
     fn excuses(self, world: &World, record: &Key, told: Duration) -> Option<Vec<Excuse>> {
-        let tombstone = Limits::of(world, record).copies.tombstone_on_two(told);
+        let tombstone = Limits::of(world, record).copies.tombstone_on_two(told, told);
         let mut writes = Vec::from_iter(tombstone.map(|version| (record.clone(), version)));
         if let Self::Completed(version) = self {
             writes.push((key::object_of(record), version));

@@ -239,8 +239,8 @@ impl Entry {
         let Operation { action, start, end, .. } = self.as_it_stands();
         let highest = match action {
             _ if self.version.is_some() => self.version,
-            Action::Unmet(_) => limits.copies.highest_on_two(time(end)),
-            Action::Get(None) => limits.copies.tombstone_on_two(time(end)),
+            Action::Unmet(_) => limits.copies.highest_on_two_during(time(start), time(end)),
+            Action::Get(None) => limits.copies.tombstone_on_two(time(start), time(end)),
             _ => None,
         };
         let mut versions = BTreeSet::from_iter(highest);
