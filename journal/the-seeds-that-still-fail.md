@@ -73,6 +73,16 @@ had a single source. A joining disk always has two, even where one is behind and
 The last is the known fault of [a registry that is restored with a machine](a-roll-call-after-a-rebuild.md#a-restore-that-looks-like-a-power-cut), in a form that the oracle does not count apart.
 The node with the failed disk had seen the registry diverge a tenth of a second before the round ended. Such a node now [stops the round](a-roll-call-after-a-rebuild.md#a-peer-that-knows-better). The same run with that node down is still wrong.
 
+## A disk that was forgotten too soon, at 5eb0eab
+
+| Seed | Cause | Scene that failed before |
+|---|---|---|
+| 9502021796 | Cairn's. A drained disk was forgotten before it had handed over. Two members were then rolled back on record and the third unnoticed, and no round waited for the former member, which had the last copy. | `a_former_member_cannot_be_forgotten_before_it_has_handed_over` |
+| 9524014808 | The oracle's. A read took 1.7 s and rested on a drive whose medium had been swapped. That node restarted before the answer, which was the only moment at which the oracle asked what a drive may hide. | `a_slow_read_of_a_delete_lapses_with_it_though_a_swapped_holder_restarts_before_the_answer` |
+
+`forget` took a disk with no seats for empty. It now refuses one that has keys left over, and `wait` lasts until they are handed over. To forget a node that has been given up
+still gives up whatever is on it, as that is how a dead machine is retired.
+
 ## Runs that were stuck on damage, at 03cd7bf
 
 Each seed passes with these changes, and has a scene that failed before.

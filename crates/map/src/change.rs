@@ -202,6 +202,8 @@ pub enum Refusal {
     BadPartitionCount,
     #[error(transparent)]
     Shortfall(#[from] Shortfall),
+    #[error("{0} has yet to hand over its keys; wait for that, or declare it lost if it is gone")]
+    NotHandedOver(DiskId),
 }
 
 /// What a round proves about the disk that ran it, from least to most. Each grade clears the disk's

@@ -139,7 +139,8 @@ pub struct Status {
     pub partitions: u32,
     /// How many partitions are being moved or rebuilt.
     pub moving: usize,
-    /// How many are known to need moving, those under way included.
+    /// How many are known to need moving, those under way and those that a drained disk has yet to
+    /// hand over included.
     pub to_move: usize,
     /// How many have lost two copies, and wait for an operator.
     pub doubted: usize,

@@ -26,9 +26,13 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let leaving = nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
         matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
     });
+    let leaving: usize = leaving.map(|disk| disk.partitions).sum();
+    // A drained disk cannot be forgotten until it has handed over.
+    let drained = map.disks().filter(|disk| disk.draining && disk.presence == Presence::Up);
+    let to_hand_over: usize = drained.map(|disk| disk.leftover.len()).sum();
     let public = map.buckets().filter(|bucket| bucket.access.public_read);
     Ok(Status {
-        to_move: leaving.map(|disk| disk.partitions).sum::<usize>().max(map.moving().count()),
+        to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
         troubles,
         partitions: map.partition_count(),

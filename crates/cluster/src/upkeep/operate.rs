@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_map::{Change, DiskId, Loss, Map, NodeId, PartitionId, Presence, placement};
+use cairn_map::{Change, DiskId, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -77,12 +77,13 @@ impl Host {
                     _ => None,
                 };
                 // Judged by the map that it lands on, which has any drain that was quicker.
-                let leaves_room = move |map: &Map| match &drain {
+                let asked = operation.clone();
+                let is_safe = move |map: &Map| match &drain {
                     Some((disks, bytes)) => Ok(placement::check_removal(map, disks, *bytes)?),
-                    None => Ok(()),
+                    None => check_hand_over(&asked, map),
                 };
                 let changes = changes_for(&operation, &map);
-                self.follower().propose_together(changes, leaves_room).await??;
+                self.follower().propose_together(changes, is_safe).await??;
                 if let Operation::ForgetNode(node) = operation {
                     let registry = &self.node.env.registry;
                     if let Some(last) = registry.reports(Some(node)).await?.pop() {
@@ -100,6 +101,21 @@ impl Host {
         let silent = nodes.iter().zip(answers.await).find(|(_, answer)| answer.is_none());
         silent.map_or(Ok(()), |(&node, _)| Err(OperationError::unanswered(&self.node.map(), node)))
     }
+}
+
+/// A disk that has left a partition may have the last copy of a write until it has handed over, and
+/// once it is out of the map no round waits for it. Only a node that has been given up is taken to
+/// be gone for good, keys and all.
+fn check_hand_over(operation: &Operation, map: &Map) -> Result<(), Refusal> {
+    let disks: Vec<_> = match operation {
+        Operation::ForgetDisks(disks) => disks.iter().filter_map(|&it| map.disk(it)).collect(),
+        &Operation::ForgetNode(node) => map.disks_of(node).filter(|it| !it.is_gone()).collect(),
+        _ => Vec::new(),
+    };
+    let mut drained = disks.into_iter().filter(|it| it.partitions.is_empty() && !it.is_lost());
+    drained
+        .find(|it| !it.leftover.is_empty())
+        .map_or(Ok(()), |it| Err(Refusal::NotHandedOver(it.id)))
 }
 
 fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {

@@ -107,6 +107,17 @@ fn a_former_member_is_heard_before_a_member_that_crashed_is_believed() {
 }
 
 #[test]
+fn a_former_member_cannot_be_forgotten_before_it_has_handed_over() {
+    holds_with(on_physical_machines, async |stage| {
+        let _away = leave_the_last_copy_on_a_former_member(&stage).await?;
+        let outcome = stage.operate(READER, Operation::ForgetDisks(vec![stage.disk(A).id])).await;
+        sleep(ms(3000)).await;
+        stage.probe().await;
+        outcome.err().map(drop).ok_or(Violation("it was forgotten".into()))
+    });
+}
+
+#[test]
 fn a_former_member_that_is_waited_for_is_named_and_can_be_declared_lost() {
     holds_with(on_physical_machines, async |stage| {
         let _away = leave_the_last_copy_on_a_former_member(&stage).await?;
