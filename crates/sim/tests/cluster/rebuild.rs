@@ -63,7 +63,13 @@ async fn fill(world: &Rc<World>, disk: &Disk) -> Result<Vec<String>, Violation> 
 }
 
 /// Overwrites, deletes and reads `names` until `work` is done, most of all those being copied.
-async fn under_load<T>(world: &Rc<World>, names: &[String], work: impl Future<Output = T>) -> T {
+/// A name that is not `deletable` is overwritten in place of being deleted.
+async fn under_load<T>(
+    world: &Rc<World>,
+    names: &[String],
+    deletable: &[String],
+    work: impl Future<Output = T>,
+) -> T {
     let done = Cell::new(false);
     let is_moving = |name: &String| world.holders(name).len() > 3;
     let client = async |_| {
@@ -73,8 +79,8 @@ async fn under_load<T>(world: &Rc<World>, names: &[String], work: impl Future<Ou
                 draws.find(|name| is_moving(name)).or(dice::pick(names)).expect("it is full");
             let (client, moving) = (world.client(world.any_machine().id), is_moving(name));
             let (served, wrote) = match dice::within(0..8) {
-                0..3 => (client.put(name, OBJECT_BYTES).await.is_ok(), true),
-                3 => (client.delete(name).await.is_ok(), true),
+                3 if deletable.contains(name) => (client.delete(name).await.is_ok(), true),
+                0..=3 => (client.put(name, OBJECT_BYTES).await.is_ok(), true),
                 _ => (client.get(name).await.is_ok(), false),
             };
             if served {
@@ -127,7 +133,7 @@ fn a_full_disk_is_rebuilt_under_overwrites_deletes_and_crashes() {
             trace::count(OUTLASTED);
             world.until_whole().await
         };
-        under_load(&world, &names, rebuild).await?;
+        under_load(&world, &names, &names, rebuild).await?;
         assert!(world.map().disk(failed.id).is_none_or(|disk| disk.partitions.is_empty()));
         assert!(trace::counted(RACING_WRITES) > 0);
         repair(&world, &failed);
@@ -149,20 +155,29 @@ fn with_no_room_to_rebuild_the_cluster_keeps_serving_and_says_so() {
             let said = troubles.iter().any(|trouble| trouble.contains("room"));
             (!said).then(|| format!("nothing is said of room: {troubles:?}"))
         };
-        under_load(&world, &names, until_nothing(silent_about_room)).await?;
+        let keeps_serving = async || {
+            for name in names.iter().step_by(10) {
+                let client = world.client(world.any_machine().id);
+                let value = client.put(name, OBJECT_BYTES).await.expect("two replicas are left");
+                assert_eq!(client.get(name).await, Ok(Some(value)));
+            }
+        };
+        // Three disks would each be 113% full, and still over 100% without a tenth of the names.
+        let few = &names[..names.len() / 10];
+        under_load(&world, &names, few, until_nothing(silent_about_room)).await?;
 
         // Long enough for a rebuild that ignored the lack of room to have filled the others.
-        under_load(&world, &names, sleep(ms(20_000))).await;
+        under_load(&world, &names, few, sleep(ms(20_000))).await;
         assert!(world.trouble().is_some());
         assert_eq!(silent_about_room().await, None);
-        for name in names.iter().step_by(10) {
-            let client = world.client(world.any_machine().id);
-            let value = client.put(name, OBJECT_BYTES).await.expect("two replicas are left");
-            assert_eq!(client.get(name).await, Ok(Some(value)));
-        }
+        keeps_serving().await;
+
+        // Deletes of any name make room, maybe enough, and the rebuild takes it as it comes.
+        under_load(&world, &names, &names, sleep(ms(20_000))).await;
+        keeps_serving().await;
 
         world.add_machine(2).start();
-        under_load(&world, &names, world.until_whole()).await?;
+        under_load(&world, &names, &names, world.until_whole()).await?;
         repair(&world, &failed);
         Ok(())
     };
