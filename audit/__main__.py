@@ -25,7 +25,7 @@ from judge import PROMISES, judge
 from rig import GaveUp, Rig
 from scenarios import SCENARIOS
 
-for module in ("conditions", "failed_writes", "forks", "last_copies", "machines", "old_answers", "outages", "races", "shortcuts", "thieves"):
+for module in ("conditions", "failed_writes", "folders", "forks", "last_copies", "machines", "old_answers", "outages", "races", "shortages", "shortcuts", "thieves"):
     importlib.import_module(module)  # It adds its scenarios.
 
 # Counters that show which rare paths a run reached. They restart with their node, so they are too low.

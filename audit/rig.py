@@ -22,6 +22,7 @@ from history import Recorder, now
 REGISTRY = "registry"
 PATIENCE_S = 240
 GUEST_LINK = "guest"
+STATE_FILES = ("map", "vow", "flush-counts.0", "flush-counts.1")
 
 
 class GaveUp(Exception):
@@ -311,12 +312,16 @@ class Rig:
             self.resume(node)
 
     def roll_back(self, node, disks=None):
-        """Puts back these disks or, with none named, all that the node keeps beside them too."""
+        """Puts back these disks or other files or, with none named, all that the node keeps."""
         copy, home = self.folder / f"snapshot-{node}", self.home(node)
         for path in disks or [home / path.name for path in copy.iterdir() if path.name != "log"]:
             copy_sparse(copy / path.name, path)
         shutil.rmtree(copy)
         self.recorder.event("roll-back", node=node, disks=disks and list(map(str, disks)))
+
+    def state_files(self, node):
+        """What the node writes beside its disks."""
+        return [self.home(node) / name for name in STATE_FILES]
 
     def roll_back_in_place(self, node, disk):
         """Into the very file that the running node has open."""
@@ -338,6 +343,11 @@ class Rig:
         self.kill(REGISTRY)
         copy_sparse(self.folder / "backup", self.folder / "data/registry")
         self.recorder.event("restore")
+
+    def lose_registry(self):
+        self.kill(REGISTRY)
+        shutil.rmtree(self.folder / "data/registry")
+        self.recorder.event("lose-registry")
 
     @contextlib.contextmanager
     def mapped(self, disk):
@@ -395,6 +405,16 @@ class Rig:
         self.recorder.event("file-system-full", node=node)
         yield
         filler.unlink()
+
+    @contextlib.contextmanager
+    def folders_read_only(self, *nodes):
+        """Each file is mounted on itself, so it can be neither written nor replaced. The disks beside them still work."""
+        files = [path for node in nodes for path in self.state_files(node)]
+        for file in files:
+            subprocess.run(["mount", "--bind", "-o", "ro", file, file], check=True)
+        self.recorder.event("read-only-folder", targets=nodes)
+        yield
+        subprocess.run(["umount", "--lazy", *files], check=True)
 
     @contextlib.contextmanager
     def all_misbehaving(self, nodes, control):
