@@ -58,6 +58,7 @@ had a single source. A joining disk always has two, even where one is behind and
 | 9302008514, and 9448019286 at 03cd7bf | A disk that had left forgot the last good copy, because all three members listed the object. All three copies had rotted unnoticed. The hand-over took the newest member's copy for fresh, but any time may pass between a move and its hand-over. A member now always reads the object first. That costs one more read of whatever is moved, which was not measured. | `a_disk_that_has_left_keeps_the_last_good_copy_though_all_three_members_list_the_object` |
 | 9301010806 | A proposer whose epoch had ended committed its claim again, although later writes had replaced it. It landed on a member that had dropped the tombstone and missed the put after it. No answer was wrong, but the write had been born anew, so the floor no longer showed it to be deleted. The proposer now skips the write, as any other proposer that found the claim already did. | `a_proposer_does_not_commit_its_claim_again_once_a_later_write_has_replaced_it` |
 | 9303004964 | The oracle's. A failed put had reached one member and a joining disk, and was dropped below the floor. Those are two drives but no quorum. | `a_failed_put_on_one_member_and_a_joining_disk_may_be_dropped_below_the_floor` |
+| 9525007134, at 5eb0eab | The oracle's. A failed put had reached one member and a joining disk, as in the row above, but was dropped because a conditional write had passed it over. | `a_failed_put_on_one_member_and_a_joining_disk_may_be_passed_over_and_dropped` |
 | 9463029813, at 03cd7bf | The oracle's. A lost disk had tags that had been replaced on all members, where the new ones had rotted. The oracle wanted the old ones kept, but only an object's earlier value is ever served. The seed passes with only the oracle changed. | `a_part_that_was_replaced_may_be_erased_though_the_new_one_has_rotted_everywhere` |
 | 9436011629, at 03cd7bf | The oracle's. A disk whose index was beyond repair was formatted. For 0.1 ms between two of the format's writes it opened again, presumably from its older superblock, and the oracle took the second write for the erasure of a readable disk. The seed passes with only the oracle changed. | None |
 

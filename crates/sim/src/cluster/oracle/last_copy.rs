@@ -355,16 +355,22 @@ impl Destruction<'_> {
         })
     }
 
-    /// Whether it failed on its way to a second drive, and a conditional write of a later epoch has
+    /// Whether it failed on its way to a second member, and a conditional write of a later epoch has
     /// replaced the value beneath it. It sorts higher than that write, but must never take effect.
     fn was_passed_over(&self) -> bool {
         let (own, copies) = (self.entry.version, Copies::of(self.world, self.key));
         let passes_it_over = |it: Version| it < own && it.step > 0 && it.born > own.born;
-        // A harmed drive may hide any version, so it passes for a second holder of this one. In
-        // that case the history must say that nobody was told of it.
+        let has_passed_it_over = |drive: &&Timeline| {
+            let entries = drive.until(self.at).iter().filter_map(|state| state.entry);
+            entries.map(|entry| entry.version).any(passes_it_over)
+        };
+        // A harmed drive, which may hide any version, passes for a second holder of this one, and so
+        // does a joining disk. In those cases the history must say that nobody was told of it.
         copies.highest_on_two(self.at).is_some_and(passes_it_over)
-            || (copies.highest_seen_on_two(self.at).is_some_and(passes_it_over)
-                && !self.world.history.has_named(self.key, own))
+            || (!self.world.history.has_named(self.key, own)
+                && (copies.highest_seen_on_two(self.at).is_some_and(passes_it_over)
+                    || (copies.0.iter().filter(has_passed_it_over).count() >= 2
+                        && self.never_reached_two_members(&copies))))
     }
 
     /// Whether a later tombstone had replaced it on two drives. They may have dropped that since.
