@@ -38,6 +38,23 @@ With the third member away and such a put on record, nobody can tell whether tha
 The same danger had two more doors, each now with a scene that fails without the cure. Making a rotten failed put void rewrote the old value above it, and so above a conditional write in between. A disk that
 had left the partition handed over its failed put while a conditional write was under way. Both now go by way of a claim.
 
+## A delete that is older than what it deletes
+
+A delete reserves its version, the epoch ends, a conditional write is committed, and then the delete arrives and replaces it. The tombstone was born first. If the floor stops between the two
+births, the members drop the tombstone, while a disk that missed it takes its value for a recent write that they lack. We found this by reasoning. Random runs had shown the pair
+of writes, but not the returning disk. In scenes, a rolled-back member broke a promise on 24 seeds of 24, and a former member on 11.
+
+| Option | Verdict |
+|---|---|
+| Drop such a value when the members lack it | Not tried. It may be the last copy of an acknowledged write. |
+| Keep tombstones for one more floor | Not tried. It should cover every case, but needs a second floor in the map. |
+| Look for failed puts again under each new ballot | Not tried. With a member away, claims could not be finished and uploads not aborted. |
+| **A delete that is sent again is born again** | Chosen. Both scenes pass on all 24 seeds. |
+
+An acknowledged delete is thus born no earlier than the epoch in which a quorum had it, and a conditional write of a later epoch reads it. A delete that *fails* is not covered. We staged one that
+began after the conditional write had looked for failed puts, reached one member, and was spread by a round: the value came back on 24 seeds of 24, with this change and without. That is a known fault, which the
+second or third option should mend.
+
 ## Wrong guesses
 
 - Voters at first compared with their peers after founding, and whenever their table had a put from an earlier epoch. That spread failed puts within seconds, which is harmless, but broke the premise of eight scenes. They now

@@ -30,7 +30,8 @@ pub struct Version {
     /// Zero for a plain write. A conditional write keeps the fields above from the version that it
     /// replaces and raises this one, so that no plain write can sort between the two.
     pub step: u64,
-    /// The epoch in which it was written, which for a plain write is `epoch`.
+    /// The epoch in which it was written, which for a plain write is `epoch`, unless it is a
+    /// delete that was sent again in a later one.
     pub born: u64,
 }
 

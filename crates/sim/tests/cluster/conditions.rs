@@ -2,11 +2,11 @@
 
 use cairn_bench::history::Condition;
 use cairn_cluster::{Error, Operation};
-use cairn_map::{Change, NodeId, Rule};
+use cairn_map::{Change, Epoch, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message, trace};
-use cairn_sim::cluster::{Crash, Upload, ms, until};
+use cairn_sim::cluster::{Crash, Layout, Upload, ms, until};
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::regressions::rot_at_a;
@@ -30,21 +30,23 @@ impl Stage {
         })
     }
 
-    /// Seals every epoch so far, and gives that epoch.
-    async fn seal(&self) -> cairn_map::Epoch {
+    /// Has the floor rise above every epoch so far.
+    async fn raise_floor(&self) -> Played {
         let (partition, epoch) = (PARTITION, self.map().epoch());
         let reader = self.machine(READER);
-        let seal = reader.perform(async move |host| {
+        let fenced = reader.perform(async move |host| {
             host.node().propose(Change::Fence { partition, epoch }).await.ok();
-            let seal = host.node().map().epoch();
-            host.node().propose(Change::Seal { partition, seal }).await.ok();
-            seal
+            host.node().map().epoch()
         });
-        seal.await.expect("the reader runs")
+        self.raise_floor_to(fenced.await.expect("the reader runs")).await
     }
 
-    async fn raise_floor(&self) -> Played {
-        let seal = self.seal().await;
+    async fn raise_floor_to(&self, seal: Epoch) -> Played {
+        let reader = self.machine(READER);
+        let sealed = reader.perform(async move |host| {
+            host.node().propose(Change::Seal { partition: PARTITION, seal }).await.ok();
+        });
+        sealed.await.expect("the reader runs");
         until("the floor rises", || {
             self.map().partition(PARTITION).is_some_and(|it| it.floor >= seal)
         })
@@ -208,7 +210,7 @@ fn with_a_member_away_a_conditional_write_is_refused_only_where_a_put_has_failed
 /// The sweep queues at another disk than the client, so the lock does not keep them apart.
 #[test]
 fn the_sweep_leaves_a_claim_alone_whose_coordinator_is_at_work() {
-    let often = |layout: &mut cairn_sim::cluster::Layout| layout.config.sweep_every = ms(20);
+    let often = |layout: &mut Layout| layout.config.sweep_every = ms(20);
     let counters = holds_with(often, async |stage| {
         let _away = stage.cut(READER, [A]);
         for name in ["a", "b", "c", "d", "e", "f"] {
@@ -279,6 +281,32 @@ fn a_failed_put_that_was_passed_over_may_be_dropped_though_a_member_was_harmed_i
     });
 }
 
+/// Those are two drives, but no quorum.
+#[test]
+fn a_failed_put_on_one_member_and_a_joining_disk_may_be_passed_over_and_dropped() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let (condition, rounds) = (stage.unchanged().await, stage.hold_rounds(D));
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("D is joining", || stage.disk(D).partitions.contains(PARTITION)).await?;
+        sleep(ms(500)).await;
+        let _lost = stage.hold(WRITER, [B, C], "Commit");
+        assert!(stage.client(WRITER).hanging_up_after(ms(300)).put(KEY, 200).await.is_err());
+        stage.machine(WRITER).crash(Crash::Power);
+
+        let away = stage.isolate(D);
+        stage.wipe(A);
+        stage.give_up(D).await?;
+        until("D has left", || !stage.disk(D).leftover.is_empty()).await?;
+        sleep(ms(2000)).await;
+        let later = stage.client(READER).put_if(KEY, 300, condition).await.expect("all answer");
+        drop((away, rounds));
+        until("D has handed over", || stage.disk(D).leftover.is_empty()).await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(later)));
+        Ok(())
+    });
+}
+
 #[test]
 fn making_a_rotten_failed_put_void_does_not_undo_a_conditional_write() {
     let scene = async |stage: Stage| {
@@ -306,7 +334,7 @@ fn making_a_rotten_failed_put_void_does_not_undo_a_conditional_write() {
         Ok(())
     };
     holds_with(|layout| layout.config.cache_bytes = 0, scene);
-    let omitting = |layout: &mut cairn_sim::cluster::Layout| {
+    let omitting = |layout: &mut Layout| {
         (layout.config.cache_bytes, layout.omit) = (0, Some(Rule::ClaimedVoids));
     };
     expect_broken_promise(Rule::ClaimedVoids, &play(omitting, scene));
@@ -386,5 +414,50 @@ fn a_proposer_does_not_commit_its_claim_again_once_a_later_write_has_replaced_it
         put.await.ok();
         sleep(ms(500)).await;
         Ok(())
+    });
+}
+
+/// The delete has the earlier epoch and the higher version. The floor stops at the later epoch.
+async fn overtake_a_delete_and_raise_the_floor(stage: &Stage, a_leaves: bool) -> Played {
+    let (condition, late) = (stage.unchanged().await, stage.hold_commits([A, B, C], false));
+    let delete = stage.client(WRITER).delete(KEY);
+    stage.until_caught(&late, 3).await?;
+    stage.client(READER).put_if(KEY, 300, condition).await.expect("all are well");
+    let seal = stage.map().members(PARTITION).expect("it is placed").epoch;
+    let (with_the_value, leaver) = (stage.snapshot(A), stage.disk(A).id);
+    let away = a_leaves.then(|| stage.isolate(A));
+    late.release();
+    delete.await.expect("B and C are there");
+    if a_leaves {
+        stage.add_newcomer().await?;
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+    }
+    stage.raise_floor_to(seal).await?;
+    // The members drop the tombstones below it.
+    sleep(ms(2000)).await;
+    match away {
+        Some(away) => drop(away),
+        None => stage.bring_back(A, with_the_value),
+    }
+    sleep(ms(3000)).await;
+    expect_for_good(stage, None).await
+}
+
+fn with_rare_seals(layout: &mut Layout) {
+    layout.upkeep.seal_every = ms(8000);
+}
+
+#[test]
+fn a_rolled_back_member_does_not_bring_back_a_conditional_write_that_overtook_its_delete() {
+    holds_with(with_rare_seals, async |stage| {
+        overtake_a_delete_and_raise_the_floor(&stage, false).await
+    });
+}
+
+#[test]
+fn a_former_member_does_not_bring_back_a_conditional_write_that_overtook_its_delete() {
+    holds_with(with_rare_seals, async |stage| {
+        overtake_a_delete_and_raise_the_floor(&stage, true).await
     });
 }
