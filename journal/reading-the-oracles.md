@@ -162,7 +162,10 @@ A further reader, who wrote none of them, asked the same two questions. The verd
 | `a34d8a8`, a copy on a swapped medium | Needed. It excuses an error, though a restart of that node might have found the copy. |
 | `bf88f11`, short absences and unwritable drives | Within the third limit. It also widens the first, as the list below says. |
 | `79f564d`, a restore with the registry | Only narrower. If the round never asked after the holder, any absence since the opening still counts. |
-| Scenes in `erasing.rs`, `accepting.rs` and `catalogs.rs` | The same assertions. One pause moved to what is now the hand-over's last question. |
+| `4212b4a`, a slow read may rest on what a harmed drive said earlier | Needed. It stretches the second entry of the list below from the read's end to its whole span. |
+| `9bee342`, a joining disk is no second member for a put that was passed over | Sound for a put that no answer named. It shares the gap of the tenth entry. |
+| `d61c2b7`, the scene without room deletes only a tenth of its keys | The old load could make room, and then silence was right. The assertions and seeds are the same, and the old load still follows. |
+| Scenes in `erasing.rs`, `accepting.rs`, `catalogs.rs` and `conditions.rs` | The same assertions. One pause moved to what is now the hand-over's last question. |
 
 The three narrowings have no scenes of their own, and no campaign was run with them. The 68 neighbouring scenes pass.
 
@@ -171,7 +174,7 @@ The three narrowings have no scenes of their own, and no campaign was run with t
 Wrong answers:
 
 1. **A machine is restored together with the registry** while the other holders are away. This is a known fault, and is counted. If two machines are, it is counted under the third limit, even if they went back to before their last reports.
-2. **An answer that names no version** is let pass if any write that would explain it has lapsed. While two drives write on after harm, that may be a write which no autopsy shows and no client sent.
+2. **An answer that names no version** is let pass if any write that would explain it has lapsed. If two drives wrote on after harm during the request, that may be a write which no autopsy shows and no client sent.
 3. **A damaged entry is no record** for the first limit if its member has been away since the write, however briefly. A restart counts, and so does a cut from any one node.
 4. **A disk that its node reports as failed or blank** after a fault counts as having lost the write, even if an autopsy finds it.
 5. **A disk that was declared lost while in reach** counts as given up if it goes out of reach at any later time.
