@@ -32,6 +32,7 @@ class Scenario:
     fault_layer: bool = True  # Without it a kill is not a power cut, and the disks are driven as in service.
     real_flushes: bool = False  # The disks lie in /var/tmp, wherever the others do.
     beyond_the_limits: bool = False  # Wrong answers are expected, and the audit must find them.
+    known_fault: bool = False  # docs/promises.md lists what it shows. That is said, and the audit still fails.
     short: bool = False  # It is part of `--short`.
 
 
