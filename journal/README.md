@@ -79,6 +79,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [What safety costs](what-safety-costs.md) | 9 to 18% on small objects. Hard disks needed shorter turns for commits to keep the latency limit for puts. |
 | [Which tuning pays](which-tuning-pays.md) | The overload detector stays whole, and the throttle on copies loses its control loop. A rebuild on hard disks misses the latency limits. |
 | [A drive's mechanics](a-drives-mechanics.md) | With a realistic model, full disks keep the limits at 50 to 70 operations a second, and not at the target of 142. |
+| [Room for large bodies](room-for-large-bodies.md) | In a model, giving large bodies small extents of their own cuts the bytes moved from 2.6 to 0.3. Not built. |
 | [The baseline](baseline.md) | On flash, Cairn went from 6.7 to 10.5 times the best other store on small objects, and missed its aim of 15. It has **since** [become slower](what-safety-costs.md). |
 | [The whole benchmark](the-whole-benchmark.md) | Every target was measured in one sitting. Its verdict that hard disks met them all was [**overturned**](a-drives-mechanics.md). |
 | [Speed on an SSD](speed-on-an-ssd.md) | Four small changes gained a tenth. A runtime for each thread lost to one shared runtime. |

@@ -156,7 +156,10 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             "Nothing will wait for {target} again. Any write with no copy elsewhere is given \
              up. To rebuild without giving anything up for ever, use `give-up`."
         ),
-        Command::Forget(target) => format!("This removes {target} from the cluster for ever."),
+        Command::Forget(target) => format!(
+            "This removes {target} from the cluster for ever. Any write with no copy elsewhere is \
+             given up."
+        ),
         Command::AcceptSurvivors { partition } => format!(
             "{}\n\nThis first gathers what every disk within reach has of these partitions. It gives \
              up the writes that only the other disks have, or that all have lost: objects that those \
