@@ -55,6 +55,20 @@ An acknowledged delete is thus born no earlier than the epoch in which a quorum 
 began after the conditional write had looked for failed puts, reached one member, and was spread by a round: the value came back on 24 seeds of 24, with this change and without. That is a known fault, which the
 second or third option should mend.
 
+We then looked for a smaller cure. None of these was built or run: each fell to a case that we found by reading the code.
+
+| Option | The case against it |
+|---|---|
+| Treat a value as old if its *epoch* is below the floor, whatever its birth | It loses data. A member settles the seal, and then misses a conditional write that creates a key. That steps from the old floor, so its epoch is below the new one. If one holder is lost and the other has left, the settled member's "absent" makes that one drop the last copy. |
+| A tombstone takes over the birth of the value that it replaces | The two need never meet. One member has the failed delete and so acknowledges the value without storing it. A second stores it, and is replaced before the delete spreads. No tombstone has the later birth when that disk returns. |
+| As above, and a tombstone also takes the birth of a value that it turns away | A commit that fails may reach only the disk that leaves, so the same can happen. Stores would also be making up versions, which digests and copies compare whole. |
+| Look for failed puts again, but only if the epoch has ended before the first ballot | It should mend our scene and not the fault. Whoever finishes the claim under a later ballot gives it a later birth without looking. |
+| A conditional write is born in the epoch in which it looked for failed puts | Once that epoch is sealed, its claim can be neither committed nor, as it may have been read, given up. |
+
+A cure must see to it that when a tombstone stops counting, every value that it outranks is below the floor. A conditional write can be born under a tombstone until a quorum has that, and the first epoch
+in which the map knows this is the one in which the floor passes the tombstone. So the tombstone should count until a *later* floor has passed that epoch. This is the second floor of the first table, and we would
+build it next. It changes the map's format, the digests and the model, and keeps each tombstone for at least one more seal.
+
 ## Wrong guesses
 
 - Voters at first compared with their peers after founding, and whenever their table had a put from an earlier epoch. That spread failed puts within seconds, which is harmless, but broke the premise of eight scenes. They now
