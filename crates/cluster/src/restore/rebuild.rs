@@ -20,6 +20,10 @@ impl RestoreGuard {
     /// Has the registry rebuilt by the node with the best map.
     pub(crate) async fn rebuild_registry(&self, roster: Roster) -> Result<(), OperationError> {
         let (best, _) = self.best_map(&roster.without).await?;
+        self.ask_to_refound(best, roster).await
+    }
+
+    async fn ask_to_refound(&self, best: NodeId, roster: Roster) -> Result<(), OperationError> {
         let limit = self.upkeep.work_timeout() * 3;
         match self.node.ask_within(limit, best, Question::Refound(roster)).await {
             Some(Answer::Refounded(outcome)) => outcome,
@@ -49,7 +53,7 @@ impl RestoreGuard {
         // This map may name nodes that the first node to be asked had never heard of.
         let (best, latest) = self.best_map(&roster.without).await?;
         if best != self.node.id {
-            return Err(cairn_map::Refusal::Overtaken.into());
+            return self.ask_to_refound(best, roster.clone()).await;
         }
         let map = self.node.map();
         let beyond = replacing.map_or(latest, |head| head.epoch.max(latest));
