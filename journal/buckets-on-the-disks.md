@@ -64,6 +64,25 @@ Now only a write that some seat is excused from does, so a healthy cluster write
 
 The scenes of both failed before, the second on 24 seeds of 24.
 
+## A floor that only the map remembered
+
+An audit on real processes saw an acknowledged delete revert with no disk harmed. A disk missed the delete and was replaced, the members dropped the tombstone, and then the registry was lost
+and all folders went back. The rebuilt map seated the old disk again, and its value was copied to the others. We had made a floor's rise a change of shape, which holds only while some folder stays current, and
+no scene turned all folders back across one. The new scene in `roll_call.rs` failed on 24 seeds of 24. Only the last option was built.
+
+| | Why not |
+|---|---|
+| Put the floor back. | It means something only with the members that settled it, and those are forgotten too. |
+| Keep each partition's floor on its disks, and doubt only those partitions. | A write for each partition and rise, and cases for splits and for floors that fall. Wherever keys are deleted, floors rise every ten minutes, so it would spare few. |
+| Compare the disk's epoch with that of the copy. | A restored registry can come as far by another way. |
+| **Keep the epoch of the last rise, and doubt everything if a rebuild has skipped it.** | Chosen. It is one flush for each pass that drops tombstones, which was not timed. |
+
+The doubt is cast even if no disk missed a delete. It is not cast if every disk that dropped a tombstone is gone, or if the registry was restored and written to until some floor rose
+later than the forgotten one.
+
+On 2 of the 24 seeds the rebuild was refused for ever, with or without that cure. The node that was asked had never heard of the one with the best map, and the one it chose could only refuse. That one now passes the
+request on.
+
 ## Found on the way
 
 The new ids moved the timing of one scene, in which the sweep then finished a conditional write whose coordinator was still at work. The client got an error for a write that had

@@ -115,6 +115,9 @@ pub enum Change {
     RemoveAccessKey { id: String },
     /// Puts back what a disk remembers and the map has forgotten.
     Recall(CatalogEntry),
+    /// A disk has dropped tombstones under a floor that the map has forgotten. This puts every
+    /// partition in doubt.
+    RecallFloor { rose_at: Epoch },
 }
 
 impl Change {
@@ -136,6 +139,7 @@ impl Change {
                 | Self::Grant { .. }
                 | Self::RemoveAccessKey { .. }
                 | Self::Recall(_)
+                | Self::RecallFloor { .. }
         )
     }
 

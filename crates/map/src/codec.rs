@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use crate::{Change, Map};
 
 /// The first byte of every encoding.
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
 
 const AMPLE_BYTES_PER_PARTITION: usize = 32;
 

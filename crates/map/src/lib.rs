@@ -16,6 +16,7 @@ mod change;
 mod codec;
 mod disk;
 mod disk_table;
+mod forgotten_floors;
 mod history;
 mod ids;
 mod map;

@@ -1,5 +1,6 @@
 //! The map itself, and how to look things up in it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
@@ -54,6 +55,9 @@ pub struct Map {
     /// How often the access key of each id has been revoked.
     pub(crate) revocations: OrdMap<String, u64>,
     pub(crate) catalog_changed_at: Epoch,
+    pub(crate) floor_rose_at: Epoch,
+    /// For each rebuild, the epochs since the last rise of a floor that its copy knew of.
+    pub(crate) without_floors: Vec<Range<Epoch>>,
 }
 
 impl Map {
@@ -86,6 +90,8 @@ impl Map {
             access_keys: OrdMap::new(),
             revocations: OrdMap::new(),
             catalog_changed_at: Epoch(0),
+            floor_rose_at: Epoch(0),
+            without_floors: Vec::new(),
         }
     }
 

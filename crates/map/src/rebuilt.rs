@@ -19,6 +19,7 @@ impl Map {
         map.last_node.0 += ID_MARGIN;
         map.last_disk.0 += ID_MARGIN;
         map.catalog_changed_at = now;
+        map.without_floors.push(Epoch(self.floor_rose_at.0 + 1)..now);
         let renewed = self.partitions().map(|(_, mut partition)| {
             partition.reseated(now);
             // Members may have dropped tombstones since, under a floor that is forgotten.

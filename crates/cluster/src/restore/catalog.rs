@@ -4,7 +4,10 @@
 //! whatever entries that lacks before it serves. So an object can be found for as long as any disk
 //! has it, whatever becomes of the registry and the nodes' folders.
 //!
-//! Each entry is the key of a tombstone, as those can be written to a full disk.
+//! Beside the entries it keeps the last [rise of a floor](Map::floor_rose_at) before it last dropped
+//! tombstones, which it gives to the map in the same way.
+//!
+//! All of this is kept in tombstones, as those can be written to a full disk.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +21,7 @@ use crate::message::Refusal;
 use crate::{Node, key};
 
 const PREFIX: &[u8] = b"catalog/";
+const FLOOR: &[u8] = b"floor";
 const PAGE_ENTRIES: usize = 1024;
 
 /// The catalog on one disk.
@@ -58,9 +62,11 @@ impl Catalog {
     /// registry only if there are any.
     pub async fn recall(&self) -> Result<BTreeSet<CatalogEntry>, Error> {
         let entries = self.read().await?;
+        let rose_at = self.noted_floor().await?;
         let map = self.node.map();
-        let lacking = entries.iter().filter(|it| map.lacks(it) && map.obeys(Rule::Catalogs));
-        let changes: Vec<_> = lacking.cloned().map(Change::Recall).collect();
+        let lacking = entries.iter().filter(|it| map.lacks(it)).cloned().map(Change::Recall);
+        let floor = map.lacks_floor(rose_at).then_some(Change::RecallFloor { rose_at });
+        let changes: Vec<_> = lacking.chain(floor).filter(|_| map.obeys(Rule::Catalogs)).collect();
         for change in &changes {
             tracing::warn!(path = "recalled", "a disk knows what the map had lost: {change:?}");
         }
@@ -105,6 +111,17 @@ impl Catalog {
             }
             self.node.map_where(|map| map.catalog_changed_at() != changed_at).await;
         }
+    }
+
+    /// Done when the disk will tell any map that lacks the floors of `map`, which must be ratified.
+    pub async fn note_floors(&self, map: &Map) -> Result<(), Error> {
+        let version = Version { epoch: map.floor_rose_at().0, ..Version::default() };
+        self.store.delete(key::local(FLOOR), version).await.map(drop)
+    }
+
+    async fn noted_floor(&self) -> Result<Epoch, Error> {
+        let stat = self.store.stat(key::local(FLOOR)).await?;
+        Ok(Epoch(stat.map_or(0, |stat| stat.version.epoch)))
     }
 
     async fn write(&self, entries: impl IntoIterator<Item = CatalogEntry>) -> Result<(), Error> {

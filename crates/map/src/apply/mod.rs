@@ -102,6 +102,7 @@ impl Map {
             Change::Grant { ref id, grant } => self.grant(id, grant),
             Change::RemoveAccessKey { ref id } => self.remove_access_key(id),
             Change::Recall(ref entry) => self.recall(entry),
+            Change::RecallFloor { rose_at } => self.recall_floor(rose_at),
         }
     }
 

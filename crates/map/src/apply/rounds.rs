@@ -105,7 +105,7 @@ impl Map {
         // Once its tombstones are dropped, only the floor says that those keys were deleted. So no
         // rebuilt registry may lack it.
         if self.placed(partition).floor > entry.floor {
-            self.reshaped_at = now;
+            (self.reshaped_at, self.floor_rose_at) = (now, now);
         }
     }
 

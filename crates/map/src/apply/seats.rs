@@ -28,6 +28,10 @@ impl Map {
                 seats.into_iter().for_each(|seat| self.disk_mut(seat).unsynced.insert(id));
             }
         }
+        // A disk has recalled a floor while there was no partition to put in doubt.
+        if self.floor_rose_at > Epoch(0) {
+            self.doubt_every_partition();
+        }
         Ok(())
     }
 
@@ -137,7 +141,7 @@ impl Map {
         partition.disks().for_each(|disk| self.disk_mut(disk).leftover.remove(id));
     }
 
-    pub(super) fn cast_doubt(&mut self, id: PartitionId) {
+    pub(crate) fn cast_doubt(&mut self, id: PartitionId) {
         // A joining disk may have what the members have lost, and hands that over once it has left.
         self.cancel_move(id).ok();
         let now = self.epoch;

@@ -82,6 +82,7 @@ impl Host {
         hand_over.unfinished = impossible;
 
         let mut from = (floors.iter().any(risen) || !possible.is_empty()).then(Key::new);
+        let mut are_floors_noted = false;
         while let Some(start) = from {
             // A floor rests on the shape too, since rounds pass over the keys of removed buckets.
             disk.replica.catalog.sync().await.ok()?;
@@ -96,6 +97,14 @@ impl Host {
                 let floor = table.partition_of(key).and_then(|id| floors.get(&id));
                 floor.is_some_and(|&floor| !counts(stat, floor))
             });
+            let is_expired = |(key, stat): &(Key, Stat)| {
+                let partition = table.partition_of(key).and_then(|id| map.partition(id));
+                partition.is_some_and(|it| !counts(stat, it.floor))
+            };
+            if !are_floors_noted && needless.iter().chain(&leftovers).any(is_expired) {
+                disk.replica.catalog.note_floors(&map).await.ok()?;
+                are_floors_noted = true;
+            }
             let asked_about = leftovers.iter().filter_map(|(key, _)| table.partition_of(key));
             let mut vouched_for: BTreeSet<_> = asked_about.collect();
             let mut released = hand_over.release(leftovers).await;

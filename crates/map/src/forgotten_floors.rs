@@ -1,0 +1,34 @@
+//! Finding out that a rebuilt map lacks a floor under which tombstones have been dropped.
+//!
+//! Only the floor says that those keys were deleted. Without it, a disk that missed a delete has the
+//! only word on its key. So each disk notes the last rise of a floor before it drops a tombstone,
+//! and a rebuilt map keeps the span of epochs in which it knows of no rise.
+
+use crate::{Epoch, Map, PartitionId, Refusal};
+
+impl Map {
+    /// The last epoch in which any floor rose, or doubt took the place of a forgotten one.
+    pub fn floor_rose_at(&self) -> Epoch {
+        self.floor_rose_at
+    }
+
+    /// Whether a floor that rose in that epoch did so in a history which a rebuild has given up.
+    pub fn lacks_floor(&self, rose_at: Epoch) -> bool {
+        self.without_floors.iter().any(|span| span.contains(&rose_at))
+    }
+
+    pub(crate) fn recall_floor(&mut self, rose_at: Epoch) -> Result<(), Refusal> {
+        if !self.lacks_floor(rose_at) {
+            return Err(Refusal::AlreadySo);
+        }
+        // The doubt answers for every floor so far, so it is not cast again once it is accepted.
+        self.without_floors.clear();
+        self.floor_rose_at = self.epoch;
+        self.doubt_every_partition();
+        Ok(())
+    }
+
+    pub(crate) fn doubt_every_partition(&mut self) {
+        (0..self.partition_count()).for_each(|id| self.cast_doubt(PartitionId(id)));
+    }
+}
