@@ -3,8 +3,10 @@
 //! The simulated operator gives up an object or a bucket, or accepts a survivor, only for these. Any
 //! other error stays, and the run fails as stuck.
 
+use std::collections::BTreeSet;
+
 use cairn_cluster::Operation;
-use cairn_map::{Bucket, Disk, Loss, Map, Partition, PartitionId, Presence, REPLICAS};
+use cairn_map::{Bucket, Disk, Epoch, Loss, Map, Partition, PartitionId, Presence, REPLICAS};
 use cairn_store::Key;
 
 use super::Excuse;
@@ -95,9 +97,24 @@ pub fn was_left_to_one_disk(world: &World, key: &Key) -> bool {
     last.is_some_and(|last| !revisions[last..].iter().any(is_whole))
 }
 
+/// Whether the registry was rebuilt from a copy that lacked a floor which had been ratified.
+fn has_lost_a_floor(world: &World) -> bool {
+    let (mut risen, mut ratified) = (BTreeSet::new(), Epoch(0));
+    world.registry.revisions().iter().any(|Revision { map, .. }| {
+        let is_lost = map.epoch() == map.rebuilt_at() && map.floor_rose_at() < ratified;
+        risen.insert(map.floor_rose_at());
+        ratified = risen.range(..=map.ratified()).fold(ratified, |last, &it| last.max(it));
+        is_lost
+    })
+}
+
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and
-/// the third had too or was on record as behind. A crash or a timeout is neither.
+/// the third had too or was on record as behind. A crash or a timeout is neither. The only other
+/// cause is a floor that a rebuild has lost.
 pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
+    if has_lost_a_floor(world) {
+        return true;
+    }
     let is_declared = |disk: &Disk| {
         let names_it =
             |it: &Operation| matches!(it, Operation::DeclareLost(all) if all.contains(&disk.id));
