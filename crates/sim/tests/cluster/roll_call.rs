@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Error, Operation};
 use cairn_disk::{Faults, Image};
 use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Presence};
 use cairn_sim::cluster::machinery::{executor::sleep, trace};
-use cairn_sim::cluster::{Crash, Files, Machine, ms, until};
+use cairn_sim::cluster::{Crash, Files, Machine, ms, until, until_nothing};
 
+use crate::old_copies::delete_without_trace;
 use crate::stage::*;
 
 /// Both copies of the superblock lie within so many bytes from the start of a drive.
@@ -121,6 +122,52 @@ fn a_disk_that_no_saved_map_knows_is_waited_for_while_it_cannot_be_read() {
         stage.order(REBUILD).await?;
         stage.probe().await;
         drive.disk().set_faults(Faults::default());
+        Ok(())
+    });
+}
+
+/// The saved maps seat A, which has the value, and no disk has the tombstone any more.
+#[test]
+fn a_floor_that_every_saved_map_lacks_puts_older_keys_in_doubt() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        let folders = Vec::from_iter(stage.machines().iter().map(|it| it.folder().files()));
+        let replaced = stage.disk(A).id;
+        stage.machine(A).crash(Crash::Power);
+        stage.give_up(A).await?;
+        until("it is replaced", || !stage.holders(KEY).contains(&replaced)).await?;
+        delete_without_trace(&stage).await?;
+
+        stage.registry.restore(State::default());
+        for (machine, files) in stage.machines().into_iter().zip(folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        until("all have answered", || stage.map().unheard().next().is_none()).await?;
+        stage.probe().await;
+        let get = async || stage.client(READER).get(KEY).await.map(drop);
+        until_nothing(async || match get().await {
+            Err(Error::PossiblyStale) => None,
+            other => Some(format!("the deleted key gives {other:?}")),
+        })
+        .await
+    });
+}
+
+#[test]
+fn a_floor_that_the_saved_maps_have_casts_no_doubt() {
+    holds(async |stage| {
+        delete_without_trace(&stage).await?;
+        for _ in 0..2 {
+            stage.registry.restore(State::default());
+            [A, B, C, WRITER, READER].into_iter().for_each(|node| stage.restart(node));
+            stage.order(REBUILD).await?;
+            stage.until_whole().await?;
+            assert_eq!(stage.map().doubted().count(), 0);
+        }
         Ok(())
     });
 }
