@@ -165,6 +165,7 @@ A further reader, who wrote none of them, asked the same two questions. The verd
 | `4212b4a`, a slow read may rest on what a harmed drive said earlier | Needed. It stretches the second entry of the list below from the read's end to its whole span. |
 | `9bee342`, a joining disk is no second member for a put that was passed over | Sound for a put that no answer named. It shares the gap of the tenth entry. |
 | `d61c2b7`, the scene without room deletes only a tenth of its keys | The old load could make room, and then silence was right. The assertions and seeds are the same, and the old load still follows. |
+| `bafff59`, a doubt may be accepted after a rebuild that lost a floor | Needed, but **too wide, and left so.** It covers every partition for the rest of the run, and is not counted, so it can hide a needless doubt. What the acceptance gives up is still judged by the second limit. |
 | Scenes in `erasing.rs`, `accepting.rs`, `catalogs.rs` and `conditions.rs` | The same assertions. One pause moved to what is now the hand-over's last question. |
 
 The three narrowings have no scenes of their own, and no campaign was run with them. The 68 neighbouring scenes pass.
