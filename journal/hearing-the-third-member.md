@@ -14,6 +14,13 @@ quorum with another such machine, or with a member that is cut off and has not h
 **The price.** One more call for each get and each put. While a member is away, or has a write that the others have yet to flush, a read also waits for two nodes to read the
 registry; reads that arrive together share that. If the registry is down as well, the keys of a member that is away cannot be read.
 
+At `0556d20` we [timed `thumbnails`](what-safety-costs.md#with-the-flushed-note-and-the-third-member) with the rule and without it, in turns. The medians differ by 8%, but the ranges overlap, so three runs do not settle its cost.
+
+| `memory_snapshots` | ops/s | Per core-second |
+|---|--:|--:|
+| `true`, with the rule | 49,066 / 41,506 / 40,274 | 4,100 / 3,502 / 3,452 |
+| `false` | 45,104 / 46,789 / 45,321 | 3,726 / 3,848 / 3,753 |
+
 A physical machine cannot be restored with its memory, so an operator can say so with `memory_snapshots = false` and pay none of this. The safe value is the default. The simulator
 draws both. Six scenes need two members to serve with neither the third nor the registry, and four tests count calls; they now run with `false`, and their assertions are unchanged.
 

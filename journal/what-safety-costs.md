@@ -3,10 +3,11 @@
 Since `8f6f3dc` a put reserves its version and waits for the third replica's flush, and a get asks the third replica unless its node knows
 the version to be committed. The aim was to lose under a tenth on `thumbnails`, and nothing of the latency limits.
 
-**The first aim is missed: `thumbnails` lost 9 to 18%.** The limit on puts was lost too, and shorter turns for commits won it back, with less to spare than before.
+**The first aim is missed: `thumbnails` lost 9 to 18%, and [37% once more rules had come](#with-the-flushed-note-and-the-third-member).**
+The limit on puts was lost too, and shorter turns for commits won it back, with less to spare than before.
 
 All timings are from machines with 32 AMD EPYC cores and one virtual disk, which ran nothing else but shared their host. Each sitting had a fresh one. The builds
-took turns, the newer `cairn bench` drove both, and every run had a fresh cluster of three nodes and six disks. These are all the runs. No request failed, and no answer was wrong.
+took turns, the newer `cairn bench` drove both, and every run had a fresh cluster of three nodes and six disks. These are all the runs. In the first five sittings no request failed, and no answer was wrong.
 Latencies are p99 of get/put, in ms.
 
 ## On flash
@@ -120,3 +121,49 @@ for 5 to 23 s in each round of the old build, and for 1 to 8 s in each of the ne
 - **`archive` on flash missed the limit for puts** in one run of the new build and two of the old. Both were much slower than in the first sitting, so we do not take the 11% for a gain.
 - **On platter alone the shorter turns kept both limits** in all three runs. Healthy disks were still marked behind: 5, 1 and 1 requests waited, and 109, 27 and 15 started over.
   That also happened in one run of the old build (5 and 69), and in one of the new build's `archive` on flash (1 and 47).
+
+## With the flushed note and the third member
+
+Since then a node [flushes a note](noting-each-flush.md) in its folder before each acknowledgement, and reads [hear the third member](hearing-the-third-member.md).
+Four more sittings timed one pair each, in turns.
+
+### Flash loses 37% on small objects
+
+The disks had 8 GiB each, and the servers 16 cores. The load was `cairn bench --clients 128 --warmup 2s --duration 8s`, with `--objects 6000` for `archive`.
+Failures were recorded in only one of these three sittings, which had none. We have no latencies from them.
+
+| | ops/s | Per core-second |
+|---|--:|--:|
+| `thumbnails`, `8f6f3dc` | 77,119 / 76,998 / 75,033 | 5,645 / 5,726 / 5,555 |
+| `3f46939`, with both rules: **-37%** by medians, and -27% a core | 49,336 / 48,780 / 45,936 | 4,108 / 4,152 / 3,857 |
+| `archive`, `8f6f3dc` | 9,823 / 9,152 / 9,755 | 1,261 / 1,142 / 1,222 |
+| `3f46939`: -13% a core | 13,980 / 8,688 / 13,973 | 1,093 / 920 / 1,067 |
+
+Four of the six runs of `archive` had seconds with only about 4,000 operations. The disk seems to have been the limit, so we claim no gain.
+
+The other two sittings looked for the cause of the 37%.
+
+| `thumbnails` | ops/s | Per core-second |
+|---|--:|--:|
+| `0556d20` with `memory_snapshots = false`, so that reads do not hear the third member | 45,104 / 46,789 / 45,321 | 3,726 / 3,848 / 3,753 |
+| With `true`, the default | 49,066 / 41,506 / 40,274 | 4,100 / 3,502 / 3,452 |
+| In the other sitting, `cc42845` | 61,936 / 52,052 / 51,971 | |
+| `26c91dd`, which adds fair shares of memory and the catalog of buckets, but not yet the note | 49,485 / 50,487 / 53,562 | |
+
+The medians fall by 8% and 3%, but in both pairs the ranges overlap. The note alone [had cost 9%](noting-each-flush.md#what-it-costs). **No single cause was found**, and a profile was flat.
+
+### Hard disks keep the limits, with the folders in memory
+
+    cargo xtask bench platter --full 10 --rate 142 --build BINARY
+
+Unlike the runs above, these began with the default 30 s of ageing. No request failed, no answer was wrong, and platter reported no late answers.
+
+| | Get p99 | Put p99 | TB a year, of a rated 550 |
+|---|--:|--:|--:|
+| `8f6f3dc` | 40.7 / 41.5 / 37.9 | 84.0 / 80.9 / 77.8 | 1,403 / 1,303 / 1,285 |
+| `61b5ac4`, with both rules | 41.5 / 38.1 / 39.7 | 95.2 / 91.1 / 95.2 | 1,279 / 1,241 / 1,215 |
+
+All six runs kept both latency limits, but puts now have only 5 to 9 ms to spare. Both builds exceed the drive's yearly rating, [as any must at this rate](a-drives-mechanics.md#the-baseline).
+
+**These runs do not show what the note's flush costs.** The scenario keeps the nodes' folders in `/dev/shm`, where a flush waits for no device. A folder on a real device adds
+up to two of its flushes to each put. That was not measured; on a hard disk we expect it to take more than there is to spare.
