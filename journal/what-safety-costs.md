@@ -163,7 +163,7 @@ Unlike the runs above, these began with the default 30 s of ageing. No request f
 | `8f6f3dc` | 40.7 / 41.5 / 37.9 | 84.0 / 80.9 / 77.8 | 1,403 / 1,303 / 1,285 |
 | `61b5ac4`, with both rules | 41.5 / 38.1 / 39.7 | 95.2 / 91.1 / 95.2 | 1,279 / 1,241 / 1,215 |
 
-All six runs kept both latency limits, but puts now have only 5 to 9 ms to spare. Both builds exceed the drive's yearly rating, [as any must at this rate](a-drives-mechanics.md#the-baseline).
+All six runs kept both latency limits, but puts now have only 5 to 9 ms to spare. Both builds exceed the drive's yearly rating, [as any must at this rate](a-drives-mechanics.md#where-a-disks-second-goes).
 
 **These runs do not show what the note's flush costs.** The scenario keeps the nodes' folders in `/dev/shm`, where a flush waits for no device. A folder on a real device adds
 up to two of its flushes to each put. That was not measured; on a hard disk we expect it to take more than there is to spare.
