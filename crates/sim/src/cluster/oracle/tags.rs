@@ -6,11 +6,13 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_cluster::key::{self, Kind};
-use cairn_store::Key;
+use cairn_store::{Key, Version};
 
+use super::copies::Copies;
 use super::history::time;
 use super::limits::{Limits, Write};
 use crate::Violation;
@@ -31,6 +33,13 @@ struct Tagging {
     told: Option<u64>,
     /// The object that they have been read with.
     owner: Option<Value>,
+}
+
+impl Tagging {
+    /// When the request began, and when a client was told of it, at the latest by `read`.
+    fn span(&self, read: &Reading) -> (Duration, Duration) {
+        (time(self.start), time(self.told.unwrap_or(read.start)))
+    }
 }
 
 #[derive(Debug)]
@@ -86,6 +95,7 @@ impl Tags {
             for (tags, write) in writes.iter().filter(|(_, write)| was_missed(write)) {
                 if !has_lapsed(world, tags, write, read)
                     && !may_have_met_another(world, write, read)
+                    && !went_with_their_object(world, tags, write, read)
                 {
                     return Err(Violation(format!("{read:?} misses {tags:?}")));
                 }
@@ -102,9 +112,39 @@ fn may_have_met_another(world: &World, write: &Tagging, read: &Reading) -> bool 
     lapse.map(|(_, excuse)| excuse.invoke()).is_some()
 }
 
-/// Whether a limit applied to the tags by the end of `read`. Only the drives know their key and version.
+/// Whether the tags were deleted while a limit applied to the object of `read`. They are swept once
+/// their object is gone, and do not return if it does.
+fn went_with_their_object(world: &World, tags: &Bytes, write: &Tagging, read: &Reading) -> bool {
+    let lapse = |(key, version): (Key, Version)| {
+        let copies = Copies::of(world, &key);
+        let deletes = copies.entries(time(read.end)).filter(|it| it.object.is_none());
+        let delete = deletes.map(|it| it.version).filter(|&it| it > version).min()?;
+        let swept = copies.first_flush(delete)?;
+        let tick = swept.as_micros() as u64;
+        let lapse = world.history.lapse_of_shown(world, &read.key, read.value, tick);
+        lapse.filter(|(at, _)| read.tags.is_none() && *at <= swept)
+    };
+    let lapse = entries_of(world, tags, write, read).into_iter().find_map(lapse);
+    lapse.map(|(_, excuse)| excuse.invoke()).is_some()
+}
+
+/// Whether a limit applied to the tags by the end of `read`.
 fn has_lapsed(world: &World, tags: &Bytes, write: &Tagging, read: &Reading) -> bool {
-    let (began, told) = (time(write.start), time(write.told.unwrap_or(read.start)));
+    let (began, told) = write.span(read);
+    let lapse = |(key, version)| Limits::of(world, &key).lapse(Write { version, began, told });
+    let mut lapses = entries_of(world, tags, write, read).into_iter().filter_map(lapse);
+    let lapse = lapses.find(|(at, _)| *at <= time(read.end));
+    lapse.map(|(_, excuse)| excuse.invoke()).is_some()
+}
+
+/// The keys and versions under which the tags were stored. Only the drives know those.
+fn entries_of(
+    world: &World,
+    tags: &Bytes,
+    write: &Tagging,
+    read: &Reading,
+) -> BTreeSet<(Key, Version)> {
+    let (began, told) = write.span(read);
     let (prefix, mut entries) = (key::as_kind(&write.key, Kind::Tags), BTreeSet::new());
     for contents in world.drives().flat_map(|(_, drive)| drive.between(began, told)) {
         let autopsy = contents.autopsy();
@@ -114,7 +154,5 @@ fn has_lapsed(world: &World, tags: &Bytes, write: &Tagging, read: &Reading) -> b
         let found = autopsy.entries.iter().filter(|(key, _)| has_them(key));
         entries.extend(found.map(|(key, stat)| (key.clone(), stat.version)));
     }
-    let lapse = |(key, version)| Limits::of(world, &key).lapse(Write { version, began, told });
-    let lapse = entries.into_iter().filter_map(lapse).find(|(at, _)| *at <= time(read.end));
-    lapse.map(|(_, excuse)| excuse.invoke()).is_some()
+    entries
 }
