@@ -109,3 +109,18 @@ a floor means something only together with the seats that settled it. The price 
 **Narrowing an excuse found another fault.** Once the oracle demanded that a holder be away when it is asked after, `members_that_crashed_wait_for_the_third_while_its_disk_is_opening`
 failed on 24 seeds of 24. The third disk had stopped opening because it had seen a later map than the registry's, so its node said that it was not coming, and the other two served an old value.
 The reader's own cuts had counted as that disk's absence. Such a node now has the others wait for the rebuild.
+
+## A peer that fell silent, and tags that were swept, at d61c2b7
+
+Both seeds pass with these changes applied to that commit. Neither came from the excuses that had just been narrowed.
+
+| Seed | Cause | Scene that failed before, on 24 seeds of 24 |
+|---|---|---|
+| 9647005297 (forks) | Cairn's. The registry was restored, and so was one of two machines that had flushed a put. The other told that machine of its later map, which [stopped the round](a-roll-call-after-a-rebuild.md#a-peer-that-knows-better). Its answer to the next probe was lost, and silence counted as knowing nothing, so the round ended without it. Writes were then acknowledged in epoch 26, and after the rebuild the put of epoch 31 outranked them. | `a_peer_that_has_told_of_a_later_map_still_stops_the_round_when_it_falls_silent` |
+| 9641018902 | The oracle's. An object was read and given tags while its put was still unanswered. Both disks that had it were wiped, and the operator accepted the survivor, which had only the tags and swept them. The put was then sent again, and the oracle wanted the tags back with it. | `tags_that_are_swept_while_their_object_is_given_up_do_not_come_back_with_it` |
+
+A node now keeps what a peer last said of the map until that peer answers again or the registry is rebuilt. If the peer never returns, the round waits until its disk is declared lost; no scene plays that.
+This is kept in memory only. If the asker restarts while the peer is silent, or never heard it, the known fault of a registry that is restored with a machine remains. As the seed shows, that fault
+can also undo writes that were acknowledged meanwhile, since their epochs are lower.
+
+Missing tags are let pass only if a drive flushed their deletion when a limit already applied to their object.

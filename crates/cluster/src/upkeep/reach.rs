@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{DiskId, NodeId, Presence, registry};
+use cairn_map::{DiskId, Epoch, NodeId, Presence, registry};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -42,6 +42,8 @@ struct Probe {
     ended: Option<Instant>,
     serving: Vec<DiskId>,
     known: Knowledge,
+    /// When the registry had last been rebuilt, by this node's map.
+    rebuilt_at: Epoch,
 }
 
 impl Reach {
@@ -85,7 +87,8 @@ impl Host {
         Knowledge { positions, seen_by_disks: seen.into_values().collect() }
     }
 
-    /// A peer that does not answer serves nothing and knows nothing.
+    /// A peer that does not answer serves nothing. What it last said of the map stands until the
+    /// registry is rebuilt, or one lost answer would let a round go on without it.
     async fn probe(&self, peer: NodeId) -> Probe {
         let asked = self.node.now();
         let probe = self.reach.probes.lock().entry(peer).or_default().clone();
@@ -100,11 +103,13 @@ impl Host {
             } else {
                 unanswered.remove(&peer);
             }
+            let rebuilt_at = self.node.peek_map().rebuilt_at();
             let (serving, known) = match answer {
                 Some(Answer::Serving(disks, known)) => (disks, known),
+                _ if probe.rebuilt_at == rebuilt_at => (Vec::new(), probe.known.clone()),
                 _ => Default::default(),
             };
-            *probe = Probe { ended: Some(now), serving, known };
+            *probe = Probe { ended: Some(now), serving, known, rebuilt_at };
         }
         probe.clone()
     }

@@ -102,26 +102,36 @@ async fn expect_no_answer(stage: &Stage) {
     assert!(answer.is_err(), "the value before the put was served");
 }
 
-/// C has not heard that it is behind, and so votes. A cannot end the restored log.
+/// C has not heard that it is behind, and so votes. A has the put, but its disk has failed and it
+/// cannot end the restored log. No read is answered, either before `next` or after it.
+async fn restore_b_with_the_registry<T>(stage: &Stage, next: impl FnOnce() -> T) -> Played {
+    stage.let_reports_pass().await;
+    let away = [C, READER].map(|node| stage.isolate(node));
+    let (registry, machine) = (stage.registry.backup(), stage.back_up(B));
+    stage.put().await?;
+
+    let (_gone, _deaf) = (stage.isolate(WRITER), stage.cut(REGISTRY, [A]));
+    let drive = stage.machine(A).drives()[0].clone();
+    drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+    stage.restore(B, machine);
+    stage.registry.restore(registry);
+    stage.machine(B).start();
+    drop(away);
+    expect_no_answer(stage).await;
+    let _fault = next();
+    expect_no_answer(stage).await;
+    drive.disk().set_faults(Faults::default());
+    Ok(())
+}
+
 #[test]
 fn a_member_with_no_mark_is_not_believed_while_the_node_of_a_failed_disk_knows_a_later_map() {
-    holds_uncached(async |stage| {
-        stage.let_reports_pass().await;
-        let away = [C, READER].map(|node| stage.isolate(node));
-        let (registry, machine) = (stage.registry.backup(), stage.back_up(B));
-        stage.put().await?;
+    holds_uncached(async |stage| restore_b_with_the_registry(&stage, || ()).await);
+}
 
-        let (_gone, _deaf) = (stage.isolate(WRITER), stage.cut(REGISTRY, [A]));
-        let drive = stage.machine(A).drives()[0].clone();
-        drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
-        stage.restore(B, machine);
-        stage.registry.restore(registry);
-        stage.machine(B).start();
-        drop(away);
-        expect_no_answer(&stage).await;
-        drive.disk().set_faults(Faults::default());
-        Ok(())
-    });
+#[test]
+fn a_peer_that_has_told_of_a_later_map_still_stops_the_round_when_it_falls_silent() {
+    holds_uncached(async |stage| restore_b_with_the_registry(&stage, || stage.isolate(A)).await);
 }
 
 #[test]
