@@ -179,7 +179,7 @@ Wrong answers:
 3. **A damaged entry is no record** for the first limit if its member has been away since the write, however briefly. A restart counts, and so does a cut from any one node.
 4. **A disk that its node reports as failed or blank** after a fault counts as having lost the write, even if an autopsy finds it.
 5. **A disk that was declared lost while in reach** counts as given up if it goes out of reach at any later time.
-6. **A write that has lapsed** need not bind again when it comes back and is read.
+6. **A write that has lapsed** need not bind again when it comes back and is read. Nor need its tags come back, if they were swept meanwhile.
 
 Destroyed copies:
 
