@@ -170,6 +170,15 @@ A further reader, who wrote none of them, asked the same two questions. The verd
 
 The three narrowings have no scenes of their own, and no campaign was run with them. The 68 neighbouring scenes pass.
 
+Another reader, who wrote none of them, read the last changes and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `8adc2e7`, two scenes of a lost floor | They only add checks. The first waits for `PossiblyStale`, and the history judges every answer before that. |
+| `50ff092` and `e9103ad`, the cure that they test | No new fault was found. A deleted value can still return without a doubt in [two cases](buckets-on-the-disks.md#a-floor-that-only-the-map-remembered). The oracle has no excuse made for those, and no scene plays them. |
+| `577e657`, tags that were swept with their object | Needed. It excuses only a read of no tags, and only if a limit applied to that object before a drive flushed their deletion. One drive is enough and no time bounds it, so it can hide a wrong sweep after the object has returned. |
+| `095d017`, a peer that falls silent | Stricter. The old scene makes its assertion twice. |
+
 ## What the cluster's oracle excuses beyond the three limits
 
 Wrong answers:
