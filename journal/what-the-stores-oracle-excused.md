@@ -78,3 +78,8 @@ barriers and rot too, and pass with that change. One of them, 9012055264, has be
 passed for a batch of up to hundreds of megabytes, and the oracle looked again at old hits all over the disk. Where the extent had been used again, it forgot whose bytes they had struck, while garbage
 collection had rightly carried the damage elsewhere. A log of every request showed this. The same mistake was older than the change, and had made the oracle too lenient as well: a hit on such an imagined batch could excuse
 the loss of the real one with that number. A frame is now known by its padding and the size of its checksums. The first attempt overlooked that an empty section has the checksum 0, and the fixed seeds caught that.
+
+**A leaf that was lost across an opening.** Seed 9747025773 gave `Unknown` with no excuse, on a disk where about a fifth of all reads go wrong. I suspected the narrower excuse above, and then a read of several
+leaves that was hit far from the first. It was neither. A log of every hit and every attempt showed eight bad reads running of one leaf, four of each copy, which is when the store is meant to stop writing.
+But it had begun to load that leaf while it was still opening, and seven of the eight came before the opening returned. The oracle forgot earlier bad reads at that moment, taking them for those of the last process.
+It now forgets them when a process starts, as it already did with its count of errors. Four bad reads of each copy are still required, and the seed is among the regressions.

@@ -35,7 +35,7 @@ pub struct Damage {
     /// Where writes of the log have begun, and how many hits came before each.
     commits: BTreeMap<u64, usize>,
     hits: Vec<Hit>,
-    /// How many of those came before this opening.
+    /// How many of those came before this process started.
     earlier_hits: usize,
     /// The last superblock that went to the second area, and so to both, and those after it.
     superblocks: Vec<Bytes>,
@@ -139,6 +139,11 @@ impl Damage {
         self.hits.push(Hit::new(harm.clone(), in_index, &self.intended));
     }
 
+    /// A process is about to start. It knows nothing of the reads that went wrong for earlier ones.
+    pub fn forget_bad_reads(&mut self) {
+        self.earlier_hits = self.hits.len();
+    }
+
     /// A store is about to start on `disk`.
     pub fn note_start(&mut self, disk: &SimDisk) {
         let mut disk = disk.clone();
@@ -162,7 +167,6 @@ impl Damage {
         self.batches.clear();
         self.commits.clear();
         self.hit_batches.clear();
-        self.earlier_hits = self.hits.len();
         self.lacked_superblock = false;
     }
 
@@ -309,6 +313,22 @@ mod tests {
         let mut batch = [0; 1024];
         postcard::to_slice(&frame, &mut batch[CHECKSUM_BYTES as usize..]).unwrap();
         batch
+    }
+
+    #[test]
+    fn bad_reads_of_a_leaf_count_across_an_opening_but_not_for_the_next_process() {
+        let mut damage = Damage::new(Geometry::tiny(32));
+        for offset in [0, 16 << 10].map(|half| FIRST_EXTENT_OFFSET + half) {
+            damage.note_request(&write(offset, &[1; 1024], Activity::Index));
+            for _ in 0..READS {
+                assert!(!damage.has_hit_both_copies_of_index());
+                damage.note_harm(&Harm { span: offset..offset + 1, lasting: false });
+            }
+        }
+        damage.note_opening();
+        assert!(damage.has_hit_both_copies_of_index());
+        damage.forget_bad_reads();
+        assert!(!damage.has_hit_both_copies_of_index());
     }
 
     #[test]

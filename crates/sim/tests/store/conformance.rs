@@ -41,6 +41,8 @@ const REGRESSIONS: &[u64] = &[
     9238012459,
     9238016988,
     9238039034,
+    // It forgot the bad reads of a leaf that the store had begun to load while it was opening.
+    9747025773,
 ];
 
 proptest! {
