@@ -54,6 +54,7 @@ class Rig:
         self.binary, self.folder, self.random = binary, folder, random.Random(seed)
         self.recorder = Recorder(folder, "faults")
         self.clock_ahead_s = {}  # By node, from its next start.
+        self.processes = {}  # By node, if it was started here and not by `dev`.
         self.nodes, self.down, self.rebuild_after_s = list(range(scenario.nodes)), set(), scenario.rebuild_after_s
         if scenario.real_flushes:
             (folder / "data").symlink_to(tempfile.mkdtemp(prefix="audit-", dir="/var/tmp"))
@@ -84,6 +85,7 @@ class Rig:
     def start_all(self, meanwhile=lambda: None):
         description = self.folder / "data/cluster.json"
         description.unlink(missing_ok=True)
+        self.processes.clear()
         dev = self.spawn(self.command, "dev.log")
         meanwhile()
         self.wait_for("dev starts", lambda: description.exists() or dev.poll() is not None)
@@ -176,7 +178,7 @@ class Rig:
         def whole():
             for node in self.nodes:
                 if not thread_states(self.pid(node)):
-                    self.expect("P6", False, f"node {node} ended by itself")
+                    self.report_death(node)
                     self.start(node)
             time.sleep(0.2)
             return all(self.admin(node, "/health/whole")[0] == 200 for node in self.nodes)
@@ -190,11 +192,16 @@ class Rig:
         file = self.cluster["other_pid_files"][0] if who == REGISTRY else self.cluster["nodes"][who]["pid_file"]
         return int(Path(file).read_text())
 
+    def report_death(self, who):
+        """A process that a signal ends leaves nothing in its log."""
+        status = self.processes[who].poll() if who in self.processes else "unknown"
+        self.expect("P6", False, f"node {who} ended by itself, with status {status}")
+
     def signal(self, number, targets, done):
         pids = [self.pid(who) for who in targets]
         for who, pid in zip(targets, pids):
             if not thread_states(pid):
-                self.expect("P6", False, f"node {who} ended by itself")
+                self.report_death(who)
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
@@ -215,7 +222,8 @@ class Rig:
         for node in nodes:
             description = self.cluster["nodes"][node]
             environment = with_clock_ahead(self.clock_ahead_s[node]) if node in self.clock_ahead_s else None
-            Path(description["pid_file"]).write_text(str(self.spawn(description["command"], f"node-{node}.log", environment).pid))
+            self.processes[node] = self.spawn(description["command"], f"node-{node}.log", environment)
+            Path(description["pid_file"]).write_text(str(self.processes[node].pid))
             self.down.discard(node)
         self.recorder.event("start", targets=nodes)
 
