@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import math
 import time
 
+import history
 import load
 from client import BUCKET, Client
 from forks import rebuild_registry
@@ -13,7 +15,7 @@ from rig import REGISTRY
 from scenarios import (
     KEPT, WITNESSES, A, B, C,
     conclude, delete_all, first_writes, in_parallel, insist, later_writes, make_grouped_bucket, probe, put_all, read_all,
-    scenario, witnesses,
+    scenario, witnesses, written_keys,
 )  # fmt: skip
 from thieves import expect_nothing, new_client, revoke
 
@@ -39,6 +41,17 @@ def turn_back_all_but_the_disks(rig, harm_the_registry):
 
 def wait_until_replaced(rig, gone):
     rig.wait_for("the others take its seats", lambda: all(gone not in rig.locate(key)[1] for key in WITNESSES))
+
+
+def keys_left_deleted(rig):
+    """Those with a delete that no acknowledged put is known to have followed."""
+    deleted_at = {}
+    for entry in history.load(rig.folder):
+        if entry["op"] == "delete" and entry["outcome"] != "refused":
+            deleted_at[entry["key"]] = max(deleted_at.get(entry["key"], 0), entry["end"] if entry["answered"] else math.inf)
+        elif entry["op"] == "put" and entry["outcome"] == "acknowledged" and entry["start"] > deleted_at.get(entry["key"], math.inf):
+            del deleted_at[entry["key"]]
+    return sorted(deleted_at)
 
 
 def forget_buckets_and_a_revocation(rig, client, harm_the_registry):
@@ -120,7 +133,14 @@ def the_registry_is_lost_and_all_folders_forget_a_rebuild(rig, client, _seconds)
         for node, stack in zip((C, D, E), failing):
             stack.enter_context(rig.all_misbehaving([node], {"faults": {"failed": True}}))
         rig.start_all(meanwhile=roll_call)
-        rig.wait_whole()
+        probe(rig, client, WITNESSES, rig.nodes, 20)
+    # No map is left that knows which tombstones were dropped, so errors are right until an operator accepts that.
+    read_all(rig, written_keys(rig), rig.nodes)
+    accept_the_loss(rig)
+    rig.wait_whole()
+    deleted = keys_left_deleted(rig)  # These alone may now show again, so they are deleted once more.
+    in_parallel(rig, lambda c, item: c.get(*item, must=True, given_up=True), list(itertools.product(rig.nodes, deleted)))
+    delete_all(rig, A, deleted)
     conclude(rig, client)
 
 
