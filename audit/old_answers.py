@@ -6,7 +6,7 @@ import load
 from client import BUCKET
 from rig import REGISTRY
 from scenarios import (
-    KEPT, WITNESSES, A, B, C, conclude, cut_the_power, first_writes, in_parallel, keys_on, later_writes, probe, put_all, read_all,
+    KEPT, PHYSICAL_MACHINES, WITNESSES, A, B, C, conclude, cut_the_power, first_writes, in_parallel, keys_on, later_writes, probe, put_all, read_all,
     roll_back_once_reported, scenario, witnesses,
 )  # fmt: skip
 
@@ -93,7 +93,7 @@ def a_survivor_that_is_behind_is_asked_in_every_way(rig, client, _seconds):
         time.sleep(4)
 
 
-@scenario(production=True)
+@scenario(settings=PHYSICAL_MACHINES, production=True)
 def a_node_loses_its_folder_and_its_last_writes_as_all_lose_power(rig, client, _seconds):
     """Only B has them, and it is down. Neither a timer nor `give-up` may let A and C go on without it."""
     first_writes(rig)

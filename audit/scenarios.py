@@ -17,6 +17,8 @@ from rig import REGISTRY
 
 A, B, C = 0, 1, 2
 SCENARIOS = {}
+# Only so does a cluster take writes while a member and the registry are both out of reach, which no report then tells of.
+PHYSICAL_MACHINES = {"memory_snapshots": "false"}
 
 
 @dataclass
@@ -609,14 +611,14 @@ def roll_back_unnoticed(rig, client):
     probe(rig, client, WITNESSES, [A, C], 30)
 
 
-@scenario(rebuild_after_s=600)
+@scenario(rebuild_after_s=600, settings=PHYSICAL_MACHINES)
 def a_roll_back_goes_unnoticed_and_the_other_holder_returns(rig, client, _seconds):
     roll_back_unnoticed(rig, client)
     rig.heal()
     conclude(rig, client)
 
 
-@scenario(short=True)
+@scenario(settings=PHYSICAL_MACHINES, short=True)
 def a_roll_back_goes_unnoticed_and_the_other_holder_is_given_up(rig, client, _seconds):
     """B still has the writes, so A and C must not answer without it, however long it is away."""
     roll_back_unnoticed(rig, client)
