@@ -62,6 +62,8 @@ enum Progress {
     Due,
     /// The key has its version or a higher one, or there is nothing to write.
     Done,
+    /// The same, but the bytes are lost. Perhaps only one disk ever flushed them.
+    Damaged,
     /// It is on no member. It may have been written and deleted since, so it must not be again.
     Expired,
 }
@@ -152,7 +154,7 @@ impl<'a> Proposer<'a> {
             Progress::Due => Ok(claim),
             // Committed again it would be born anew, and could outlive a tombstone that replaced it.
             Progress::Done => Ok(Claim { write: None, ..claim }),
-            Progress::Expired => Err(Error::Unavailable),
+            Progress::Damaged | Progress::Expired => Err(Error::Unavailable),
         }
     }
 
@@ -207,7 +209,8 @@ impl<'a> Proposer<'a> {
         let judge = |Finding { route, holding, .. }| {
             let is_absent = holding.is_none_or(|stat| stat.object.is_none());
             if holding.is_some_and(|stat| stat.version >= Version { born: 0, ..write.version }) {
-                Progress::Done
+                let is_damaged = holding.is_some_and(|stat| stat.is_damaged());
+                if is_damaged { Progress::Damaged } else { Progress::Done }
             } else if is_absent && write.version.epoch < route.floor.0 && obeys(Rule::ClaimsExpire)
             {
                 Progress::Expired
