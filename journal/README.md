@@ -101,7 +101,7 @@ Only the first three entries were measured with the present rules for safety, or
 |---|---|
 | [An independent check](independent-check.md) | An audit from outside, repeated by people who wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
-| [The seeds that still fail](the-seeds-that-still-fail.md) | What the last campaign's failures were, which are mended, and which are open. |
+| [The seeds that still fail](the-seeds-that-still-fail.md) | Eight campaigns took the failures from one run in 30,000 to one in 300,000. What each was, and which are open. |
 | [A stranger's reading](a-strangers-reading.md) | A newcomer traced a put, a garbage collection and a shed request. Every pointer was right, but ten statements were not. |
 | [Testing the fixes](testing-the-fixes.md) | Fixes that only a seed had vouched for now have scenes. Three fixes of accepting survivors were partial, and one rule replaces them. |
 | [Reading the oracles](reading-the-oracles.md) | An independent reading lists where the oracles still excuse too much, and which changed tests had become weaker. |

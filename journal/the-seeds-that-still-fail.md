@@ -4,6 +4,38 @@
 They were then traced, in a quarter of an hour. Seeds drift, so replay these **at that commit**. Every fix needs [a scripted test](testing-the-fixes.md):
 a seed that passes after a fix proves little if its run now goes another way before the fault.
 
+## Where it stands
+
+Each campaign had fresh seeds, mostly of `cluster`, with some of `swarm` and `forks`. The oracle changed between them, in both directions, so the rates do not measure Cairn alone:
+about half of the causes were the oracle's or the simulated operator's.
+
+| Commit | Runs | Failed |
+|---|--:|--:|
+| 5e7bcfd | 233,578 | 7, and 14 processes of 32 did not end |
+| 67b2ebc | 655,574 | 9 |
+| 66af3b0 | 528,838 | 10 |
+| 03cd7bf | 2,024,457 | 33 |
+| 5eb0eab | 1,014,461 | 3 |
+| d61c2b7 | 763,823 | 2 |
+| c8b53e9 | 1,701,583 | 5 |
+| 577472a | 343,406 | 2 |
+
+The store's simulator failed 7 of 1.55 million runs meanwhile. The five that were traced were its oracle's, and the other two pass with those corrections.
+
+These are the last seven, and only the first is mended.
+
+| Seed | Cause |
+|---|---|
+| 9704015353 (c8b53e9) | Cairn's. A completion reached one disk and rotted, and a round gave a second disk the record of that loss. The proposer found its version on two disks, and acknowledged it. It now fails. The seed passes with that change, but **there is no scene yet**, and `oracle/flushed.rs` still counts such a record as a flush. |
+| 9712041286 (c8b53e9) | Cairn's. A failed put was on one disk, which was rolled back, so the search for failed puts found nothing and two conditional writes took lower versions. A second restore brought the put back, and rounds spread it. |
+| 9741017460 (c8b53e9) | All three members were rolled back. One dropped the last tombstone 18 ms before the floor fell, and an old claim was finished. The value showed only after the operator accepted the survivor. That may be the second limit, or a lost copy. |
+| 9700013747 (c8b53e9) | A lost disk whose index had partly rotted (inferred) handed nothing over, and survivors were accepted while a look-up could still find the write on it. |
+| 9719000033 (c8b53e9) | The oracle's. Tags that were superseded at once were never stored, so it finds no version to apply the first limit to. |
+| 9803003730, 9815004684 (577472a) | Not traced. One is stuck in a roll call, and the other is not linearizable. |
+
+**What I got wrong.** I took the failures for a short list that one pass would end. Every campaign had new kinds, and several came from the fixes before it: the first row above came from the
+cure for 9301010806. The outside audit also found a reverting delete in its first half hour that no seed had shown: no scene had turned all folders back across a floor.
+
 ## Mended
 
 | Seeds | Cause | Evidence of the fix |
