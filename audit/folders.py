@@ -43,14 +43,15 @@ def wait_until_replaced(rig, gone):
     rig.wait_for("the others take its seats", lambda: all(gone not in rig.locate(key)[1] for key in WITNESSES))
 
 
-def keys_left_deleted(rig):
-    """Those with a delete that no acknowledged put is known to have followed."""
+def keys_left_deleted(rig, restored_at):
+    """Those with a delete from before the restore, which no acknowledged put has followed, nor any acknowledged write since."""
     deleted_at = {}
     for entry in history.load(rig.folder):
-        if entry["op"] == "delete" and entry["outcome"] != "refused":
+        if entry["op"] == "delete" and entry["outcome"] != "refused" and entry["start"] < restored_at:
             deleted_at[entry["key"]] = max(deleted_at.get(entry["key"], 0), entry["end"] if entry["answered"] else math.inf)
-        elif entry["op"] == "put" and entry["outcome"] == "acknowledged" and entry["start"] > deleted_at.get(entry["key"], math.inf):
-            del deleted_at[entry["key"]]
+        elif entry["op"] in ("put", "delete") and entry["outcome"] == "acknowledged" and entry["key"] in deleted_at:
+            if entry["start"] > min(restored_at, deleted_at[entry["key"]]):
+                del deleted_at[entry["key"]]
     return sorted(deleted_at)
 
 
@@ -129,6 +130,7 @@ def the_registry_is_lost_and_all_folders_forget_a_rebuild(rig, client, _seconds)
         later_writes(rig, C)
         time.sleep(12)  # Long enough for the tombstones to be dropped.
         turn_back_all_but_the_disks(rig, rig.lose_registry)
+        restored_at = now()
         failing = [contextlib.ExitStack() for _ in range(3)]
         for node, stack in zip((C, D, E), failing):
             stack.enter_context(rig.all_misbehaving([node], {"faults": {"failed": True}}))
@@ -138,7 +140,7 @@ def the_registry_is_lost_and_all_folders_forget_a_rebuild(rig, client, _seconds)
     read_all(rig, written_keys(rig), rig.nodes)
     accept_the_loss(rig)
     rig.wait_whole()
-    deleted = keys_left_deleted(rig)  # These alone may now show again, so they are deleted once more.
+    deleted = keys_left_deleted(rig, restored_at)  # These alone may now show again, so they are deleted once more.
     in_parallel(rig, lambda c, item: c.get(*item, must=True, given_up=True), list(itertools.product(rig.nodes, deleted)))
     delete_all(rig, A, deleted)
     conclude(rig, client)
