@@ -414,3 +414,56 @@ that had broken them, on 275daa4. Some fixes of `accept-survivors` and of failed
 Five failures were the audit's own. It flipped two bits where one is promised. It drew an episode that deletes a disk in a cluster that formats nothing. It assumed that
 two nodes cut off from the registry can record nothing, but the controller passed their record on. It took a connection that a reverted guest had forgotten for a read that
 hangs. And it once crashed on a process that ended while it was being looked at.
+
+## An eighth time
+
+An eighth checker, who wrote none of Cairn, repeated the check after the next changes to the protocol. The load on the machine was 8 to 90 on 32 cores.
+
+### What is newly promised, and what was seen
+
+The promises of the seventh time stand. The audit had no scenario aimed at those below, so eight were added, none of them to the short form.
+
+| Promise | Attack | Verdict |
+|---|---|---|
+| Buckets and revocations outlast the registry and all folders | Both go back under load, with the registry restored and with it empty. The nodes that know least are heard first. | held |
+| A write that two disks lose is answered with an error | Both last commits rot in one power cut, with the third member away. | held |
+| No answer rests on a flush that was not noted | Folders are made read-only, and their disks are then rolled back. | held |
+| A read hears the third member or the registry | Nodes are killed while the registry is paused and another is behind. | held |
+| Requests that wait for memory give it back | Nodes with 16 MiB for clients are paused and killed under large puts. | held |
+| A rebuild of the registry hears every disk | The saved maps seat two disks that were since replaced, and the other three fail during the roll call. | **broken**, then errors: finding 12 |
+| No wrong answer while a disk still has the write | The registry is restored with one machine, and all three disks that have the write are cut off. | **broken**: finding 13 |
+
+Not aimed at: the last look at the map before a disk erases, whose window is too short to hit from outside, and whether waiting for memory is fair.
+A kill does not lose the unflushed writes of a node's folder, so the audit cannot tell whether a note is really flushed. None of the new scenarios was tried on a build with its rule left out.
+
+### Findings
+
+12. **Acknowledged deletes came back for good, with no disk harmed**, on 0556d20. A disk missed them and was replaced, the others dropped the tombstones, and the registry was
+    then rebuilt from folders that were older than the floor. One key showed it by chance. With 12 s more for tombstones to be dropped, 73 did. Since 50ff092 such a rebuild
+    [puts every partition in doubt](buckets-on-the-disks.md). That takes an operator, and the deleted values can show once the survivors are accepted.
+13. **Old values from two former members.** One was cut off and kept running. The other was restored with the registry, and had never had the later writes. Three or four keys were
+    wrong in each of three runs. The known fault had named only a machine that had flushed the write, and has been reworded. **It is not mended, so the long form of the audit fails.**
+    With only that machine's folder restored, one run gave only errors. My first drafts gave only errors too, as the running node had never served and so still wanted most nodes' catalogs.
+14. **A node ended with nothing in its log**, once, on 766b55e, while it was being stopped and continued. No answer was wrong. The kernel logged no fault, and 582 more such pauses
+    under load did not repeat it. The cause is unknown. The audit now records the exit status.
+
+### Runs
+
+| Commit | What | Verdict |
+|---|---|---|
+| 766b55e | Seed 2, 120 s of random faults; stopped after 55 clusters, when the fix for finding 12 arrived | **Failed**: findings 13 and 14. |
+| ae70ab9 | **The whole audit**: seed 1, 300 s of random faults, 98 clusters, 2,012,648 requests, 394 kills, 322 partitions, 100 roll-backs, 19 minutes | 93 held, the run beyond the first limit was caught, and **four failed**: finding 13, and three that could not be staged. |
+| ae70ab9 | Those three, staged as below | Held. |
+| 6ff8b3f | The short form, and the scenario of finding 12 as it now is | 17 held, and the run beyond the first limit was caught. |
+
+Only finding 13 gave wrong answers in the whole run. Some fixes to the protocol came after ae70ab9, and have met only the last row.
+
+The reviewer's seven reproductions passed on 766b55e, and six of them on ae70ab9. In the seventh, `cairn dev` ended before the case began, and its output had been discarded. Run once more, it passed.
+
+### Changes to scenarios
+
+- Three scenarios need writes that are acknowledged while a member and the registry are both away. Such writes [now fail](hearing-the-third-member.md), so the scenarios waited in vain.
+  One is in the short form, which had therefore been failing. They now set `memory_snapshots = false`, and their faults and checks are unchanged.
+- The scenario of finding 12 demanded a whole cluster with no operator, which doubt does not give. My first replacement also stopped reading most keys, and my second excused
+  too many deletes; two other readers caught those. Every answer is now judged, except that a key deleted before the restore may show again after the acceptance.
+- Three first drafts were at fault themselves. One asked so slowly that `cairn dev` gave up on its nodes, one killed a node that `dev` was still starting, and one never ran short of memory.
