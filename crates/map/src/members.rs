@@ -68,11 +68,10 @@ impl Members {
         previous > REPLICAS / 2 && next > REPLICAS / 2
     }
 
-    /// Whether two of the chosen members have every write, or all three are chosen. Any other
-    /// quorum rests on the word of one machine, which may have been turned back with its memory.
+    /// Whether all three members are chosen. Any other quorum may consist of machines that were
+    /// turned back with their memory, or have not heard that they are behind.
     pub fn is_corroborated(&self, chosen: impl Fn(&Member) -> bool) -> bool {
-        let chosen = || self.disks[..REPLICAS].iter().filter(|member| chosen(member));
-        chosen().filter(|it| it.votes && !it.behind).count() > 1 || chosen().count() == REPLICAS
+        self.disks[..REPLICAS].iter().all(chosen)
     }
 }
 

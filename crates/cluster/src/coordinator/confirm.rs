@@ -19,11 +19,8 @@ pub(super) type Witnesses = BTreeSet<(DiskId, NodeId)>;
 
 /// Those voters that `answered`, and for which no other that did can make up.
 pub(super) fn sole_witnesses(members: &Members, answered: impl Fn(Seat) -> bool) -> Witnesses {
-    let voters = || (0..REPLICAS).filter(|&seat| answered(seat) && members.disks[seat].votes);
-    let is_alone =
-        |&seat: &Seat| voters().all(|other| other == seat || members.disks[other].behind);
-    voters()
-        .filter(is_alone)
+    (0..REPLICAS)
+        .filter(|&seat| answered(seat) && members.disks[seat].votes)
         .map(|seat| (members.disks[seat].disk, members.disks[seat].node))
         .collect()
 }

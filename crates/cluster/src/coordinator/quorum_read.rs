@@ -109,9 +109,7 @@ impl<'a> QuorumRead<'a> {
         {
             self.open(first, range, Terms::FIRST, true);
         }
-        while self.avoids_read_repair
-            && let Some(seat) = { self.unasked().next() }
-        {
+        while let Some(seat) = { self.unasked().next() } {
             self.vote(seat);
         }
         loop {

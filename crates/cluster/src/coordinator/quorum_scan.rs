@@ -193,8 +193,8 @@ impl Pass {
     /// The disks on whose word alone it rests that some partition has no more keys.
     fn sole_witnesses(&self) -> Witnesses {
         let has_page = |member: &Member| self.pages.contains_key(&member.disk);
-        let partitions =
-            self.disks().into_iter().flat_map(|disk| self.map.seated(disk).behind.iter());
+        let unheard = self.disks().into_iter().filter(|disk| !self.pages.contains_key(disk));
+        let partitions = unheard.flat_map(|disk| self.map.seated(disk).partitions.iter());
         let members =
             partitions.filter(|&id| self.concerns(id)).filter_map(|id| self.map.members(id));
         let weak = members.filter(|members| !members.is_corroborated(has_page));

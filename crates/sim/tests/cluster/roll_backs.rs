@@ -321,6 +321,23 @@ fn a_node_that_may_have_been_turned_back_is_not_believed_on_its_own() {
     }
 }
 
+/// A and C are as they would be if A and B had flushed a put since, and A were then turned back.
+#[test]
+fn a_node_that_was_turned_back_makes_no_quorum_with_one_that_has_not_heard_that_it_is_behind() {
+    for omitted in [None, Some(Rule::SoleWitnessesConfirm)] {
+        holds_with(
+            move |layout| layout.omit = omitted,
+            async move |stage| {
+                let _unreported = turn_a_back(&stage).await;
+                let _cut = [A, C, READER].map(|node| stage.cut(node, [B, REGISTRY]));
+                let get = stage.client(READER).hanging_up_after(ms(3000)).get("absent").await;
+                assert_eq!(get.is_ok(), omitted.is_some());
+                Ok(())
+            },
+        );
+    }
+}
+
 #[test]
 fn a_vote_from_before_a_node_found_itself_out_is_not_confirmed_afterwards() {
     holds(async |stage| {
