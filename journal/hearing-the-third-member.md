@@ -8,7 +8,7 @@ quorum with another such machine, or with a member that is cut off and has not h
 |---|---|
 | Leave it, and write it down | A wrong answer outside the three limits. |
 | A member that has not reached the registry lately flags its votes | Reasoned only. It shortens the window to a few seconds for one machine, does nothing for two, and rests on a clock. |
-| Take the highest of all three answers | Built, and not kept. Every read then spreads a failed put that one member has, so one that has rotted costs the value before it. 18 tests failed. |
+| Take the highest of all three answers | Built (f6202ff), and not kept. Every read then spreads a failed put that one member has, so one that has rotted costs the value before it. 18 tests failed. |
 | **Keep the quorum's answer if the third member has nothing newer, and otherwise ask the registry** | Kept. Answers are the same as before. The highest of three is taken only when the registry does not answer. |
 
 **The price.** One more call for each get and each put. While a member is away, or has a write that the others have yet to flush, a read also waits for two nodes to read the
