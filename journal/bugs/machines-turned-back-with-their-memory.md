@@ -1,0 +1,23 @@
+# Machines that are turned back with their memory can serve old values
+
+Kind: wrong answer. Status: open.
+
+## How it showed
+
+By reasoning, and then in a staged scene. A partition moves to other disks and is written. Its three former members, and the node that a client asks, are
+turned back to before the move, memory and all. They serve the old value until one of them reaches the registry.
+
+## Cause
+
+Compare a get at time t with the same get after the four have been turned back to t. They have the same state and exchange the same messages, so they give the same answer.
+A lease is no help, as their clocks and timers go back too. Likewise, a registry or a node that is turned back with its memory seems only to have paused.
+
+## Attempts
+
+Only a call to somebody else, on every read, tells the two runs apart. So a fix is not strictly impossible, but each get would wait for the registry, and none could be served while
+that is down, which breaks another promise. [Hearing the third member](../hearing-the-third-member.md) closed the cases in which fewer machines go back.
+
+## Test
+
+`known_issue_former_members_that_are_turned_back_with_their_memory_serve_an_old_value`, in `crates/sim/tests/cluster/registry_runs.rs`. The simulator cannot copy a
+process. It cuts the four off at t instead, which leaves them in the same state, and has the partition replaced without them.
