@@ -153,20 +153,23 @@ impl Handler<'_> {
     /// Frees the room of what a write replaces, and offers the new value to the cache.
     ///
     /// On a slow disk that waits for the flush, until which gets are answered with the old value.
+    /// A flush may take any time, so it waits only as far as the cache has memory for that.
     fn refresh_cache(&self, key: &Key, version: Version, content: &Content) {
         let store = &self.replica.store;
         let streamed = match content {
             Content::Object { body: Source::Streamed(lease), .. } => self.take_kept(*lease),
             _ => None,
         };
-        if !store.commits_slowly() {
+        let stage = || self.node.cache.stage(held_bytes(key, content));
+        let Some(share) = store.commits_slowly().then(stage).flatten() else {
             return self.replica.cache_write(key, version, content, streamed);
-        }
+        };
         let (replica, key, content) = (self.replica.clone(), key.clone(), content.clone());
         self.node.spawn(async move {
             if replica.store.flush().await.is_ok() {
                 replica.cache_write(&key, version, &content, streamed);
             }
+            drop(share);
         });
     }
 
@@ -254,6 +257,23 @@ impl Handler<'_> {
         }
         self.write(&header.key, header.version, link).await
     }
+}
+
+/// About what a task takes that keeps a write until its flush. A streamed body has its own share.
+fn held_bytes(key: &Key, content: &Content) -> u64 {
+    const TASK_BYTES: u64 = 1024;
+    let content_bytes = match content {
+        Content::Object { metadata, body, .. } => {
+            let body_bytes = match body {
+                Source::Inline(blocks) => length(blocks),
+                Source::Parts(_, parts) => size_of_val(&parts[..]) as u64,
+                _ => 0,
+            };
+            metadata.len() as u64 + body_bytes
+        }
+        Content::Tombstone => 0,
+    };
+    TASK_BYTES + key.len() as u64 + content_bytes
 }
 
 impl Replica {

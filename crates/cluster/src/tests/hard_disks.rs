@@ -1,12 +1,16 @@
 //! Gets on disks that do one thing at a time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use cairn_store::{Block, Version};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use super::stage::{SEEK, Stage, WINDOW, body, timed};
 use super::world::Fate;
+use crate::message::{Content, Op, Source};
 use crate::{Config, key};
 
 const CACHE_BYTES: u64 = 1 << 20;
@@ -86,4 +90,35 @@ async fn a_window_that_lies_in_two_extents_is_read_whole_and_with_its_metadata()
         broken += reader.unwrap().unwrap().breaks(0..bytes.len() as u64).len();
     }
     assert!(broken > 0);
+}
+
+/// A body that lives for as long as anything holds a part of it.
+struct Watched(Bytes, #[expect(dead_code)] Arc<()>);
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_wait_for_a_flush_before_they_are_cached_take_bounded_memory() {
+    let stage = hard_disks(CACHE_BYTES).await;
+    sleep(Duration::from_secs(1)).await;
+    stage.slow_disk(1, Duration::from_secs(3600));
+    drop(stage.store(1).delete(key::local(b"never flushed"), Version::default()));
+
+    // Commits that have been superseded are answered at once, whatever else the disk waits for.
+    let (node, key) = (&stage.client.node, key::object(&stage.bucket, "k").unwrap());
+    let (route, held) = (node.route(&key).unwrap(), Arc::new(()));
+    let version = stage.stat(1, "k").await.unwrap().version;
+    for _ in 0..1000 {
+        let bytes = Bytes::from_owner(Watched(body(2, WINDOW), held.clone()));
+        let body = Source::Inline(vec![Block::new(bytes)]);
+        let content =
+            Content::Object { attributes: Default::default(), metadata: Bytes::new(), body };
+        node.ask(&route, 0, Op::Commit { key: key.clone(), version, content }).await.unwrap();
+    }
+    let held_bytes = (Arc::strong_count(&held) - 1) * WINDOW;
+    assert!((1..=CACHE_BYTES as usize / 4).contains(&held_bytes), "{held_bytes} bytes are held");
 }

@@ -1,5 +1,7 @@
 //! How few free extents a busy disk makes do with, and who waits when they run out.
 
+use std::collections::VecDeque;
+
 use cairn_disk::Priority;
 use cairn_store::*;
 use futures::FutureExt;
@@ -134,4 +136,42 @@ fn a_control_loop_is_reported_once_when_it_starts_and_once_when_it_stops() {
     let changes = (0..60).flat_map(|_| store.tick()).filter(|(name, _)| *name == "gc");
     assert_eq!(changes.collect::<Vec<_>>(), [("gc", false)]);
     assert!(!store.stats().controls.is_active(Control::Gc));
+}
+
+/// Whether a flush ends within three turnovers of a disk that 400 clients keep overwriting.
+fn a_flush_ends_among_small_puts(with_abandoned_upload: bool) -> bool {
+    let config = Config { rotational: true, ..Config::default() };
+    let disk = Fixture::with(Geometry::tiny(1_000), config, 0);
+    let (bytes, mut rng) = (body(0, 2_000), Xoshiro256PlusPlus::seed_from_u64(0));
+    let keys = disk.store.capacity_bytes() * 92 / 100 / 2_300;
+    (0..keys).for_each(|n| assert_eq!(disk.put(n, 1, &bytes), Ok(Written::Applied)));
+
+    disk.rig.seek();
+    let (mut puts, mut flush) = (VecDeque::new(), None);
+    for counter in 2..4 * keys {
+        puts.push_back(disk.store.put(header(rng.random_range(0..keys), counter), blocks(&bytes)));
+        if puts.len() == 400 {
+            disk.wait(puts.pop_front().unwrap()).unwrap();
+        }
+        if counter % 100 == 0 {
+            disk.store.tick();
+        }
+        if counter == keys {
+            if with_abandoned_upload {
+                let mut upload = disk.wait(disk.store.upload(20_000)).unwrap();
+                drop(upload.append(blocks(&body(1, 10_000))));
+            }
+            flush = Some(disk.store.flush());
+        }
+        if flush.as_mut().is_some_and(|flush| flush.now_or_never().is_some()) {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_large_write_that_gives_way_does_not_hold_up_a_flush_for_ever() {
+    assert!(a_flush_ends_among_small_puts(false), "the control");
+    assert!(a_flush_ends_among_small_puts(true), "the flush never ends");
 }

@@ -23,6 +23,8 @@ pub struct Upload {
     pub size_bytes: u64,
     /// Its chunks wait rather than make the commit of small puts slow.
     pub gives_way: bool,
+    /// The bytes in its buffer have given way for long enough, and take their turn among the puts.
+    pub overdue: bool,
     pub received_bytes: u64,
     /// Received, and not in the log yet.
     pub buffer: VecDeque<Block>,
@@ -77,6 +79,10 @@ impl Holds {
 
     pub fn upload(&mut self, id: HoldId) -> Option<&mut Upload> {
         self.uploads.get_mut(&id)
+    }
+
+    pub fn mark_overdue(&mut self) {
+        self.uploads.values_mut().for_each(|upload| upload.overdue = true);
     }
 
     pub fn snapshot(&self, reader: HoldId) -> Option<&Snapshot> {

@@ -207,6 +207,7 @@ impl Store {
     /// About a second has passed. Returns the control loops that have started or stopped.
     pub fn handle_tick(&mut self) -> Vec<(&'static str, bool)> {
         self.confirm_due = true;
+        self.end_giving_way();
         self.victims.padding_budget = PaddingBudget::default();
         self.advance();
         if self.seeks() {

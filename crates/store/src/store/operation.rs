@@ -227,6 +227,15 @@ impl Store {
         progressed
     }
 
+    /// Small puts may never let up, and a flush waits for every earlier write. So a large write
+    /// gives way only until the next tick, and then queues among the puts by its age.
+    pub(super) fn end_giving_way(&mut self) {
+        self.holds.mark_overdue();
+        for operation in std::mem::take(&mut self.queues.waiting_for_room[Need::Stream as usize]) {
+            self.park(operation, Halt::NoRoom(Need::Chunk));
+        }
+    }
+
     /// Returns whether there was one.
     pub(super) fn resume_first(&mut self, need: Need) -> bool {
         let first = self.queues.waiting_for_room[need as usize].pop_front();

@@ -257,6 +257,7 @@ impl Store {
     fn receive(&mut self, upload: HoldId, blocks: Vec<Block>) {
         let block_bytes = self.medium.geometry.block_bytes as usize;
         let Some(upload) = self.holds.upload(upload) else { return };
+        upload.overdue = false;
         for block in blocks.into_iter().filter(|block| !block.bytes().is_empty()) {
             upload.received_bytes += block.bytes().len() as u64;
             if upload.received_bytes > upload.size_bytes {
@@ -307,8 +308,8 @@ impl Store {
     }
 
     fn write_chunk(&mut self, upload: HoldId, metadata: Option<Block>) -> Result<(), Halt> {
-        let gives_way = self.upload(upload)?.gives_way;
-        self.need(if gives_way { Need::Stream } else { Need::Chunk })?;
+        let Upload { gives_way, overdue, .. } = *self.upload(upload)?;
+        self.need(if gives_way && !overdue { Need::Stream } else { Need::Chunk })?;
         let (blocks, bytes) = self.next_chunk(upload)?;
         let state = self.holds.upload(upload).ok_or(Error::Closed)?;
         if state.chunks.len() == self.medium.geometry.most_chunks() {
