@@ -8,6 +8,7 @@ mod config;
 mod daemon;
 mod dev;
 mod founding;
+mod log_queue;
 mod manifest;
 mod node;
 mod offline;
@@ -15,6 +16,7 @@ mod operator;
 mod remote_registry;
 mod secrets;
 mod setup;
+mod signals;
 mod system;
 
 use std::process::ExitCode;
@@ -57,6 +59,7 @@ impl Cli {
     /// Does what the command line says.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         system::allow_many_files();
+        let _drain = log_queue::DrainOnDrop;
         match self.program {
             Program::Dev(args) => dev::run(args)?,
             Program::Setup(args) => setup::run(args)?,

@@ -11,8 +11,9 @@ use anyhow::{Context, Result, bail};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use crate::{log_queue, signals};
 
 /// `s3s` logs every 404 as an error.
 const DEFAULT_LOG_FILTER: &str = "info,s3s=off";
@@ -40,7 +41,7 @@ pub fn start_logging() {
     let filter = EnvFilter::try_from_env("CAIRN_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(log_queue::Line::default)
         .with_ansi(std::io::stderr().is_terminal())
         // Reporting that the log cannot be written would panic, and a full log is no reason to.
         .log_internal_errors(false);
@@ -55,6 +56,9 @@ pub fn start_logging() {
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        log_queue::drain();
+        // Standard error may be blocked, and the process must end all the same.
+        signals::end_soon();
         report(panic);
         std::process::abort();
     }));
@@ -85,18 +89,6 @@ pub async fn keep_returning_memory() {
         tokio::time::sleep(Duration::from_secs(5)).await;
         mimalloc::collect(false);
     }
-}
-
-/// Done at the first SIGINT or SIGTERM from now on. Later ones do nothing.
-pub fn stop_signal() -> Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 /// A port that is ours, but refuses connections until we can serve them.

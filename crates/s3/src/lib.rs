@@ -38,6 +38,6 @@ mod text;
 pub use clients::{Clients, Connection, Limits};
 pub use config::{Config, ConfigError};
 pub use guard::MAX_SKEW_S;
-pub use listener::{Handler, Listener};
+pub use listener::{GRACE, Handler, Listener};
 pub use metadata::of_content_type;
 pub use server::Server;

@@ -27,7 +27,7 @@ use crate::clients::{
 };
 
 /// How long requests that are running get to finish when the server stops.
-const GRACE: Duration = Duration::from_secs(10);
+pub const GRACE: Duration = Duration::from_secs(10);
 
 /// How long a client may go on sending a body that has already been refused.
 const LINGER: Duration = Duration::from_secs(5);

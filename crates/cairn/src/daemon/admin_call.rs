@@ -35,6 +35,8 @@ pub enum AdminCall {
     Picture(usize),
     /// Answered with what this disk's index has for this store key.
     Stat(DiskId, Key),
+    /// Answered with whether the node is stopping, and still has requests to finish.
+    IsFinishing,
 }
 
 impl AdminCall {
@@ -47,6 +49,7 @@ impl AdminCall {
     fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
+            Self::IsFinishing => 1,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
     }
@@ -86,6 +89,7 @@ impl Daemon {
             AdminCall::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
             AdminCall::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
+            AdminCall::IsFinishing => return Ok(self.is_finishing().into()),
             AdminCall::Vitals => return Ok(to_value(self.console.vitals())?),
             AdminCall::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
             AdminCall::Picture(cells) => {

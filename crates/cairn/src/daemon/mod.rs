@@ -3,11 +3,12 @@
 mod admin_call;
 mod disks;
 mod metrics;
+mod stopping;
 mod transport;
 mod vitals;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -40,7 +41,10 @@ pub struct Daemon {
     pub host: OnceLock<Arc<Host>>,
     /// Set once the S3 port listens.
     pub readiness: OnceLock<Arc<Readiness>>,
-    pub stopping: AtomicBool,
+    /// When this node was told to stop.
+    pub stopping: OnceLock<Instant>,
+    /// Whether it has since finished its clients' requests.
+    has_finished: AtomicBool,
     pub console: ConsoleFeed,
     last_troubles: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
 }
@@ -54,7 +58,8 @@ impl Daemon {
             devices: Devices::default(),
             host: OnceLock::new(),
             readiness: OnceLock::new(),
-            stopping: AtomicBool::new(false),
+            stopping: OnceLock::new(),
+            has_finished: AtomicBool::new(false),
             console: ConsoleFeed::default(),
             last_troubles: Default::default(),
         }
@@ -75,7 +80,7 @@ impl Daemon {
 
     /// Whether clients should be sent here, or why not.
     pub fn readiness(&self) -> Result<()> {
-        ensure!(!self.stopping.load(Relaxed), "this node is stopping");
+        ensure!(self.stopping.get().is_none(), "this node is stopping");
         let host = self.host()?;
         match host.registry_problem() {
             _ if host.is_ready() => {

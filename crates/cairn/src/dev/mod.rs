@@ -16,6 +16,7 @@ use self::folder::DevFolder;
 use self::nodes::Nodes;
 use crate::config::Setting;
 use crate::manifest::Manifest;
+use crate::signals::{self, Hangup};
 use crate::{RemoteRegistry, system};
 
 #[derive(clap::Args)]
@@ -64,6 +65,7 @@ pub struct DevArgs {
 pub fn run(args: DevArgs) -> Result<()> {
     system::start_logging();
     system::abort_on_panic();
+    signals::log_fatal_ones();
     let mut folder = DevFolder::open(&args)?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -74,7 +76,7 @@ pub fn run(args: DevArgs) -> Result<()> {
 }
 
 async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
-    let mut stop = pin!(system::stop_signal()?);
+    let mut stop = pin!(signals::stop(Hangup::Stops)?);
     let (manifest, config) = folder.configure(args)?;
     let credentials = config.credentials()?;
     let _registry = match config.registry.embedded {

@@ -5,8 +5,7 @@ mod runtime;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cairn_cluster::{Env, Host, Readiness, Setup};
@@ -20,6 +19,7 @@ use self::runtime::TokioRuntime;
 use crate::admin;
 use crate::config::Config;
 use crate::daemon::{Daemon, Metrics};
+use crate::signals::{self, Hangup};
 use crate::system::{self, FolderLock, Port, retry_bind};
 
 /// A hung disk must not keep the process from ending. Giving up is as safe as a crash.
@@ -41,6 +41,7 @@ pub fn run(args: NodeArgs) -> Result<()> {
     let config = Config::load(&args.config)?;
     system::start_logging();
     system::abort_on_panic();
+    signals::log_fatal_ones();
     let lock = FolderLock::take(&config.state_dir).context("`state_dir`")?;
     // Held to the very end of the process, so that whoever gets it next finds the disks free.
     std::mem::forget(lock);
@@ -56,7 +57,7 @@ pub fn run(args: NodeArgs) -> Result<()> {
 }
 
 async fn serve(config: Config, args: NodeArgs) -> Result<()> {
-    let stop = system::stop_signal()?.shared();
+    let stop = signals::stop(Hangup::IsIgnored)?.shared();
     let (credentials, token) = (config.credentials()?, config.admin_token()?);
     let tls = config.tls.as_ref().map(|tls| tls.acceptor()).transpose()?;
     let client = Client::new(credentials.clone(), config.listen.source(), Timing::default());
@@ -134,7 +135,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     tracing::info!(name = config.name, s3 = %listen.s3, admin = %listen.admin, "started");
     let stop = stop.map(|()| {
         tracing::info!("stopping; requests under way may finish");
-        daemon.stopping.store(true, Relaxed);
+        daemon.stopping.get_or_init(Instant::now);
     });
     let socket = s3_port.listen().with_context(refused("s3", listen.s3))?;
     let max_clock_error = Duration::from_secs(cairn_s3::MAX_SKEW_S.unsigned_abs());
@@ -143,6 +144,7 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         () = s3.serve(Listener { socket, tls }, stop) => {}
         identity_lost = host.until_identity_is_lost() => return Err(identity_lost.into()),
     }
+    daemon.let_peers_finish().await;
     tokio::time::timeout(STOP_TIMEOUT, host.stop())
         .await
         .context("not every disk closed; they will be synced with their peers at the next start")?;

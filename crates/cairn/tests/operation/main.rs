@@ -15,6 +15,7 @@ mod jobs;
 mod membership;
 mod runbook;
 mod secrets;
+mod signals;
 
 /// What [`harness::Load`] gives when no request failed.
 const NO_FAILURES: [String; 0] = [];

@@ -57,11 +57,14 @@ impl StateFile {
                 self.file.write_all(&frame)?;
                 self.file.sync_data()
             }
-            None => {
-                (self.file, self.room_bytes) = write_anew(&self.folder, &self.lock, state)?;
-                Ok(())
-            }
+            None => self.save_whole(state),
         }
+    }
+
+    /// Makes `state` durable, whatever an earlier save that failed has left in the file.
+    pub(super) fn save_whole(&mut self, state: &State) -> io::Result<()> {
+        (self.file, self.room_bytes) = write_anew(&self.folder, &self.lock, state)?;
+        Ok(())
     }
 }
 

@@ -1,0 +1,24 @@
+# A node freezes while nobody reads its log
+
+Kind: hang or crash. Status: fixed.
+
+## How it showed
+
+A node whose standard error was a full pipe stopped serving, and did not stop on SIGTERM.
+
+## Cause
+
+Each line was written by the thread that logged it, which then blocked.
+
+## Fix
+
+Lines go through a queue of 1 MiB and a thread of their own (`log_queue.rs`). Those that find it full are dropped, and their number is logged afterwards.
+A stop or a panic waits up to 2 s for the queue.
+
+## Test
+
+`a_node_whose_log_is_not_read_serves_and_stops`.
+
+## Cost
+
+Lines that are still in the queue are lost if a signal ends the process.
