@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, the options, the measurements, and what went wrong. Entries stay as they were written, with
 [the words of their time](../docs/glossary.md#older-words), so this index says where a **later** one has overturned them. [ARCHITECTURE.md](../ARCHITECTURE.md) and `docs/` describe Cairn as it is now.
 
+[The bugs](bugs/README.md) have a journal of their own, which is later than all of these entries.
+
 Start with [Keeping the last copy](keeping-the-last-copy.md) and [An oracle that knows the truth](an-oracle-that-knows-the-truth.md), which tell how a design
 that passed all its tests could still lose data.
 

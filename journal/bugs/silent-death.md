@@ -5,7 +5,7 @@ Kind: hang or crash. Status: fixed.
 ## How it showed
 
 [Once](../independent-check.md#an-eighth-time), a node ended in silence while it was being paused and continued. 185,000 more pauses did not repeat it, and its cause is still unknown.
-SIGHUP would explain it: the kernel sends that to a paused process whose group has lost its parent.
+SIGHUP could explain it: the kernel sends that to a paused process whose group has lost its parent.
 
 ## Cause
 
