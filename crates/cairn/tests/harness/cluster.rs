@@ -39,6 +39,17 @@ impl Cluster {
         cluster
     }
 
+    /// Runs `cairn dev` on the folder that is packed in `archive`, until it is whole.
+    pub fn dev_from(archive: &Path) -> Self {
+        let mut cluster = Self::empty();
+        let mut unpack = Command::new("tar");
+        unpack.arg("--no-same-owner").arg("-xzf").arg(archive).current_dir(cluster.folder());
+        succeeded(unpack.output().unwrap()).unwrap();
+        cluster.start_dev(&[]);
+        cluster.wait_until_whole();
+        cluster
+    }
+
     /// Runs `cairn setup` for `nodes` nodes of two disks, and starts none.
     pub fn set_up(etcd: &EtcdCluster, nodes: usize) -> Self {
         let mut cluster = Self::empty();

@@ -75,6 +75,12 @@ fn an_upload_ends_only_once() {
 }
 
 #[test]
+fn a_cluster_that_the_release_before_wrote_is_served_whole() {
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/upgrade.tar.gz");
+    run("upgrade.After", &Cluster::dev_from(archive.as_ref()));
+}
+
+#[test]
 fn objects_can_be_tagged() {
     run("tags", &cluster(&[]));
 }
