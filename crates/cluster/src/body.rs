@@ -49,6 +49,8 @@ pub struct Body {
     standbys: Vec<Source>,
     held_at: Option<Instant>,
     share: Option<Share>,
+    /// Some member's copy is damaged, so it may be that none has the next window whole.
+    has_met_damage: bool,
 }
 
 /// A replica that has the object open.
@@ -82,6 +84,7 @@ impl Body {
             standbys: Vec::new(),
             held_at: None,
             share: None,
+            has_met_damage: false,
         }
     }
 
@@ -138,6 +141,18 @@ impl Body {
         Ok(())
     }
 
+    /// The metadata, for a body that has no source yet. It may come from a member whose bytes are
+    /// damaged.
+    pub(crate) async fn open(&mut self) -> Result<Bytes, Refusal> {
+        match self.reopen().await {
+            Err(_) if self.has_met_damage && !self.unread.is_empty() => {
+                let (key, stat) = (self.key.clone(), Stat { version: self.version, object: None });
+                Self::new(&self.node, key, stat, ByteRange::Nothing, self.priority).reopen().await
+            }
+            opened => opened,
+        }
+    }
+
     /// The next bytes, or `None` at the end. After an error the rest cannot be had.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         self.fill().await.inspect_err(|refusal| {
@@ -159,7 +174,8 @@ impl Body {
         Ok((!self.ready.is_empty()).then(|| std::mem::take(&mut self.ready).into()))
     }
 
-    async fn fill(&mut self) -> Result<(), Refusal> {
+    /// Done when some bytes are in hand, or none are left.
+    pub(crate) async fn fill(&mut self) -> Result<(), Refusal> {
         if let Some(source) = &mut self.source {
             poll_fn(|context| {
                 source.read_ahead(context);
@@ -188,7 +204,9 @@ impl Body {
             answer = self.await_late_source(timeout).await;
         }
         if !matches!(answer, Some(Ok(Reply::Window(_)))) {
+            let damaged = self.source.take_if(|_| is_damaged(&answer));
             answer = self.try_standbys(timeout / 5).await.or(answer);
+            self.keep_damaged(damaged);
         }
         // A client that has been promised these bytes can no longer be told to slow down.
         let must_insist = self.bound && self.priority == Priority::Foreground;
@@ -216,7 +234,60 @@ impl Body {
             return Ok(());
         }
         self.source = None;
-        self.resume().await
+        match self.resume().await {
+            Err(refusal) if self.has_met_damage => Box::pin(self.fetch_blocks(refusal)).await,
+            resumed => resumed,
+        }
+    }
+
+    /// Puts the next window together from single blocks, each from any member that has it intact.
+    /// `refusal` says why no member gave it whole.
+    async fn fetch_blocks(&mut self, refusal: Refusal) -> Result<(), Refusal> {
+        let (node, route) = (self.node.clone(), self.node.route(&self.key)?);
+        let end = node.config.first_window(&self.unread).end;
+        let mut verdict = Verdict::default();
+        verdict.note(refusal);
+        let mut unasked = node.by_health(&route, 0, Cost::Disk).into_iter();
+        let mut holders = Vec::new();
+        while self.unread.start < end {
+            let mut block = None;
+            for holder in self.standbys.iter_mut().chain(&mut holders) {
+                match holder.read_block(self.unread.start).await {
+                    Ok(window) => {
+                        block = Some(window);
+                        break;
+                    }
+                    Err(refusal) => verdict.note(refusal),
+                }
+            }
+            if let Some(block) = block {
+                self.append(block);
+                continue;
+            }
+            let Some(seat) = unasked.next() else {
+                // A version that has been replaced is no loss, and a caller may go on to the next.
+                return Err(if refusal == Refusal::Missing { refusal } else { verdict.refusal() });
+            };
+            let lease = LeaseId(node.env.runtime.random());
+            let holder = Source::new(&node, route.clone(), seat, lease, 0..0);
+            let hold = Op::Hold { key: self.key.clone(), version: self.version, lease };
+            match node.ask_once(&route, seat, hold).await {
+                Ok(_) => holders.push(holder),
+                Err(_) if route.disks[seat].presence == Presence::GivenUp => {}
+                Err(refusal) => verdict.note(refusal),
+            }
+        }
+        node.counters.note(Event::Resume);
+        Ok(())
+    }
+
+    /// Makes the last standby of a member that has a damaged block. The others may lack another, and
+    /// once the key is overwritten only its lease still reaches this version.
+    fn keep_damaged(&mut self, member: Option<Box<Source>>) {
+        let Some(mut member) = member else { return };
+        self.has_met_damage = true;
+        member.flights.clear();
+        self.standbys.insert(0, *member);
     }
 
     /// Waits for a source that is late, for as long as asking another would only double the work.
@@ -295,14 +366,17 @@ impl Body {
 
     /// The next window from the first standby that has it, which is the source from then on.
     async fn try_standbys(&mut self, limit: Duration) -> Option<Response> {
-        while let Some(mut standby) = self.standbys.pop() {
+        for _ in 0..self.standbys.len() {
+            let mut standby = self.standbys.pop()?;
             standby.unasked = self.unread();
             let failing = self.source.replace(Box::new(standby));
-            if let answer @ Some(Ok(Reply::Window(_))) = self.await_source(limit).await {
+            let answer = self.await_source(limit).await;
+            if let Some(Ok(Reply::Window(_))) = answer {
                 self.node.counters.note(Event::Resume);
                 return answer;
             }
-            self.source = failing;
+            let tried = std::mem::replace(&mut self.source, failing);
+            self.keep_damaged(tried.filter(|_| is_damaged(&answer)));
         }
         None
     }
@@ -329,7 +403,7 @@ impl Body {
 
     /// Finds a member, other than the present source, that has the rest intact at this very
     /// version. Gives the metadata.
-    pub(crate) async fn reopen(&mut self) -> Result<Bytes, Refusal> {
+    async fn reopen(&mut self) -> Result<Bytes, Refusal> {
         let node = self.node.clone();
         let mut retries = Retries::new(&node, node.config.quorum_timeout);
         loop {
@@ -360,7 +434,10 @@ impl Body {
                         // It would be opened again and again, with nothing else getting a turn.
                         Some(it) if !it.window.covers(&next_byte) => verdict.note(Refusal::Missing),
                         Some(contents) => return Ok(self.start(route, seat, contents)),
-                        None => verdict.note(Refusal::Damaged),
+                        None => {
+                            self.has_met_damage = true;
+                            verdict.note(Refusal::Damaged);
+                        }
                     }
                 }
                 Ok(Reply::Opened(_, Some(Contents { lease: Some(lease), .. }))) => {
@@ -407,6 +484,10 @@ fn is_busy(answer: &Option<Response>) -> bool {
     matches!(answer, Some(Err(Refusal::Busy)))
 }
 
+fn is_damaged(answer: &Option<Response>) -> bool {
+    matches!(answer, Some(Err(Refusal::Damaged)))
+}
+
 impl Source {
     fn new(
         node: &Arc<Node>,
@@ -416,6 +497,18 @@ impl Source {
         unasked: Range<u64>,
     ) -> Self {
         Self { node: node.clone(), route, seat, lease, flights: VecDeque::new(), unasked }
+    }
+
+    /// The block that has the byte at `offset`.
+    async fn read_block(&mut self, offset: u64) -> Result<Window, Refusal> {
+        let range = offset..offset + 1;
+        let read = Op::Read { lease: self.lease, range: range.clone() };
+        match self.node.ask_once(&self.route, self.seat, read).await {
+            Ok(Reply::Window(window)) if window.covers(&range) => Ok(window),
+            // Nothing is learned about the block from a lease that is gone.
+            Ok(_) | Err(Refusal::Missing) => Err(Refusal::Unreachable),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     fn read_ahead(&mut self, context: &mut Context<'_>) {

@@ -57,15 +57,43 @@ impl Coordinator {
     pub(super) async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
         let mut attempts = None;
         loop {
-            let mut object = self.choose(key.clone(), read).await?;
-            match object.body.secure().await {
-                Ok(()) => return Ok(object),
+            let secured = match self.choose(key.clone(), read).await {
+                Ok(mut object) => object.body.secure().await.map(|()| object),
+                Err(Error::Damaged) => Box::pin(self.open_damaged(&key, read)).await?,
+                Err(error) => return Err(error),
+            };
+            match secured {
+                Ok(object) => return Ok(object),
                 Err(refusal) => {
                     let first = || Attempts::new(self, self.node.config.quorum_timeout);
                     Box::pin(attempts.get_or_insert_with(first).retries.recover(refusal)).await?;
                 }
             }
         }
+    }
+
+    /// No member has both the metadata and the first window intact, but they may have them between
+    /// them. The inner error is about the version that was chosen.
+    async fn open_damaged(
+        self: &Arc<Self>,
+        key: &Key,
+        read: Read,
+    ) -> Result<Result<Object, Refusal>, Error> {
+        let finding = self.read_quorum(key, Goal::Stat).await?;
+        let (Some(info), Some(stat)) = (finding.certain(read.possibly_stale)?, finding.holding)
+        else {
+            return Err(Error::NoSuchKey);
+        };
+        let mut body = Body::new(&self.node, key.clone(), stat, read.range, Priority::Foreground);
+        let range = body.unread();
+        body.reserve()?;
+        Ok(async {
+            let metadata = body.open().await?;
+            body.fill().await?;
+            body.secure().await?;
+            Ok(Object { info, metadata, range, body })
+        }
+        .await)
     }
 
     async fn choose(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
@@ -131,7 +159,7 @@ impl Coordinator {
     ) -> Result<Bytes, Refusal> {
         let range = if stat.is_damaged() { ByteRange::ALL } else { ByteRange::Nothing };
         let mut body = Body::new(&self.node, key.clone(), stat, range, Priority::Foreground);
-        let metadata = body.reopen().await?;
+        let metadata = body.open().await?;
         while body.next_blocks().await?.is_some() {}
         Ok(metadata)
     }

@@ -140,7 +140,7 @@ impl Replica {
         };
         let metadata = match metadata {
             Some(metadata) => metadata,
-            None => body.reopen().await?,
+            None => body.open().await?,
         };
         let header = Header { key, version, attributes: object.attributes, metadata };
         if object.size_bytes <= self.node.config.window_bytes {

@@ -3,11 +3,13 @@
 //! It is all in memory. A disk that opens again begins an epoch, and every version of that epoch is
 //! higher than the ones that were forgotten.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use cairn_map::Rule;
 use cairn_store::{Key, Version};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Handler;
@@ -19,21 +21,62 @@ use crate::route::Route;
 /// of its slot was written in the same millisecond, or by a node whose clock is ahead.
 const SLOTS: usize = 4096;
 
-/// Claims have slots of their own, or a busy key could outbid every ballot of another.
+/// The ballots of claims are forgotten into slots of their own.
 const CLAIM_SLOTS: usize = 1024;
 
-/// The highest counter that has been reserved for any key of each slot.
+/// A key's own ballot is kept until at least so many other keys have had one. A ballot of another
+/// key would pass for a rival, and the two writers could outbid each other until one gave up.
+const RECENT_CLAIMS: usize = 2048;
+
+/// For each key, a counter that is no lower than any which has been reserved for it.
 #[derive(Default)]
-pub(super) struct Reservations(OnceLock<Box<[AtomicU64]>>);
+pub(super) struct Reservations {
+    plain: Slots<SLOTS>,
+    claims: Mutex<Ballots>,
+}
 
 impl Reservations {
-    /// Gives the highest counter that had been reserved before.
+    /// Gives what the key's counter was before.
     fn reserve(&self, key: &[u8], counter: u64) -> u64 {
-        let fresh = || (0..SLOTS + CLAIM_SLOTS).map(|_| AtomicU64::default()).collect();
-        let (plain, claims) = self.0.get_or_init(fresh).split_at(SLOTS);
-        let is_claim = Parsed::of(key).is_some_and(|parsed| parsed.kind == Kind::Claim);
-        let slots = if is_claim { claims } else { plain };
-        slots[xxh3_64(key) as usize % slots.len()].fetch_max(counter, SeqCst)
+        match Parsed::of(key).is_some_and(|parsed| parsed.kind == Kind::Claim) {
+            true => self.claims.lock().reserve(key, counter),
+            false => self.plain.raise(key, counter),
+        }
+    }
+}
+
+/// The highest counter of any key of each slot.
+#[derive(Default)]
+struct Slots<const COUNT: usize>(OnceLock<Box<[AtomicU64]>>);
+
+impl<const COUNT: usize> Slots<COUNT> {
+    /// Gives what the slot had before.
+    fn raise(&self, key: &[u8], counter: u64) -> u64 {
+        let slots = self.0.get_or_init(|| (0..COUNT).map(|_| AtomicU64::default()).collect());
+        slots[xxh3_64(key) as usize % COUNT].fetch_max(counter, SeqCst)
+    }
+}
+
+/// The highest ballot of each key that has lately had one, in two generations.
+#[derive(Default)]
+struct Ballots {
+    young: BTreeMap<Box<[u8]>, u64>,
+    old: BTreeMap<Box<[u8]>, u64>,
+    forgotten: Slots<CLAIM_SLOTS>,
+}
+
+impl Ballots {
+    fn reserve(&mut self, key: &[u8], counter: u64) -> u64 {
+        let known = self.young.get(key).copied().or_else(|| self.old.remove(key));
+        let before = known.unwrap_or_else(|| self.forgotten.raise(key, 0));
+        self.young.insert(key.into(), before.max(counter));
+        if self.young.len() == RECENT_CLAIMS {
+            for (key, counter) in std::mem::replace(&mut self.old, std::mem::take(&mut self.young))
+            {
+                self.forgotten.raise(&key, counter);
+            }
+        }
+        before
     }
 }
 
@@ -61,5 +104,25 @@ impl Handler<'_> {
         }
         let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
         Ok(Reply::Reserved(written.max(Version { epoch, counter, ..Version::default() })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ballot_is_exact_while_it_is_in_use_and_is_never_forgotten_downwards() {
+        let mut ballots = Ballots::default();
+        ballots.reserve(b"busy", 7);
+        ballots.reserve(b"idle", u64::MAX);
+        for other in 0..5 * RECENT_CLAIMS as u64 {
+            ballots.reserve(&other.to_le_bytes(), 100 + other);
+            if other % 2000 == 0 {
+                assert_eq!(ballots.reserve(b"busy", 0), 7);
+            }
+        }
+        assert!(ballots.young.len() + ballots.old.len() < 2 * RECENT_CLAIMS);
+        assert_eq!(ballots.reserve(b"idle", 0), u64::MAX);
     }
 }

@@ -2,7 +2,7 @@ use bytes::Bytes;
 use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body};
-use super::world::Fate;
+use super::world::{Fate, HOP};
 use crate::{ByteRange, Config, Error, ListQuery, ObjectInfo, UploadId};
 
 impl Stage {
@@ -134,4 +134,26 @@ async fn uploads_are_listed_by_key_and_then_by_age() {
     assert_eq!(list(Some("a"), Some(uploads[0].1), 2).await.entries, uploads[1..3]);
     let rest = list(Some("a"), None, 9).await;
     assert_eq!((rest.entries.len(), rest.prefixes), (2, vec!["dir/".to_owned()]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_of_parts_never_shows_an_upload_that_has_ended_as_open() {
+    for (completes, aborts) in [(false, false), (true, false), (false, true)] {
+        let stage = Stage::new().await;
+        let id = stage.begin("k").await;
+        stage.put_part(id, 1, body(1, 100)).await.unwrap();
+        stage.obstruct(&[1, 2, 3].map(|node| (node, "Scan", Fate::Delayed(150 * HOP))));
+        let listing = stage.client.list_parts(&stage.bucket, "k", id, 0, 1000);
+        let (listed, ()) = tokio::join!(listing, async {
+            sleep(10 * HOP).await;
+            stage.obstruct(&[]);
+            if completes {
+                stage.complete(id, &[1]).await.unwrap();
+            } else if aborts {
+                stage.client.abort_upload(&stage.bucket, "k", id).await.unwrap();
+            }
+        });
+        let expected = if completes || aborts { Err(Error::NoSuchUpload) } else { Ok(1) };
+        assert_eq!(listed.map(|parts| parts.len()), expected);
+    }
 }
