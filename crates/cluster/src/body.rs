@@ -14,6 +14,7 @@ use cairn_map::Presence;
 use cairn_store::{Block, Key, Stat, Version};
 use futures::future::{BoxFuture, MaybeDone};
 use futures::{Stream, stream};
+use tokio::sync::oneshot;
 
 use crate::counters::Event;
 use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Response, Window};
@@ -62,6 +63,8 @@ struct Source {
     flights: VecDeque<MaybeDone<BoxFuture<'static, Response>>>,
     /// What follows `flights`.
     unasked: Range<u64>,
+    /// The lease is renewed until this is dropped.
+    renewal: Option<oneshot::Sender<()>>,
 }
 
 impl Body {
@@ -138,7 +141,16 @@ impl Body {
             Box::pin(self.fetch()).await?;
         }
         self.bound = true;
+        self.keep_leases();
         Ok(())
+    }
+
+    /// A slow client may ask for nothing more for longer than a lease lasts.
+    fn keep_leases(&mut self) {
+        if self.priority == Priority::Foreground && !self.unread.is_empty() {
+            let members = self.source.as_deref_mut().into_iter().chain(&mut self.standbys);
+            members.for_each(Source::keep_renewing);
+        }
     }
 
     /// The metadata, for a body that has no source yet. It may come from a member whose bytes are
@@ -185,6 +197,7 @@ impl Body {
         }
         while self.ready.is_empty() && !self.unread.is_empty() {
             Box::pin(self.fetch()).await?;
+            self.keep_leases();
         }
         Ok(())
     }
@@ -496,7 +509,30 @@ impl Source {
         lease: LeaseId,
         unasked: Range<u64>,
     ) -> Self {
-        Self { node: node.clone(), route, seat, lease, flights: VecDeque::new(), unasked }
+        Self {
+            node: node.clone(),
+            route,
+            seat,
+            lease,
+            flights: VecDeque::new(),
+            unasked,
+            renewal: None,
+        }
+    }
+
+    fn keep_renewing(&mut self) {
+        if self.renewal.is_some() {
+            return;
+        }
+        let (renewal, mut dropped) = oneshot::channel();
+        self.renewal = Some(renewal);
+        let (node, route) = (self.node.clone(), self.route.clone());
+        let (seat, lease) = (self.seat, self.lease);
+        self.node.spawn(async move {
+            while node.env.runtime.within(node.config.lease / 4, &mut dropped).await.is_none() {
+                node.ask_once(&route, seat, Op::Renew { lease }).await.ok();
+            }
+        });
     }
 
     /// The block that has the byte at `offset`.

@@ -187,7 +187,14 @@ impl Put {
             return Err(Error::WrongLength);
         }
         let body = match &mut self.put_stream {
-            Some(put_stream) => Source::Streamed(Box::pin(put_stream.finish()).await?),
+            Some(put_stream) => {
+                let lease = Box::pin(put_stream.finish()).await?;
+                // The others may have had ample room when this began, and no longer.
+                if put_stream.has_outgrown_a_member() {
+                    Box::pin(self.coordinator.require_room(&key, self.size_bytes)).await?;
+                }
+                Source::Streamed(lease)
+            }
             None => {
                 self.coordinator.require_room(&key, self.size_bytes).await?;
                 Source::Inline(std::mem::take(&mut self.window))

@@ -116,6 +116,11 @@ impl PutStream {
         Ok(self.lease)
     }
 
+    /// Whether a member was left behind because it ran out of room.
+    pub fn has_outgrown_a_member(&self) -> bool {
+        self.verdict.refusal() == Refusal::Full
+    }
+
     /// Sends until no member lacks more than `lead` windows.
     async fn pump(&mut self, lead: u64) -> Result<(), Error> {
         let node = self.calls.node.clone();

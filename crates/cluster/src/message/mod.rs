@@ -110,6 +110,8 @@ pub(crate) enum Op {
     Hold { key: Key, version: Version, lease: LeaseId },
     /// More of an opened object, from within one window. Gives [`Reply::Window`].
     Read { lease: LeaseId, range: Range<u64> },
+    /// The reader is still wanted, though its client is slow. Gives [`Reply::Done`].
+    Renew { lease: LeaseId },
     /// How long the first window of a get would wait. Gives [`Reply::Queue`].
     Queue,
     /// Whether a put of this size would fit, in place of what it `replaces`. Gives [`Reply::Room`].

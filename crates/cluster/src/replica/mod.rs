@@ -79,8 +79,8 @@ impl Replica {
             reservations: reservations::Reservations::default(),
             unfinished: unfinished::UnfinishedWrites::default(),
             locks: locks::Locks::default(),
-            readers: Leases::new(),
-            uploads: Leases::new(),
+            readers: Leases::new(node.config.lease),
+            uploads: Leases::new(node.config.quorum_timeout),
             copies: Turns::default(),
             damage: damage::Damage::default(),
             detached: tokio::sync::Notify::new(),
@@ -120,13 +120,15 @@ impl Replica {
         })
     }
 
-    /// Drops idle leases. Done when the node no longer serves this disk.
+    /// Drops the leases that have run out. Done when the node no longer serves this disk.
     pub(crate) async fn expire_leases_until_detached(&self) {
         let (runtime, config) = (&self.node.env.runtime, &self.node.config);
         // Ending at once frees the device, which an operator may be waiting to replace.
         while runtime.within(config.lease / 4, self.detached.notified()).await.is_none() {
             self.readers.expire(self.node.now(), config.lease);
             self.uploads.expire(self.node.now(), config.lease);
+            // Rounds and read repairs need room too, and make none.
+            self.make_room(0);
             self.locks.expire(self.node.now(), config.lock_term());
         }
     }
@@ -169,7 +171,7 @@ impl Handler<'_> {
         let (replica, began) = (self.replica, self.node.now());
         let writes = matches!(op, Op::Append { .. } | Op::Commit { .. });
         let _waiting = match &op {
-            Op::Release { .. } | Op::Lock { .. } | Op::Unlock { .. } => None,
+            Op::Renew { .. } | Op::Release { .. } | Op::Lock { .. } | Op::Unlock { .. } => None,
             op => Some(replica.queue.enter(length(op.blocks()), began).ok_or(Refusal::Busy)?),
         };
         // An object is of no use without its bucket, which everything but the disks may forget.
@@ -201,6 +203,7 @@ impl Handler<'_> {
             Op::Append { lease, size_bytes, offset, home, blocks } => {
                 Box::pin(self.append(lease, size_bytes, offset, home, blocks)).await?
             }
+            Op::Renew { lease } => replica.readers.renew(lease, began).map(|_| Reply::Done)?,
             Op::Release { lease } => {
                 replica.readers.release(lease);
                 replica.uploads.release(lease);

@@ -133,7 +133,7 @@ impl Handler<'_> {
     }
 
     pub(super) async fn hold(&self, key: Key, version: Version, lease: LeaseId) -> Response {
-        if self.replica.readers.renew(lease, self.node.now()).is_err() {
+        if self.replica.readers.advance(lease, self.node.now()).is_err() {
             let reader = self.look_up(&key, Sight::Latest, Handle::open_with, Reader::stat).await?;
             let reader =
                 reader.filter(|it| it.stat().version == version).ok_or(Refusal::Missing)?;
@@ -153,7 +153,7 @@ impl Handler<'_> {
         if range.start > range.end {
             return Err(Refusal::Missing);
         }
-        let opened = self.replica.readers.renew(lease, self.node.now())?;
+        let opened = self.replica.readers.advance(lease, self.node.now())?;
         let surplus = opened.surplus.lock().take_if(|(window, _)| window.covers(&range));
         Ok(Reply::Window(match surplus {
             Some((window, _)) => window,

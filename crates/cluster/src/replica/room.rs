@@ -3,12 +3,15 @@
 //! A disk must be able to copy what it has missed: a get may have to write a value back to it, and
 //! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
 //! leave *headroom*. Rounds may use half of that, and read repairs and small records all of it.
+//!
+//! Slow clients hold room too: a get that of an object which has been replaced, and an upload what
+//! it has sent. Once their leases are idle, they keep it only while nobody else needs it.
 
 use cairn_store::Key;
 
 use super::{Handler, Replica};
 use crate::Config;
-use crate::message::{Refusal, Reply, Response, Room};
+use crate::message::{LeaseId, Refusal, Reply, Response, Room};
 
 /// The headroom is one part in so many of the capacity, or else so many windows.
 const HEADROOM_SHARE: u64 = 50;
@@ -20,17 +23,48 @@ impl Replica {
     pub(crate) fn headroom_bytes(&self, config: &Config) -> u64 {
         (self.store.capacity_bytes() / HEADROOM_SHARE).max(HEADROOM_WINDOWS * config.window_bytes)
     }
+
+    /// Ends idle leases until `bytes` fit beside the headroom, or none is left.
+    pub(super) fn make_room(&self, bytes: u64) {
+        if self.end_idle_readers_for(bytes) > 0 {
+            let idle = self.idle_uploads().into_iter().take_while(|_| self.shortfall(bytes) > 0);
+            idle.for_each(|(lease, _)| drop(self.uploads.release(lease)));
+        }
+    }
+
+    /// Gives what is still lacking. A get whose object has not been replaced just opens it again.
+    fn end_idle_readers_for(&self, bytes: u64) -> u64 {
+        if self.shortfall(bytes) > 0 {
+            let idle = self.readers.idle(self.node.now()).into_iter();
+            let idle = idle.take_while(|_| self.shortfall(bytes) > 0);
+            idle.for_each(|(lease, _)| drop(self.readers.release(lease)));
+        }
+        self.shortfall(bytes)
+    }
+
+    /// Those that wait for their client, each with the bytes that it holds.
+    fn idle_uploads(&self) -> Vec<(LeaseId, u64)> {
+        let idle = self.uploads.idle(self.node.now()).into_iter();
+        idle.filter_map(|(lease, stream)| Some((lease, stream.awaiting_client()?))).collect()
+    }
+
+    fn shortfall(&self, bytes: u64) -> u64 {
+        (bytes + self.headroom_bytes(&self.node.config)).saturating_sub(self.store.free_bytes())
+    }
 }
 
 impl Handler<'_> {
-    /// Refuses a body of `size_bytes` that would use the headroom.
+    /// Refuses a body of `size_bytes` that would use the headroom. What idle uploads hold counts as
+    /// free, but is taken from them only for bytes that have come, by [`Replica::make_room`].
     pub(super) fn require_room(&self, size_bytes: u64) -> Result<(), Refusal> {
         let store = &self.replica.store;
         let headroom_bytes = self.replica.headroom_bytes(&self.node.config);
         if size_bytes > store.capacity_bytes().saturating_sub(headroom_bytes) {
             return Err(Refusal::TooLarge);
         }
-        (store.free_bytes() >= size_bytes + headroom_bytes).then_some(()).ok_or(Refusal::Full)
+        let shortfall = self.replica.end_idle_readers_for(size_bytes);
+        let idle_bytes = || self.replica.idle_uploads().iter().map(|(_, bytes)| bytes).sum();
+        (shortfall == 0 || shortfall <= idle_bytes()).then_some(()).ok_or(Refusal::Full)
     }
 
     /// The same, but an overwrite that is no longer than the value before takes no room for good.

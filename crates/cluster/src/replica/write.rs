@@ -47,6 +47,12 @@ type Link = fn(&Handle, Header, Vec<(Key, Version)>) -> Pending<Written>;
 type Kept = (Vec<Block>, Share);
 
 impl Stream {
+    /// How much it has received, if all of that is stored and more is to come.
+    pub fn awaiting_client(&self) -> Option<u64> {
+        let progress = self.progress.try_lock().ok()?;
+        (progress.received_bytes < progress.size_bytes).then_some(progress.received_bytes)
+    }
+
     /// Waits until all before `offset` has been appended, or never will be.
     async fn turn_of(&self, offset: u64, node: &Node) -> MutexGuard<'_, Progress> {
         let mut is_hopeful = true;
@@ -83,12 +89,12 @@ impl Handler<'_> {
             return Ok(Reply::Done);
         }
         let appended = async {
+            // Room is not reserved for what is only declared, so others may have taken it since.
+            self.require_room(size_bytes.saturating_sub(offset))?;
+            self.replica.make_room(length(&blocks));
             let mut upload = match progress.upload.take() {
                 Some(upload) if offset == progress.received_bytes => upload,
-                None if offset == 0 => {
-                    self.require_room(size_bytes)?;
-                    self.replica.store.upload(size_bytes).await?
-                }
+                None if offset == 0 => self.replica.store.stream(size_bytes).await?,
                 _ => return Err(Refusal::Missing),
             };
             let received_bytes = offset + length(&blocks);
@@ -101,6 +107,10 @@ impl Handler<'_> {
             }
             if !blocks.is_empty() {
                 upload.append(blocks).await?;
+            }
+            let window_bytes = self.node.config.window_bytes;
+            if received_bytes / window_bytes > offset / window_bytes {
+                uploads.advance(lease, self.node.now())?;
             }
             *progress = Progress { upload: Some(upload), received_bytes, size_bytes, kept };
             Ok(Reply::Done)
@@ -127,6 +137,7 @@ impl Handler<'_> {
                 }
                 if !blocks.is_empty() {
                     self.require_room_to_replace(&key, length(&blocks)).await?;
+                    self.replica.make_room(length(&blocks));
                 }
                 return self.write(&key, version, |store| Some(store.put(header, blocks))).await;
             }

@@ -32,6 +32,8 @@ pub struct Upload {
     pub chunks: Chunks,
     /// The room promised to what is not in the log yet. `None` until the upload is admitted.
     pub reserved_bytes: Option<u64>,
+    /// How much of the body gets its room only when it arrives.
+    pub unreserved_bytes: u64,
     /// What it added to [`Holds::committed_bytes`].
     pub committed_bytes: u64,
     /// Its last chunk, with the metadata, is in the log.

@@ -85,10 +85,34 @@ impl Store {
         let bytes = state.size_bytes + blocks * u64::from(CHECKSUM_BYTES) + entry_bytes;
         if bytes > capacity_bytes {
             return Err(Error::TooLarge);
-        } else if used_bytes + bytes > capacity_bytes {
+        }
+        let bytes = bytes - state.unreserved_bytes;
+        if used_bytes + bytes > capacity_bytes {
             return Err(Error::Full);
         }
         state.reserved_bytes = Some(bytes);
+        self.holds.reserved_bytes += bytes;
+        Ok(())
+    }
+
+    /// Has admission leave out the upload's body.
+    pub fn defer_reservation(&mut self, upload: HoldId) {
+        if let Some(state) = self.holds.upload(upload) {
+            state.unreserved_bytes = state.size_bytes;
+        }
+    }
+
+    /// Reserves room for what an upload has received and has none for.
+    pub(super) fn admit_received(&mut self, upload: HoldId) -> Result<(), Error> {
+        let free_bytes = self.capacity_bytes().saturating_sub(self.used_bytes());
+        let state = self.upload(upload)?;
+        let to_come = state.size_bytes.saturating_sub(state.received_bytes);
+        let bytes = state.unreserved_bytes.saturating_sub(to_come);
+        if bytes > free_bytes {
+            return Err(Error::Full);
+        }
+        state.unreserved_bytes -= bytes;
+        *state.reserved_bytes.get_or_insert(0) += bytes;
         self.holds.reserved_bytes += bytes;
         Ok(())
     }

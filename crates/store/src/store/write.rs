@@ -39,6 +39,7 @@ impl Store {
         let gather_bytes = UPLOAD_BUFFER_BYTES.min(self.medium.geometry.batch_bytes());
         let mut gathered = false;
         self.request(Kind::Write, move |store, _| {
+            store.admit_received(upload)?;
             let state = store.upload(upload)?;
             if state.received_bytes > state.size_bytes {
                 return Err(Error::WrongLength.into());
@@ -99,6 +100,7 @@ impl Store {
         }
         let mut chunks = self.chunks_of_parts(parts, pinned)?;
         self.admit(upload, key.len() + metadata.len())?;
+        self.admit_received(upload)?;
 
         // A link needs metadata of its own even if it is empty, or the last part's would show.
         let metadata = (!metadata.is_empty() || !parts.is_empty()).then(|| metadata.clone());
