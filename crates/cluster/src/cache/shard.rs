@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 
 use super::Entry;
 
@@ -22,7 +21,8 @@ const BYTES_PER_COUNTER: u64 = 512;
 
 /// Entries go by a hash of their slot. They carry their key, so a collision is only a miss.
 pub(super) struct Shard {
-    entries: IndexMap<u64, Arc<Entry>, FxBuildHasher>,
+    /// Clients can choose bits of a slot, so it is hashed with a random seed. No order depends on it.
+    entries: IndexMap<u64, Arc<Entry>>,
     capacity_bytes: u64,
     pub used_bytes: u64,
     /// Where the last sample ended.
@@ -128,6 +128,8 @@ impl Shard {
 
 #[cfg(test)]
 mod tests {
+    use std::hash::BuildHasher;
+
     use cairn_store::{Block, Stat, Version};
 
     use crate::cache::Cache;
@@ -156,6 +158,12 @@ mod tests {
         let cache = Cache::new(1024 * KIB, 1024 * KIB);
         (0..4).for_each(|_| _ = read_thumbnails(&cache, "old"));
         cache
+    }
+
+    #[test]
+    fn clients_cannot_know_which_keys_collide() {
+        let hash = || super::Shard::new(0).entries.hasher().hash_one(0_u64);
+        assert_ne!(hash(), hash());
     }
 
     #[test]

@@ -20,7 +20,7 @@ pub struct Update {
 #[derive(Default)]
 pub struct Memtable {
     /// Clients choose the keys, so the hash is seeded at random. No order depends on it.
-    updates: IndexMap<Arc<[u8]>, Update, foldhash::fast::RandomState>,
+    updates: IndexMap<Arc<[u8]>, Update>,
     /// Each key's place in `updates`.
     in_order: BTreeMap<Arc<[u8]>, usize>,
     /// Counts overwritten updates too, as replay would have to go through them.

@@ -4,7 +4,7 @@
 //! A hold keeps bytes alive, but does not keep them in place. Garbage collection moves held chunks
 //! like any others and tells the hold, so a slow client cannot stop an extent from being reset.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
@@ -57,8 +57,9 @@ pub struct Holds {
     /// Each reader's snapshot, once it has one. A snapshot has the id of its first reader.
     readers: FxHashMap<HoldId, Option<HoldId>>,
     snapshots: FxHashMap<HoldId, Snapshot>,
-    /// The snapshots that the index still agrees with.
-    current: FxHashMap<Key, HoldId>,
+    /// The snapshots that the index still agrees with. Clients choose the keys, so the hash is
+    /// seeded at random. No order depends on it.
+    current: HashMap<Key, HoldId>,
     next_id: u64,
     /// The sum of the uploads' reservations.
     pub reserved_bytes: u64,
@@ -201,4 +202,17 @@ fn hold(chunk: &Chunk, medium: &mut Medium) {
 
 fn unhold(chunk: &Chunk, medium: &mut Medium) {
     medium.extents.unhold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn clients_cannot_know_which_keys_collide() {
+        let hash = || Holds::default().current.hasher().hash_one(b"key");
+        assert_ne!(hash(), hash());
+    }
 }

@@ -4,9 +4,9 @@
 //! once, and every later update keeps the result exact. So the index alone decides what is live:
 //! no rot in an extent can hide a chunk, and any number of entries can share one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::Key;
 use crate::chunk::Chunk;
@@ -16,8 +16,9 @@ use crate::place::{ExtentId, Place};
 #[derive(Default)]
 pub struct ReverseIndex {
     extents: FxHashSet<ExtentId>,
-    /// The entries that have a chunk in one of them.
-    entries: FxHashMap<Key, Entry>,
+    /// The entries that have a chunk in one of them. Clients choose the keys, so the hash is seeded
+    /// at random. No order depends on it.
+    entries: HashMap<Key, Entry>,
     /// Those chunks in disk order, each with an owner.
     owners: BTreeSet<(Chunk, Key)>,
 }
@@ -77,4 +78,17 @@ impl ReverseIndex {
 
 fn least_at(place: Place) -> Chunk {
     Chunk { place, body_bytes: 0, trailer_bytes: 0, nonce: 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn clients_cannot_know_which_keys_collide() {
+        let hash = || ReverseIndex::default().entries.hasher().hash_one(b"key");
+        assert_ne!(hash(), hash());
+    }
 }

@@ -5,13 +5,13 @@
 //!
 //! Tombstones below a partition's floor are left out, as each disk drops them in its own time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use cairn_map::{Epoch, Map, PartitionId, Partitioner};
 use cairn_store::{Error, Handle, Key, Observer, Stat};
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::recent::Recent;
@@ -57,8 +57,9 @@ impl Sieve {
 #[derive(Default)]
 pub(super) struct Surplus {
     partitions: BTreeMap<PartitionId, Box<[Digest; SLICES]>>,
-    /// The hashes of the keys, as a listing may name one twice.
-    noted: FxHashSet<u64>,
+    /// The hashes of the keys, as a listing may name one twice. Clients can choose bits of those,
+    /// so they are hashed again with a random seed.
+    noted: HashSet<u64>,
 }
 
 impl Surplus {
@@ -295,6 +296,12 @@ mod tests {
         }
         stat.inspect(|stat| summary.count(key_hash, stat, true));
         summary.slices(FLOOR)
+    }
+
+    #[test]
+    fn clients_cannot_know_which_keys_collide_in_a_surplus() {
+        let hash = || std::hash::BuildHasher::hash_one(Surplus::default().noted.hasher(), 0_u64);
+        assert_ne!(hash(), hash());
     }
 
     #[test]
