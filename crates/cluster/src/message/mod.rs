@@ -137,6 +137,8 @@ pub(crate) enum Op {
     /// What a former member has and this one lacks: a tombstone, or a streamed object. Like a copy,
     /// and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
     HandOver { key: Key, version: Version, content: Content },
+    /// Whether it is at work on a background `Open` of the key. Gives [`Reply::Done`] if it is.
+    IsOpening { key: Key },
 }
 
 /// What a voter is asked to reserve.
@@ -397,7 +399,7 @@ impl Request {
         match op {
             Op::Read { .. } | Op::Append { .. } => Lane::Bulk,
             Op::Scan(scan) if scan.limit > SMALL_LANE_KEYS => Lane::Bulk,
-            Op::Open { opener: Opener::Background, .. } => Lane::Bulk,
+            Op::Open { opener: Opener::Background, .. } | Op::IsOpening { .. } => Lane::Bulk,
             _ if length(op.blocks()) > SMALL_LANE_BYTES => Lane::Bulk,
             _ => Lane::Small,
         }

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use cairn_map::{DiskId, Map, Member, Presence, REPLICAS};
+use cairn_store::Key;
 use futures::future::{BoxFuture, Either, select};
 use smallvec::SmallVec;
 
@@ -30,13 +31,18 @@ impl Node {
         seat: Seat,
         op: Op,
     ) -> Result<Reply, Refusal> {
-        let background = matches!(op, Op::Open { opener: Opener::Background, .. });
-        let limit = self.config.call_timeout(background);
+        let in_background = match &op {
+            Op::Open { key, opener: Opener::Background, .. } => Some(key.clone()),
+            _ => None,
+        };
+        let limit = self.config.call_timeout(in_background.is_some());
         let answer = pin!(self.env.runtime.within(limit, self.ask(route, seat, op)));
-        if !background {
+        let Some(key) = in_background else {
             return answer.await.unwrap_or(Err(Refusal::Unreachable));
-        }
-        match select(answer, Box::pin(self.until_unseated(route, seat))).await {
+        };
+        let unseated = Box::pin(self.until_unseated(route, seat));
+        let lost = Box::pin(self.until_open_is_lost(route, seat, key));
+        match select(answer, select(unseated, lost)).await {
             Either::Left((Some(response), _)) => response,
             _ => Err(Refusal::Unreachable),
         }
@@ -50,6 +56,22 @@ impl Node {
             map.members(route.partition).is_some_and(|it| it.disks.iter().any(is_there))
         };
         self.map_where(|map| !is_seated(map)).await;
+    }
+
+    /// Done when the disk in `seat` says that it is not opening `key`, so that the call or its answer
+    /// was lost. To send the call again unasked would double the work of a disk that is merely busy.
+    async fn until_open_is_lost(self: &Arc<Self>, route: &Route, seat: Seat, key: Key) {
+        let (runtime, pause) = (&self.env.runtime, self.config.quorum_timeout);
+        let mut is_lost = false;
+        // After the last answer there is one more pause, as that may have overtaken the call's own.
+        loop {
+            runtime.sleep(pause).await;
+            if is_lost {
+                return;
+            }
+            let asked = self.ask(route, seat, Op::IsOpening { key: key.clone() });
+            is_lost = matches!(runtime.within(pause, asked).await, Some(Err(Refusal::Missing)));
+        }
     }
 
     /// Tells a member that a lease is no longer needed. If it never hears, the lease expires.

@@ -50,6 +50,7 @@ pub struct Replica {
     pub(crate) unfinished: unfinished::UnfinishedWrites,
     locks: locks::Locks,
     readers: Leases<Arc<read::Opened>>,
+    background_opens: read::BackgroundOpens,
     uploads: Leases<write::Incoming>,
     /// Many gets of one key may all ask for its read repair.
     copies: Turns,
@@ -81,6 +82,7 @@ impl Replica {
             locks: locks::Locks::default(),
             readers: Leases::new(node.config.lease),
             uploads: Leases::new(node.config.quorum_timeout),
+            background_opens: read::BackgroundOpens::default(),
             copies: Turns::default(),
             damage: damage::Damage::default(),
             detached: tokio::sync::Notify::new(),
@@ -194,6 +196,7 @@ impl Handler<'_> {
             }
             Op::Attest { key } => Reply::Stat(Box::pin(self.attest(&key)).await?),
             Op::Open { key, range, opener } => Box::pin(self.open(key, range, opener)).await?,
+            Op::IsOpening { key } => replica.background_opens.confirm(&key)?,
             Op::Hold { key, version, lease } => Box::pin(self.hold(key, version, lease)).await?,
             Op::Read { lease, range } => Box::pin(self.read(lease, range)).await?,
             Op::Queue => Reply::Queue(replica.store.read_wait(0)),

@@ -28,6 +28,33 @@ pub(super) struct Opened {
     surplus: Mutex<Option<(Window, Share)>>,
 }
 
+/// The key of each background open that has yet to be answered. The disk's queue bounds them.
+#[derive(Default)]
+pub(super) struct BackgroundOpens(Mutex<Vec<Key>>);
+
+/// Ends one of those when it is dropped.
+struct BackgroundOpen<'a>(&'a BackgroundOpens, Key);
+
+impl BackgroundOpens {
+    fn begin(&self, key: &Key) -> BackgroundOpen<'_> {
+        self.0.lock().push(key.clone());
+        BackgroundOpen(self, key.clone())
+    }
+
+    pub fn confirm(&self, key: &Key) -> Response {
+        self.0.lock().contains(key).then_some(Reply::Done).ok_or(Refusal::Missing)
+    }
+}
+
+impl Drop for BackgroundOpen<'_> {
+    fn drop(&mut self) {
+        let mut keys = self.0.0.lock();
+        if let Some(place) = keys.iter().position(|key| *key == self.1) {
+            keys.swap_remove(place);
+        }
+    }
+}
+
 impl Handler<'_> {
     pub(super) async fn open(&self, key: Key, range: ByteRange, opener: Opener) -> Response {
         let (sight, max_wait, home) = match opener {
@@ -36,6 +63,7 @@ impl Handler<'_> {
             Opener::Background => (Sight::Latest, None, false),
         };
         let background = matches!(opener, Opener::Background);
+        let _at_work = background.then(|| self.replica.background_opens.begin(&key));
         if !background && let Some(reply) = self.open_cached(&key, range, sight).await? {
             return Ok(reply);
         }

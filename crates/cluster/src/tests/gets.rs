@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use cairn_map::{Change, DiskId, Loss};
+use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, drain, timed};
 use super::world::{Fate, HOP};
@@ -390,4 +391,24 @@ async fn a_failed_put_that_has_rotted_does_not_hide_the_metadata_of_the_value_be
     stage.rot(home, &failed[..100]);
     let head = stage.client.get(&stage.bucket, "k", ByteRange::Nothing.into()).await;
     assert_eq!(head.map(|object| object.info.attributes), Ok(before.attributes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_sends_a_lost_read_again_soon_and_waits_for_a_slow_one() {
+    let timeout = Stage::config().quorum_timeout;
+    for is_lost in [true, false] {
+        let (stage, bytes) = (Stage::new().await, body(1, 100));
+        stage.put("k", &bytes).await.unwrap();
+        stage.calls("").await;
+        stage.rot(1, &bytes);
+        match is_lost {
+            true => stage.obstruct(&[(2, "Open", Fate::Ignored), (3, "Open", Fate::Ignored)]),
+            false => (2..=3).for_each(|disk| stage.slow_disk(disk, timeout * 6)),
+        }
+        stage.store(1).scrub(u64::MAX).await.unwrap();
+        sleep(timeout / 2).await;
+        stage.obstruct(&[]);
+        sleep(timeout * if is_lost { 3 } else { 7 }).await;
+        assert_eq!(stage.count("repairs"), 1, "is lost: {is_lost}");
+    }
 }
