@@ -65,3 +65,18 @@ impl std::fmt::Debug for Block {
 pub(crate) fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes)
 }
+
+/// What `bytes` were when their checksum was `expected`, if exactly one bit has flipped since.
+///
+/// A CRC is linear, so what a flip does to it depends only on how many bits follow.
+pub(crate) fn correct_one_bit(bytes: &[u8], expected: u64) -> Option<Bytes> {
+    const REFLECTED_POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
+    let (syndrome, mut of_flip) = (checksum(bytes) ^ expected, 1);
+    let bit = (0..8 * bytes.len()).rev().find(|_| {
+        of_flip = (of_flip >> 1) ^ ((of_flip & 1) * REFLECTED_POLYNOMIAL);
+        of_flip == syndrome
+    })?;
+    let mut corrected = bytes.to_vec();
+    corrected[bit / 8] ^= 1 << (bit % 8);
+    (checksum(&corrected) == expected).then(|| corrected.into())
+}

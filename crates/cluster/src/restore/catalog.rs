@@ -116,7 +116,7 @@ impl Catalog {
     /// Done when the disk will tell any map that lacks the floors of `map`, which must be ratified.
     pub async fn note_floors(&self, map: &Map) -> Result<(), Error> {
         let version = Version { epoch: map.floor_rose_at().0, ..Version::default() };
-        self.store.delete(key::local(FLOOR), version).await.map(drop)
+        self.store.delete_when_full(key::local(FLOOR), version).await.map(drop)
     }
 
     async fn noted_floor(&self) -> Result<Epoch, Error> {
@@ -126,7 +126,7 @@ impl Catalog {
 
     async fn write(&self, entries: impl IntoIterator<Item = CatalogEntry>) -> Result<(), Error> {
         let write = async |entry| {
-            self.store.delete(key_of(&entry), Version::default()).await?;
+            self.store.delete_when_full(key_of(&entry), Version::default()).await?;
             if let CatalogEntry::Created { id, .. } = entry {
                 self.flushed.write().insert(id);
             }

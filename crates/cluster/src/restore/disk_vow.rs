@@ -53,7 +53,9 @@ impl DiskVow {
             }
             if !is_needless() {
                 let (epoch, writer) = (basis.epoch.0, basis.digest_bits());
-                store.delete(key(), Version { epoch, writer, ..Version::default() }).await?;
+                store
+                    .delete_when_full(key(), Version { epoch, writer, ..Version::default() })
+                    .await?;
                 self.flushed.store(epoch, SeqCst);
             }
             Ok(())

@@ -155,3 +155,23 @@ fn one_full_disk_refuses_no_put_and_keeps_room_for_the_read_repairs_of_gets() {
         Ok(())
     });
 }
+
+/// Until its parts are deleted, the chunks of a completed upload count more than once.
+#[test]
+fn a_completion_that_takes_the_disks_beyond_their_capacity_while_a_member_is_away_ends() {
+    holds(async |stage| {
+        for node in [A, B, C] {
+            fill(&stage, node, 200_000).await;
+        }
+        let client = stage.client(WRITER);
+        let mut upload = client.create_upload("large", 140_000).await.expect("there is room");
+        for _ in 0..7 {
+            client.put_part(&mut upload, 20_000).await.expect("there is room");
+        }
+        stage.machine(C).crash(Crash::Power);
+        assert_eq!(client.complete(upload).await.map(drop), Ok(()));
+        until_nothing(async || Some(client.put(KEY, 1000).await.err()?.to_string())).await?;
+        get_and_delete(&stage, &["large".into()]).await;
+        Ok(())
+    });
+}

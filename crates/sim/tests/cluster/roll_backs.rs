@@ -9,7 +9,7 @@ use cairn_map::{NodeId, Rule, Trouble};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message, REGISTRY, trace};
-use cairn_sim::cluster::{Crash, Cut, ms, until};
+use cairn_sim::cluster::{Crash, Cut, ms, until, until_nothing};
 
 use crate::stage::*;
 
@@ -186,6 +186,32 @@ fn rot_in_the_last_commits_of_two_disks_during_a_power_cut_is_noticed() {
         lose_the_last_write_twice(&stage, rot).await;
         Ok(())
     });
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_commit_of_the_only_current_disk_costs_no_other_key() {
+    // In the batch's frame, in the object's bytes, and in the record that names its key.
+    for part in 0..3 {
+        holds_uncached(async move |stage| {
+            stage.put_without(C).await?;
+            let away = stage.isolate(C);
+            stage.client(WRITER).put("last", 100).await.expect("A and B are there");
+            stage.machine(A).crash(Crash::Power);
+            stage.wipe(B);
+            let (drive, key) = (&stage.machine(A).drives()[0], stage.store_key("last"));
+            let copy = drive.contents().autopsy().stat(&key).and_then(|it| it.object);
+            let body = copy.expect("it has it").position;
+            let batch = drive.disk().peek(body, 1024);
+            let record = batch.windows(key.len()).rposition(|it| *it == key).expect("it is there");
+            drive.disk().flip_bit([body - 100, body + 50, body + record as u64][part]);
+            stage.machine(A).start();
+            drop(away);
+            let unread = async || Some(stage.client(READER).get(KEY).await.err()?.to_string());
+            until_nothing(unread).await?;
+            assert_eq!(trace::counted("old-disk"), 0);
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! One flipped bit in the last commit, and then a kill. No later batch confirms that commit, so
 //! it looks torn. The cluster relies on losing no more than it, and on a flush count that says so.
+//! If the store is told that its flush was noted, it loses at most the bytes that were hit.
 
 use std::ops::Range;
 
@@ -87,4 +88,43 @@ fn a_flip_in_a_commit_of_several_batches_costs_that_alone() {
 #[test]
 fn a_flip_in_the_empty_batch_of_an_idle_disk_costs_no_key() {
     assert!(flip_each_byte(10, 1, |store| drop(store.tick())) >= 128);
+}
+
+#[test]
+fn a_flip_in_a_commit_whose_flush_was_noted_costs_at_most_the_object_that_it_hits() {
+    // With the longer filler, the put is the first batch of an extent.
+    for (filler_bytes, size, stride) in [(10, 300, 1), (26_000, 900, 3), (20_000, 9_000, 29)] {
+        let config = Config { batch_bytes: 2_000, ..Config::default() };
+        let mut disk = Fixture::with(Geometry::tiny(64), config, 0);
+        disk.put(1, 1, &body(1, 700)).unwrap();
+        disk.put(2, 1, &body(2, filler_bytes)).unwrap();
+        disk.settle();
+        put(&disk.store, 1, size);
+        let batches = settle_noting_batches(&disk);
+        let (image, count) = (disk.rig.disk().snapshot(), disk.store.flush_count());
+        disk.config.noted_flush_counts.insert(disk.opened.label, count);
+
+        for offset in batches.into_iter().flatten().step_by(stride) {
+            disk.rig.crash(Crash::Process);
+            disk.rig.disk().roll_back(image.clone());
+            disk.flip(offset);
+            assert_eq!(disk.restart(Crash::Process).unwrap().flush_count, count, "at {offset}");
+            let last = disk.get(1);
+            assert!(last == Ok(Some(body(9, size))) || last == Err(Error::Damaged(version(2))));
+            assert!(disk.get(2) == Ok(Some(body(2, filler_bytes))), "at {offset}");
+            disk.audit();
+        }
+    }
+}
+
+#[test]
+fn a_note_does_not_vouch_for_the_torn_tail_of_an_older_image() {
+    let mut disk = Fixture::new(32);
+    disk.put(0, 1, &body(0, 700)).unwrap();
+    disk.put(0, 2, &body(1, 700)).unwrap();
+    disk.flip(disk.find(&body(1, 700)[..100])[0]);
+    let count = disk.store.flush_count();
+    disk.config.noted_flush_counts.insert(disk.opened.label, count + 1);
+    assert_eq!(disk.restart(Crash::Process).unwrap().flush_count, count - 1);
+    assert_eq!(disk.get(0), Ok(Some(body(0, 700))));
 }

@@ -96,6 +96,17 @@ impl Frame {
         (checksum == u64::from_le_bytes(*stored)).then_some(())?;
         Some((codec::take(&mut fields)?, checksum))
     }
+
+    /// The same, even if one of its bits has flipped.
+    pub fn decode_correcting(sector: &[u8], salt: u64, place: Place) -> Option<(Self, u64)> {
+        let stored: &[u8; FRAME_BYTES as usize] = sector.first_chunk()?;
+        let with_flip = |bit: usize| {
+            let mut frame = *stored;
+            frame[bit / 8] ^= 1 << (bit % 8);
+            Self::decode(&frame, salt, place)
+        };
+        Self::decode(sector, salt, place).or_else(|| (0..8 * stored.len()).find_map(with_flip))
+    }
 }
 
 fn bound_checksum(fields: &[u8], salt: u64, place: Place) -> u64 {

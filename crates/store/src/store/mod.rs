@@ -47,6 +47,7 @@ use self::scrub::Scrub;
 use self::space::Loan;
 use self::victims::Victims;
 use self::walks::{WalkId, Walks};
+pub use self::write::Admission;
 use crate::chunk::Sectors;
 use crate::index::{Index, IndexStream, Load, Loaded};
 use crate::last_writes::LastWrites;

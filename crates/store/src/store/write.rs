@@ -17,6 +17,13 @@ use crate::scheduler::Dependency;
 use crate::tuning::{INDEXED_METADATA_BYTES, UPLOAD_BUFFER_BYTES};
 use crate::{Block, Edge, Error, Header, Key, MAX_KEY_BYTES, Version, Written, codec};
 
+/// Whether an entry for a new key is refused by a disk that is beyond its capacity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    Checked,
+    Waived,
+}
+
 impl Store {
     pub fn new_upload(&mut self, size_bytes: u64, priority: Priority) -> HoldId {
         self.holds.new_upload(size_bytes, priority != Priority::Foreground)
@@ -118,7 +125,7 @@ impl Store {
     }
 
     /// Writes an entry that has no chunks: a tombstone, or an object whose bytes are lost.
-    pub fn put_entry(&mut self, key: Key, entry: Entry) -> Outcome<Written> {
+    pub fn put_entry(&mut self, key: Key, entry: Entry, admission: Admission) -> Outcome<Written> {
         self.request(Kind::Write, move |store, pinned| {
             let found = store.look_up(&key, pinned)?;
             // A loss is on record whether or not the bytes of what supersedes it are intact.
@@ -127,7 +134,10 @@ impl Store {
                 return Ok(store.acknowledge(Written::Superseded(old.version), found.dependency));
             } else if let Some(superseded) = store.superseded(&found, entry.version) {
                 return superseded;
-            } else if found.entry.is_none() && !store.has_room_for_entry() {
+            } else if admission == Admission::Checked
+                && found.entry.is_none()
+                && !store.has_room_for_entry()
+            {
                 return Err(Error::Full.into());
             }
             store.need(Need::Record)?;

@@ -51,7 +51,7 @@ impl Stamp {
             let writer = map.landmark(map.epoch()).digest_bits();
             Version { epoch: map.epoch().0, counter: *count, writer, ..Version::default() }
         };
-        store.delete(key(), version).await.map(|_| version.counter)
+        store.delete_when_full(key(), version).await.map(|_| version.counter)
     }
 }
 
