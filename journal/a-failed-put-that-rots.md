@@ -75,3 +75,5 @@ An acknowledged put is now flushed by every member that is not behind. So if B a
 less likely than the one silent loss of seed 73473, and I weighed calling it a stray. But the scene in which both lose it leaves the three disks in exactly this state, and A's damaged entry is a record that the put
 existed. Where there is a record, the answer must be an error, so it stays one, with v1 salvaged. Only proof that a crash lost nothing would narrow it. A node whose process was killed has that proof in its
 notes of flush counts, and one that lost power has not; the map does not tell the two apart.
+
+That was later reversed, since a node now notes each flush before it acknowledges: [two members that have only crashed are witnesses](bugs/rotten-failed-put-after-a-power-cut.md).

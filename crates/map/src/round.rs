@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use crate::{
-    Change, Disk, DiskId, Epoch, Grade, Loss, Map, Partition, PartitionId, PartitionSet, Presence,
-    REPLICAS, Rule, Synced,
+    Change, Disk, DiskId, Epoch, Grade, Loss, Map, Member, Partition, PartitionId, PartitionSet,
+    Presence, REPLICAS, Rule, Synced,
 };
 
 impl Map {
@@ -27,19 +27,15 @@ impl Map {
         let count = |chosen: &dyn Fn(DiskId) -> bool| {
             partition.seats.into_iter().filter(|&seat| took_part(seat) && chosen(seat)).count()
         };
-        let members = self.members(id)?;
-        let votes = |seat| members.get(seat).is_some_and(|it| it.votes);
         let has_lost = |seat| self.has_lost_writes(&partition, id, seat);
         let is_current = |seat| !has_lost(seat) && !self.seated(seat).behind.contains(id);
         let (present, current) = (count(&|_| true), count(&is_current));
         let complete = if present == REPLICAS { Grade::Synced } else { Grade::CaughtUp };
 
-        // Two must take part, or writes of an earlier epoch could go on without them. A member that
-        // has crashed may have lost its last flush unnoticed, so it is not believed on its own.
-        let needs_nobody_else = count(&votes) > REPLICAS / 2
-            || count(&|seat| is_current(seat) && votes(seat)) > 0
-            || current > 1
-            || !self.obeys(Rule::CompleteRounds);
+        // Two must take part, or writes of an earlier epoch could go on without them.
+        let all: SmallVec<[_; REPLICAS + 1]> = sources.iter().copied().chain([disk]).collect();
+        let needs_nobody_else =
+            self.have_every_write(id, &all) || !self.obeys(Rule::CompleteRounds);
         if present > REPLICAS / 2 && needs_nobody_else {
             return Some(complete);
         }
@@ -62,6 +58,23 @@ impl Map {
         let mut joiners = partition.former_joiners.iter().copied().chain(joiner);
         let joiners_are_heard = joiners.all(is_heard) || !self.obeys(Rule::JoinersAreHeard);
         (joiners_are_heard && self.awaited_former_members(id).next().is_none()).then_some(complete)
+    }
+
+    /// Whether the marks show that each write of `id` that was acknowledged or read is on one of
+    /// `disks`: two of them vote, or one has no mark, or two have only crashed. One that has crashed
+    /// may have lost its last flush unnoticed, so it is not believed on its own.
+    pub fn have_every_write(&self, id: PartitionId, disks: &[DiskId]) -> bool {
+        let Some((partition, members)) = self.partition(id).zip(self.members(id)) else {
+            return false;
+        };
+        let seated = members.disks[..REPLICAS].iter().filter(|it| disks.contains(&it.disk));
+        let is_current =
+            |it: &&Member| !it.behind && !self.has_lost_writes(&partition, id, it.disk);
+        let (voters, current) = (seated.clone().filter(|it| it.votes), seated.filter(is_current));
+        !self.awaits_roll_call(id)
+            && (voters.count() > REPLICAS / 2
+                || current.clone().any(|it| it.votes)
+                || current.count() > 1)
     }
 
     /// The former members of a partition that must hand over before members which have all crashed

@@ -62,7 +62,11 @@ impl Catalog {
     /// registry only if there are any.
     pub async fn recall(&self) -> Result<BTreeSet<CatalogEntry>, Error> {
         let entries = self.read().await?;
-        let rose_at = self.noted_floor().await?;
+        let rose_at = match self.noted_floor().await {
+            // A lost leaf of the index must not cost the entries that lie in others.
+            Err(Error::Unknown) => Epoch(0),
+            noted => noted?,
+        };
         let map = self.node.map();
         let lacking = entries.iter().filter(|it| map.lacks(it)).cloned().map(Change::Recall);
         let floor = map.lacks_floor(rose_at).then_some(Change::RecallFloor { rose_at });
@@ -140,7 +144,8 @@ impl Catalog {
         let decode = |key: &Key| postcard::from_bytes(&key[prefix.len()..]).ok();
         let (mut entries, mut next) = (BTreeSet::<CatalogEntry>::new(), Some(prefix.clone()));
         while let Some(start) = next {
-            let page = self.store.scan(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
+            let page =
+                self.store.scan_readable(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
             entries.extend(page.entries.iter().filter_map(|(key, _)| decode(key)));
             next = page.next;
         }

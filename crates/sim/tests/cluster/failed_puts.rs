@@ -87,3 +87,19 @@ fn a_read_waits_for_a_slow_confirmation_rather_than_take_a_failed_put_that_has_r
         read.map(drop).map_err(|error| Violation(format!("the get failed: {error}")))
     });
 }
+
+#[test]
+fn a_failed_put_that_rots_before_a_power_cut_does_not_cost_the_acknowledged_value() {
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, ACKNOWLEDGED_BYTES).await.expect("all are well");
+        let lost = stage.hold(WRITER, [B, C], "Commit");
+        assert!(stage.client(WRITER).put(KEY, 200).await.is_err());
+        drop(lost);
+        rot_at_a(&stage).await;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        sleep(ms(3000)).await;
+        stage.order(Operation::Scrub).await?;
+        sleep(ms(10_000)).await;
+        expect_the_acknowledged_put(&stage).await
+    });
+}

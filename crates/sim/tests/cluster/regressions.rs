@@ -121,12 +121,30 @@ fn a_failed_put_that_rots_while_the_other_members_are_stopped_does_not_cost_the_
     });
 }
 
-/// No member can tell this from the next scene, where the value before would be a wrong answer.
 #[test]
-fn a_failed_put_that_rots_while_the_other_members_have_crashed_leaves_the_value_before_salvaged() {
+fn a_failed_put_that_rots_while_the_other_members_have_crashed_does_not_cost_the_value_before() {
     holds_uncached(async |stage| {
         strand_a_put(&stage).await;
         [B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        rot_at_a(&stage).await;
+        start_and_sync_b_and_c(&stage).await?;
+        stage.until_whole().await?;
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(100)));
+        let _cut = stage.cut(READER, [A]);
+        assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(100)));
+        Ok(())
+    });
+}
+
+/// C is behind, and B is not believed on its own. So the put may have been acknowledged.
+#[test]
+fn a_put_that_rots_while_one_member_has_crashed_and_one_is_behind_leaves_the_value_before_salvaged()
+{
+    holds_uncached(async |stage| {
+        stage.machine(C).crash(Crash::Power);
+        stage.client(WRITER).put("another", 100).await.expect("two members are there");
+        strand_a_put(&stage).await;
+        stage.machine(B).crash(Crash::Power);
         rot_at_a(&stage).await;
         start_and_sync_b_and_c(&stage).await?;
         assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));

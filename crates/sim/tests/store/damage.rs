@@ -194,6 +194,35 @@ fn with_both_copies_of_a_leaf_lost_its_keys_are_unknown_and_the_rest_can_be_read
 }
 
 #[test]
+fn a_scan_for_what_is_readable_passes_over_a_lost_leaf_and_the_values_that_it_replaced() {
+    let config = Config { index_cache_bytes: 0, leaf_bytes: 256, ..Config::default() };
+    let disk = Fixture::with(Geometry::tiny(64), config, 0);
+    let others = Vec::from_iter((0..60).flat_map(|n| [key(format!("0{n}")), key(format!("z{n}"))]));
+    for name in others.iter().chain([&key(NAME)]) {
+        disk.wait(disk.store.delete(name.clone(), version(1))).unwrap();
+    }
+    disk.wait(disk.store.checkpoint()).unwrap();
+    disk.put(NAME, 2, &body(0, 10)).unwrap();
+    let earlier = disk.find(NAME.as_bytes());
+    disk.wait(disk.store.checkpoint()).unwrap();
+    let copies = disk.find(NAME.as_bytes()).into_iter().filter(|at| !earlier.contains(at));
+    copies.for_each(|offset| disk.flip(offset));
+
+    let (mut listed, mut next) = (Vec::new(), Some(Key::new()));
+    while let Some(start) = next {
+        let page = disk.wait(disk.store.scan_readable(start, None, 7)).unwrap();
+        listed.extend(page.entries.into_iter().map(|(key, _)| key));
+        next = page.next;
+    }
+    let mut readable = others;
+    readable.retain(|name| disk.wait(disk.store.stat(name.clone())).is_ok());
+    readable.sort();
+    assert_eq!((disk.stat(NAME), disk.store.lost_leaves()), (Err(Error::Unknown), Ok(1)));
+    assert!(readable.len() > 110 && disk.store.stats().index_runs == 2);
+    assert_eq!(listed, readable);
+}
+
+#[test]
 fn an_index_that_cannot_be_read_while_the_whole_disk_fails_is_not_taken_for_lost() {
     let (mut disk, _) = with_cold_index();
     disk.rig.disk().set_faults(Faults { failed: true, ..Faults::default() });

@@ -63,13 +63,15 @@ impl Autopsy {
         let store = started.as_ref().ok().map(|(store, _)| store.clone());
         let (mut entries, mut next) = (BTreeMap::new(), Some(Key::new()));
         while let Some((store, start)) = store.as_ref().zip(next.clone())
-            && let Ok(page) = bench.finish(store.scan(start, None, 1024))
+            && let Ok(page) = bench.finish(store.scan_readable(start, None, 1024))
         {
             entries.extend(page.entries);
             next = page.next;
         }
         let opened = started.map(|(_, opened)| opened);
-        Self { bench, store, opened, entries, is_complete: next.is_none() }
+        let is_complete =
+            next.is_none() && store.as_ref().is_some_and(|it| it.lost_leaves() == Ok(0));
+        Self { bench, store, opened, entries, is_complete }
     }
 
     /// What it has under `key`; nothing, if it cannot tell.

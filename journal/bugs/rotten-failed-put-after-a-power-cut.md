@@ -1,0 +1,25 @@
+# A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever
+
+Kind: lost data. Status: fixed.
+
+## How it showed
+
+On real processes, 60 of 60 such keys answered 500, also after a scrub, though two disks had the value intact. Only a "possibly stale" get gave it.
+
+## Cause
+
+After a crash the two healthy members are unsynced, and an unsynced member was [no witness](../a-failed-put-that-rots.md#a-witness-that-had-forgotten) that a put had failed. So the rot passed for the loss of an
+acknowledged put, and rounds copied that loss over the good value.
+
+## Fix
+
+Witnesses are now judged as the sources of a round are, by `Map::have_every_write`. Two members that have only crashed have every write between them, since each notes its flushes before it acknowledges.
+
+## Test
+
+`a_failed_put_that_rots_before_a_power_cut_does_not_cost_the_acknowledged_value`, and `a_failed_put_that_rots_while_the_other_members_have_crashed_does_not_cost_the_value_before`, which used to demand the error.
+
+## Cost
+
+None in speed. If two whole machines are restored to a moment after their last reports, and the third copy rots, the value before is now served where there was an error. That is the third limit.
+If one member has crashed and the other is behind, the put may have been acknowledged, and the answer is still an error with the value before salvaged.
