@@ -54,6 +54,7 @@ pub use policy::{Budget, Share};
 pub use replica::Replica;
 pub use restore::{Archive, FlushCounts, RestoreGuard, found};
 pub use upkeep::{
-    DiskSpec, DiskState, Format, Host, Operation, Readiness, Setup, StartError, Unready, read_label,
+    Diagnosis, DiskSpec, DiskState, Format, Host, Operation, Readiness, Setup, StartError, Unready,
+    read_label,
 };
 pub use upkeep_settings::Upkeep;

@@ -49,10 +49,28 @@ impl Map {
             && carries(&[VoterRole::Established, VoterRole::Newcomer])
     }
 
-    /// Whether `disk` won or kept its seat by an end of a move that is not yet ratified. Another
-    /// history may have ended it the other way, so only the members that both have make a quorum.
+    /// Whether `disk` won or kept its seat by a reseating or an end of a move that is not yet ratified.
+    /// Another history may have gone the other way, so only the members that both have make a quorum.
     pub(crate) fn is_on_probation(&self, partition: PartitionId, disk: DiskId) -> bool {
         self.probation.contains_key(&(partition, disk)) && self.obeys(Rule::Probation)
+    }
+
+    /// Whether some member of a partition has its seat by a change that is not yet ratified.
+    pub fn has_probation(&self, id: PartitionId) -> bool {
+        self.probation.range((id, DiskId(0))..=(id, DiskId(u32::MAX))).next().is_some()
+    }
+
+    /// The epoch that must be ratified, and saved by its node, before `disk` takes part in a round of
+    /// a partition, or takes its keys while it has no vote.
+    ///
+    /// A member that had its seat in the last ratified shape, and has it still, is a member in every
+    /// history. It need not wait for what has become of the other seats since.
+    pub fn seat_rests_on(&self, id: PartitionId, disk: DiskId) -> Epoch {
+        let partition = self.placed(id);
+        let has_stayed = partition.seat_of(disk).is_some()
+            && !self.probation.contains_key(&(id, disk))
+            && self.placed_at.max(self.rebuilt_at) <= self.ratified;
+        if has_stayed { partition.seated_at.min(self.ratified) } else { partition.seated_at }
     }
 
     pub(crate) fn ratify(&mut self, through: Epoch) -> Result<(), Refusal> {

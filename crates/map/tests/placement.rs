@@ -420,3 +420,36 @@ fn a_disk_that_runs_out_of_room_keeps_only_the_moves_that_fit() {
     let partition_bytes = stored_bytes / u64::from(cluster.map.partition_count());
     assert_eq!(cluster.seats(&[disk]) as u64, 16 * TB / 100 * 95 / partition_bytes);
 }
+
+#[test]
+fn a_zone_that_has_lost_most_of_its_nodes_is_rebuilt_in_the_others_before_its_last_disk_is_full() {
+    let mut cluster = Cluster::even(9, 3, 1);
+    cluster.stored_bytes = 3 * 16 * TB * 40 / 100;
+    let (dead, last) = ([cluster.disks_of(1), cluster.disks_of(4)].concat(), cluster.disks_of(7));
+    cluster.lose(&dead);
+    cluster.settle(8);
+    assert_eq!(cluster.seats(&dead), 0);
+    let partition_bytes = cluster.stored_bytes / u64::from(cluster.map.partition_count());
+    assert_eq!(cluster.seats(&last) as u64, 16 * TB / 100 * 90 / partition_bytes);
+
+    cluster.add_node(0, &[16, 16]);
+    cluster.settle(8);
+    assert!(cluster.audit() <= 3.0);
+}
+
+#[test]
+fn a_move_that_can_wait_is_cancelled_when_its_disk_is_full_and_starts_only_where_there_is_room() {
+    let mut cluster = Cluster::even(4, 1, 1);
+    let disk = cluster.add_node(0, &[16])[0];
+    let started = cluster.start(5).steps.len();
+    let plan = |map: &Map, obstacles| placement::plan(map, 10 * TB, 5, &obstacles).steps;
+    let steps = plan(&cluster.map, Obstacles { full: [disk].into(), ..Obstacles::default() });
+    assert_eq!(Vec::from_iter(steps.iter().map(|it| it.reason)), vec![Reason::Cancel; started]);
+
+    steps.into_iter().for_each(|step| cluster.change(step.change));
+    cluster.run_rounds();
+    let filled =
+        |percent| Obstacles { fill_percent: [(disk, percent)].into(), ..Obstacles::default() };
+    assert_eq!(plan(&cluster.map, filled(95)), []);
+    assert_eq!(plan(&cluster.map, filled(50)).len(), started);
+}

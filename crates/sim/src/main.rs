@@ -18,6 +18,7 @@ const SIMULATIONS: &[(&str, Simulation)] = &[
     ("cluster", cairn_sim::cluster::simulate),
     ("forks", cairn_sim::cluster::simulate_fork),
     ("swarm", cairn_sim::cluster::simulate_swarm),
+    ("healing", cairn_sim::cluster::simulate_healing),
     ("large", cairn_sim::cluster::simulate_large),
 ];
 

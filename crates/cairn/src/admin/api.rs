@@ -135,6 +135,9 @@ pub struct Status {
     pub epoch: u64,
     /// Why the cluster is not whole; empty if it is.
     pub troubles: Vec<String>,
+    /// What is broken though the cluster is whole.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// How many there are.
     pub partitions: u32,
     /// How many partitions are being moved or rebuilt.

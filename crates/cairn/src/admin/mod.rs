@@ -103,7 +103,7 @@ async fn ready(State(daemon): Shared) -> Answer<&'static str> {
 }
 
 async fn whole(State(daemon): Shared) -> Answer<&'static str> {
-    let troubles = daemon.troubles().await.map_err(unavailable)?;
+    let troubles = daemon.diagnose().await.map_err(unavailable)?.troubles;
     if troubles.is_empty() {
         Ok("whole\n")
     } else {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use cairn_cluster::key;
+use cairn_cluster::{Diagnosis, key};
 use cairn_map::{AccessKey, Disk, Map, PartitionId, Presence};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
@@ -18,7 +18,7 @@ pub(super) const NODES_AT_ONCE: usize = 128;
 
 /// Asks the nodes rather than the registry, which may be the very thing that is wrong.
 pub async fn gather(daemon: &Daemon) -> Result<Status> {
-    let troubles = daemon.troubles().await?;
+    let Diagnosis { troubles, warnings } = daemon.diagnose().await?;
     let map = daemon.host()?.node().map();
     let asked: Vec<_> = map.nodes().map(|node| node_status(daemon, &map, node)).collect();
     let mut nodes: Vec<_> = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect().await;
@@ -35,6 +35,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
         troubles,
+        warnings,
         partitions: map.partition_count(),
         moving: map.moving().count(),
         doubted: map.doubted().count(),

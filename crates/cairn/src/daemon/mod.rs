@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_cluster::{Call, Host, Readiness};
+use cairn_cluster::{Call, Diagnosis, Host, Readiness};
 use cairn_net::{Client, Message};
 use cairn_s3::Limits;
 use futures::FutureExt;
@@ -46,7 +46,7 @@ pub struct Daemon {
     /// Whether it has since finished its clients' requests.
     has_finished: AtomicBool,
     pub console: ConsoleFeed,
-    last_troubles: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
+    last_diagnosis: tokio::sync::Mutex<Option<(Instant, Diagnosis)>>,
 }
 
 impl Daemon {
@@ -61,7 +61,7 @@ impl Daemon {
             stopping: OnceLock::new(),
             has_finished: AtomicBool::new(false),
             console: ConsoleFeed::default(),
-            last_troubles: Default::default(),
+            last_diagnosis: Default::default(),
         }
     }
 
@@ -97,18 +97,18 @@ impl Daemon {
     }
 
     /// Why the cluster is not whole, as of some moment during this call.
-    pub async fn troubles(&self) -> Result<Vec<String>> {
+    pub async fn diagnose(&self) -> Result<Diagnosis> {
         let (host, asked) = (self.host()?, Instant::now());
         // Anybody may ask this, and finding out troubles every node, so callers share the work.
-        let mut last = self.last_troubles.lock().await;
-        if let Some((_, troubles)) = last.as_ref().filter(|(began, _)| *began > asked) {
-            return Ok(troubles.clone());
+        let mut last = self.last_diagnosis.lock().await;
+        if let Some((_, diagnosis)) = last.as_ref().filter(|(began, _)| *began > asked) {
+            return Ok(diagnosis.clone());
         }
-        let (began, mut troubles) = (Instant::now(), host.troubles().await);
+        let (began, mut diagnosis) = (Instant::now(), host.diagnose().await);
         // Without the registry, no node knows that its map is the newest.
-        troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
-        *last = Some((began, troubles.clone()));
-        Ok(troubles)
+        diagnosis.troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
+        *last = Some((began, diagnosis.clone()));
+        Ok(diagnosis)
     }
 
     /// Answers a call from another node. Only what is brief runs on the connection's task.

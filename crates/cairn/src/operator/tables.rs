@@ -10,6 +10,9 @@ pub fn headline(status: &Status) -> String {
         [] => "Whole: every partition has three good copies.".to_owned(),
         troubles => format!("NOT WHOLE:\n  {}", troubles.join("\n  ")),
     };
+    for warning in &status.warnings {
+        text += &format!("\nWarning: {warning}");
+    }
     let Status { epoch, partitions, moving, .. } = status;
     let (nodes, buckets) = (status.nodes.len(), status.buckets.len());
     text += &format!(

@@ -16,6 +16,10 @@ pub struct NodeReport {
     pub disks: Vec<DiskReport>,
     /// What an operator should know, in words.
     pub problems: Vec<String>,
+    /// Whether its `state_dir` cannot be written, so that its disks can acknowledge nothing.
+    pub cannot_save: bool,
+    /// Why the registry has taken none of its reports for some time. Only a peer can be told that.
+    pub unreported: Option<String>,
     /// The peers that are up, and that it has been unable to reach for some time.
     pub severed: Vec<NodeId>,
 }
@@ -41,6 +45,8 @@ pub struct DiskReport {
     pub damaged: u64,
     /// Whether its last round stopped for lack of room.
     pub lacks_room: bool,
+    /// Whether its drive has stopped answering, with no error.
+    pub hung: bool,
 }
 
 impl NodeReport {

@@ -285,7 +285,11 @@ impl Handler<'_> {
         // A registry rebuilt from the nodes must know of every disk that has keys of a partition.
         // Otherwise they would never be forgotten, and could outlast their own tombstones.
         let may_be_new = seat == REPLICAS || !route.disks[seat].votes;
-        let seated_at = if may_be_new { route.seated_at } else { map.placed_at() };
+        let seated_at = if may_be_new {
+            map.seat_rests_on(route.partition, self.replica.disk)
+        } else {
+            map.placed_at()
+        };
         if self.replica.guard.secured() < seated_at {
             return Ok(Standing::Unsecured(map.landmark(seated_at)));
         }

@@ -85,6 +85,12 @@ impl FlushNotes {
         outcome.await.unwrap_or_else(stopped)
     }
 
+    /// Saves the counts as they are.
+    pub async fn save_again(self: &Arc<Self>) -> Outcome {
+        let outcome = self.join_next(&mut self.state.lock());
+        outcome.await.unwrap_or_else(stopped)
+    }
+
     /// Leaves the disks that are not `wanted` out of later saves.
     pub fn retain(&self, wanted: impl Fn(DiskId) -> bool) {
         self.state.lock().next.counts.retain(|&disk, _| wanted(disk));

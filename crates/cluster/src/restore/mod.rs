@@ -17,6 +17,7 @@ mod catalog;
 mod confirm;
 mod disk_vow;
 mod flush_notes;
+mod monitor;
 mod ratifier;
 mod ratify;
 mod rebuild;
@@ -33,6 +34,8 @@ pub use self::archive::{Archive, FlushCounts};
 pub(crate) use self::catalog::Catalog;
 pub(crate) use self::disk_vow::DiskVow;
 use self::flush_notes::FlushNotes;
+use self::monitor::MonitoredArchive;
+pub(crate) use self::ratifier::NO_MAJORITY;
 pub use self::rebuild::found;
 use crate::{Instant, Node, Upkeep};
 
@@ -40,7 +43,7 @@ use crate::{Instant, Node, Upkeep};
 pub struct RestoreGuard {
     node: Arc<Node>,
     upkeep: Upkeep,
-    pub(crate) archive: Arc<dyn Archive>,
+    pub(crate) archive: Arc<MonitoredArchive>,
     pub(crate) flush_notes: Arc<FlushNotes>,
     vowed: AtomicU64,
     /// What the archived map has as ratified.
@@ -67,6 +70,8 @@ impl RestoreGuard {
         vowed: Epoch,
         map: &Map,
     ) -> Arc<Self> {
+        let archive =
+            MonitoredArchive::new(archive, node.env.runtime.clone(), upkeep.work_timeout());
         Arc::new(Self {
             flush_notes: FlushNotes::new(archive.clone(), node.env.runtime.clone()),
             node,

@@ -13,7 +13,7 @@ use crate::jobs::Blocker;
 /// makes.
 const REST_PER_NODE: Duration = Duration::from_micros(200);
 
-const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or disks or buckets \
+pub(crate) const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or disks or buckets \
                            be added; start them, or declare the disks of dead ones lost";
 
 impl RestoreGuard {

@@ -7,11 +7,11 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use cairn_map::registry::Snapshot;
+use cairn_map::registry::{Position, Snapshot};
 use cairn_map::{Epoch, Landmark, Map};
 
-use crate::RestoreGuard;
 use crate::message::Refusal;
+use crate::{Archive, RestoreGuard};
 
 impl RestoreGuard {
     /// Done when this node will never follow a history that lacks `landmark`.
@@ -24,8 +24,17 @@ impl RestoreGuard {
             return Err(Refusal::Unreachable);
         }
         if self.vowed() < landmark.epoch {
-            self.archive.save_vow(position).await.map_err(unsaved)?;
-            self.vowed.fetch_max(position.epoch.0, SeqCst);
+            self.save_vow(position).await.map_err(unsaved)?;
+        }
+        Ok(())
+    }
+
+    /// The caller holds `vowing`.
+    pub(super) async fn save_vow(&self, position: Position) -> Result<(), String> {
+        // A node that has restarted may have vowed more than it has yet been told again.
+        if position.epoch >= self.vowed() {
+            self.archive.save_vow(position).await?;
+            self.vowed.store(position.epoch.0, SeqCst);
         }
         Ok(())
     }
@@ -46,12 +55,17 @@ impl RestoreGuard {
     pub(crate) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
         let mut archived = self.archived.lock().await;
         if *archived < epoch {
-            let (position, map) = self.node.follower.head();
-            self.archive.save(Snapshot { position, map: map.encode() }).await?;
-            *archived = position.epoch;
-            self.secured.store(map.ratified().0, SeqCst);
-            self.newest_node.store(newest_node(&map), SeqCst);
+            self.save_map(&mut archived).await?;
         }
+        Ok(())
+    }
+
+    pub(super) async fn save_map(&self, archived: &mut Epoch) -> Result<(), String> {
+        let (position, map) = self.node.follower.head();
+        self.archive.save(Snapshot { position, map: map.encode() }).await?;
+        *archived = position.epoch;
+        self.secured.store(map.ratified().0, SeqCst);
+        self.newest_node.store(newest_node(&map), SeqCst);
         Ok(())
     }
 

@@ -63,6 +63,8 @@ pub struct Host {
     pub(super) report_due: Notify,
     /// Held while a report is sent, so that two do not try to replace the same one.
     pub(super) reporting: tokio::sync::Mutex<()>,
+    /// Since when every report has failed, and why the last one did.
+    pub(super) unreported: Mutex<Option<(crate::Instant, String)>>,
     /// How often this node has begun to check its last report; and the last check to end, by number.
     pub(super) confirmations_begun: AtomicU64,
     pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<Revision>)>,
@@ -127,6 +129,7 @@ impl Host {
             upkeep,
             report_due: Notify::new(),
             reporting: tokio::sync::Mutex::default(),
+            unreported: Mutex::default(),
             confirmations_begun: AtomicU64::new(0),
             latest_confirmation: tokio::sync::Mutex::default(),
             phase: Latch::default(),
@@ -222,6 +225,7 @@ impl Host {
                 self.keep_reporting(),
                 self.keep_probing(),
                 self.guard.keep_archive(),
+                self.guard.keep_retrying_saves(),
                 self.guard.keep_ratifying(),
                 self.keep_flush_counts(),
                 self.keep_answering_roll_calls(&enrolment.name),

@@ -23,3 +23,4 @@ pub use disk::{DiskSpec, DiskState, Format, read_label};
 pub use host::{Host, Setup, StartError};
 pub use operate::Operation;
 pub use readiness::{Readiness, Unready};
+pub use report::Diagnosis;

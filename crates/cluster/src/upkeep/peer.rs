@@ -20,7 +20,8 @@ impl Host {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
         match question {
             Question::Probe => {
-                let disks = self.serving.lock().keys().copied().collect();
+                let serving = self.serving.lock().clone().into_values();
+                let disks = serving.filter(|it| !it.watchdog.is_hung()).map(|it| it.id()).collect();
                 Ok(Answer::Serving(disks, self.knowledge()))
             }
             Question::Opening(disk) => {

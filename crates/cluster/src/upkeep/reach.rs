@@ -9,9 +9,11 @@
 //!
 //! A peer that goes on reporting to the registry, and yet never answers here, is *severed* from
 //! this node. Only this node can know, so it tells the controller, which gives its moves to others.
+//! A node that is severed from most of its peers is treated as a dead one is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_map::{DiskId, Epoch, NodeId, Presence, registry};
 use futures::future::join_all;
@@ -98,7 +100,11 @@ impl Host {
             let _turn = if self.is_up(peer) { self.reach.turns.acquire().await.ok() } else { None };
             let answer = self.ask_briefly(peer, Question::Probe).await;
             let (now, mut unanswered) = (self.node.now(), self.reach.unanswered.lock());
-            if answer.is_none() && self.is_up(peer) {
+            // A severed peer that has been called silent for it must not seem to have been mended.
+            let is_severed = unanswered.get(&peer).is_some_and(|&it| self.is_long(now - it));
+            let counts =
+                self.is_up(peer) || (is_severed && self.node.peek_map().node(peer).is_some());
+            if answer.is_none() && counts {
                 unanswered.entry(peer).or_insert(now);
             } else {
                 unanswered.remove(&peer);
@@ -115,18 +121,29 @@ impl Host {
     }
 
     pub(super) fn severed(&self) -> Vec<NodeId> {
-        let timeout = self.upkeep.silent_after * SEVERED_AFTER_SILENCES;
         let (now, unanswered) = (self.node.now(), self.reach.unanswered.lock());
-        unanswered.iter().filter(|(_, since)| now - **since >= timeout).map(|it| *it.0).collect()
+        unanswered.iter().filter(|(_, since)| self.is_long(now - **since)).map(|it| *it.0).collect()
     }
 
-    /// Notices when a peer answers again, even if no round has any more use for it.
+    fn is_long(&self, unanswered_for: Duration) -> bool {
+        unanswered_for >= self.upkeep.silent_after * SEVERED_AFTER_SILENCES
+    }
+
+    /// Notices when a peer answers again, even if no round has any more use for it. For each that does
+    /// not, one more is tried, so that a node soon knows if it is cut off from most.
     pub(super) async fn keep_probing(&self) {
         let job = self.node.job("probe", None, "silent peers");
         loop {
             self.sleep(self.upkeep.silent_after).await;
-            let peers: Vec<_> = self.reach.unanswered.lock().keys().copied().collect();
+            let mut peers: Vec<_> = self.reach.unanswered.lock().keys().copied().collect();
             job.set_left(peers.len());
+            if !peers.is_empty() {
+                let mut others: Vec<_> = self.node.map().node_ids().collect();
+                others.retain(|&it| it != self.id() && !peers.contains(&it) && self.is_up(it));
+                others.sort_by_cached_key(|_| self.node.env.runtime.random());
+                others.truncate(peers.len());
+                peers.extend(others);
+            }
             job.wait(Blocker::Peers, join_all(peers.into_iter().map(|peer| self.probe(peer))))
                 .await;
         }

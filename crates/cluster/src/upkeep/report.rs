@@ -10,12 +10,21 @@ use futures::future::{select, try_join_all};
 use super::Host;
 use crate::jobs::Blocker;
 use crate::message::{Answer, Question};
-use crate::{DiskReport, FlushCounts, NodeReport};
+use crate::{Archive, DiskReport, FlushCounts, NodeReport};
 
 const NODES_AT_ONCE: usize = 256;
 
 /// Which of its reports a node found in the registry, if any.
 pub(super) type Revision = Option<u64>;
+
+/// What an operator should know of a cluster.
+#[derive(Debug, Clone, Default)]
+pub struct Diagnosis {
+    /// Why it is not whole; nothing if it is.
+    pub troubles: Vec<String>,
+    /// What is broken though it is whole, such as a node whose partitions have been rebuilt.
+    pub warnings: Vec<String>,
+}
 
 impl Host {
     /// Every node's latest report, however old.
@@ -24,11 +33,13 @@ impl Host {
         Ok(reports.filter_map(|it| Some((it.node, NodeReport::decode(&it.body)?))).collect())
     }
 
-    /// Why the cluster is not whole; nothing if it is.
-    ///
-    /// This asks every node, because the map takes seconds to hear of a death and never hears of
-    /// damage.
+    /// Only [`Diagnosis::troubles`].
     pub async fn troubles(&self) -> Vec<String> {
+        self.diagnose().await.troubles
+    }
+
+    /// Asks every node, because the map takes seconds to hear of a death and never hears of damage.
+    pub async fn diagnose(&self) -> Diagnosis {
         let runtime = &self.node.env.runtime;
         let holds_data = |disk: &&cairn_map::Disk| !disk.partitions.is_empty() && !disk.is_gone();
         let nodes: Vec<_> = self.node.map().node_ids().collect();
@@ -47,14 +58,14 @@ impl Host {
             .await;
 
         let map = self.node.map();
-        let mut troubles: Vec<_> = map.troubles().iter().map(ToString::to_string).collect();
-        let mut problems = Vec::new();
+        let mut troubles: Vec<_> = map.troubles().iter().map(|it| describe(&map, it)).collect();
+        let (mut problems, mut unreported) = (Vec::new(), Vec::new());
         for (id, answer) in answers {
             let Some(node) = map.node(id) else { continue };
+            let matters = map.disks_of(id).any(|disk| holds_data(&disk));
             let Some(Answer::Report(report)) = answer else {
-                if map.disks_of(id).any(|disk| holds_data(&disk)) {
-                    troubles.push(format!("node {} does not answer; check it", node.name));
-                }
+                let list = if matters { &mut troubles } else { &mut problems };
+                list.push(format!("node {} does not answer; check it", node.name));
                 continue;
             };
             for disk in map.disks_of(id).filter(holds_data) {
@@ -62,6 +73,9 @@ impl Host {
                 match report.disk(disk.id).filter(|it| it.serving && it.opened_at == disk.opened_at)
                 {
                     None => troubles.push(format!("{place} is not serving")),
+                    Some(it) if it.hung || report.cannot_save => {
+                        troubles.push(format!("{place} can take no writes"));
+                    }
                     Some(DiskReport { damaged: 0, .. }) => {}
                     Some(DiskReport { damaged, .. }) => {
                         troubles.push(format!("{place} has {damaged} damaged objects to repair"));
@@ -69,18 +83,30 @@ impl Host {
                 }
             }
             problems.extend(report.problems.iter().map(|it| format!("node {}: {it}", node.name)));
+            unreported.extend(report.unreported.filter(|_| matters).map(|why| (&node.name, why)));
+        }
+        if let Some((name, why)) = unreported.first() {
+            let count = unreported.len();
+            troubles.push(format!(
+                "the registry takes no reports from {count} nodes, such as {name} ({why}); check \
+                 that it can be reached, and that it has room"
+            ));
         }
         // A problem may explain a trouble, but is none by itself.
         if !troubles.is_empty() {
-            troubles.extend(problems);
+            troubles.append(&mut problems);
         }
-        troubles
+        Diagnosis { troubles, warnings: problems }
     }
 
     pub(super) fn report(&self) -> NodeReport {
         let serving: Vec<_> = self.serving.lock().values().cloned().collect();
         let mut problems: Vec<_> = self.shortfall.lock().iter().cloned().collect();
         problems.extend(self.guard.ratification_problem());
+        let unsaved = self.guard.archive.failure();
+        problems.extend(unsaved.iter().map(|why| format!("cannot write its `state_dir`: {why}")));
+        let is_lasting = |it: &(_, _)| self.node.now() - it.0 >= self.upkeep.silent_after;
+        let unreported = self.unreported.lock().clone().filter(is_lasting).map(|(_, why)| why);
         for disk in &serving {
             problems.extend(disk.problem());
             self.note(disk.report());
@@ -106,7 +132,14 @@ impl Host {
             .map(|it| DiskReport { serving: is_serving(it.disk), ..*it });
         let disks = disks.collect();
         drop(ledger);
-        NodeReport { started: self.has_started(), disks, problems, severed }
+        NodeReport {
+            started: self.has_started(),
+            disks,
+            problems,
+            cannot_save: unsaved.is_some(),
+            unreported,
+            severed,
+        }
     }
 
     /// Of all this node's disks, as they are now.
@@ -220,11 +253,18 @@ impl Host {
         }
     }
 
+    fn note_sent(&self, error: Option<&String>) {
+        let mut unreported = self.unreported.lock();
+        let since = unreported.take().map_or(self.node.now(), |(since, _)| since);
+        *unreported = error.map(|error| (since, error.clone()));
+    }
+
     pub(super) async fn keep_reporting(&self) {
         let job = self.node.job("report", None, "times");
         loop {
             // A failure needs no handling: the next report is due soon, and says more.
             let sent = job.attempt(Blocker::Registry, self.send_report()).await;
+            self.note_sent(sent.as_ref().err());
             let had_started = sent.ok().is_none_or(|report| report.started);
             let started = self
                 .slots
@@ -235,4 +275,12 @@ impl Host {
             self.node.env.runtime.within(timeout, select(started, due)).await;
         }
     }
+}
+
+/// Says where to find a disk that an operator must bring back.
+fn describe(map: &Map, trouble: &Trouble) -> String {
+    let Trouble::Awaited { disk, .. } = *trouble else { return trouble.to_string() };
+    let disk = map.seated(disk);
+    let node = map.node(disk.node).map_or("?", |node| &node.name);
+    format!("{trouble} (it is {} on {node})", disk.path)
 }

@@ -168,6 +168,7 @@ impl Map {
         });
         for at in (0..REPLICAS).filter(|&at| lost[at]) {
             self.disk_mut(previous.seats[at]).leave(id);
+            self.probation.insert((id, seats[at]), now);
             let disk = self.disk_mut(seats[at]);
             disk.partitions.insert(id);
             disk.unsynced.insert(id);

@@ -1,22 +1,24 @@
 //! The moves that a map calls for: to rebuild, to drain, to spread over zones and to balance.
 
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use rand::Rng;
 
 use super::fleet::DiskIndex;
 use super::layout::{Claim, Layout};
-use super::room::REBUILD_FILL_PERCENT;
+use super::room::{PLANNED_FILL_PERCENT, REBUILD_FILL_PERCENT};
 use crate::Shortfall;
 use crate::{Change, DiskId, Map, NodeId, Partition, PartitionId, Presence, REPLICAS};
 
 /// What the nodes have found to stand in the way of moves, and the map does not show.
-#[derive(Debug, Clone, Default, Hash)]
+#[derive(Debug, Clone, Default)]
 pub struct Obstacles {
     /// Pairs of nodes that are both up, and of which the first cannot reach the second.
     pub severed: BTreeSet<(NodeId, NodeId)>,
     /// The disks that have run out of room for what they are copying.
     pub full: BTreeSet<DiskId>,
+    /// How full each disk really is.
+    pub fill_percent: BTreeMap<DiskId, u64>,
 }
 
 /// Why a step is taken, most urgent first.
@@ -69,7 +71,8 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obs
         map,
         obstacles,
         partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
-        joins_left: vec![joins_per_disk; layout.fleet.disks.len()],
+        joins_per_disk,
+        joins: vec![0; layout.fleet.disks.len()],
         busy: vec![false; map.partition_count() as usize],
         gained: vec![Vec::new(); layout.fleet.disks.len()],
         without_room: 0,
@@ -97,7 +100,9 @@ struct Planner<'a> {
     obstacles: &'a Obstacles,
     partition_bytes: u64,
     layout: Layout<'a>,
-    joins_left: Vec<usize>,
+    joins_per_disk: usize,
+    /// For each disk, how many partitions it is joining, or is to start to.
+    joins: Vec<usize>,
     /// For each partition, whether it is moving or has a move planned.
     busy: Vec<bool>,
     /// For each disk, the partitions that this plan gives it.
@@ -113,10 +118,12 @@ impl<'a> Planner<'a> {
             let Some(moving) = self.partition(id).moving else { continue };
             let [from, to] = [moving.from, moving.to].map(|disk| self.layout.fleet.index(disk));
             self.busy[id.0 as usize] = true;
-            self.joins_left[to] = self.joins_left[to].saturating_sub(1);
+            self.joins[to] += 1;
             // Moves are started on an estimate. What a disk has copied of too many would keep it
-            // full, and refusing its clients, for ever.
-            let overfull = self.obstacles.full.contains(&moving.to) && !self.fits(to, 0);
+            // full, and refusing its clients, for ever. Nor may a move that can wait hold on to its
+            // room: the seats that the disk is giving up may be waiting for another full disk.
+            let overfull = self.obstacles.full.contains(&moving.to)
+                && (self.layout.is_active(from) || !self.fits(to, 0, REBUILD_FILL_PERCENT));
             if !self.layout.fleet.in_service[to] || overfull || self.is_stranded(id, from, to) {
                 self.layout.hand_over(id, to, from);
                 let change = Change::CancelMove { partition: id };
@@ -133,7 +140,8 @@ impl<'a> Planner<'a> {
             |disk: DiskIndex| fleet.disks[disk].takes(id) && self.reaches(disk, sources.clone());
         let another = || self.layout.best_claim(sources.clone(), able);
         !self.reaches(to, sources.clone())
-            && (fleet.in_service[from] || another().is_some_and(|(_, disk)| self.fits(disk, 1)))
+            && (fleet.in_service[from]
+                || another().is_some_and(|(_, disk)| self.fits(disk, 1, REBUILD_FILL_PERCENT)))
     }
 
     fn reaches(&self, disk: DiskIndex, mut sources: impl Iterator<Item = DiskIndex>) -> bool {
@@ -221,16 +229,41 @@ impl<'a> Planner<'a> {
                 && self.reaches(disk, neighbours.clone())
         };
         let best = layout.best_claim(neighbours.clone(), willing).map(|(_, disk)| disk);
-        let roomy = best.filter(|&disk| self.fits(disk, 1));
+        // Two copies in one zone are better than two in all, or than a disk too full for puts.
+        let in_any_zone = || {
+            let is_apart =
+                |disk: DiskIndex| neighbours.clone().all(|it| disks[it].node != disks[disk].node);
+            let claim = layout.best_claim(std::iter::empty(), |it| willing(it) && is_apart(it));
+            claim.map(|(_, disk)| disk)
+        };
+        let within = |percent| {
+            let fits = |&disk: &DiskIndex| self.fits(disk, 1, percent);
+            best.filter(fits)
+                .or_else(|| (reason <= Reason::Rebuild).then(in_any_zone)?.filter(fits))
+        };
+        let roomy = within(PLANNED_FILL_PERCENT)
+            .or_else(|| within(REBUILD_FILL_PERCENT).filter(|_| reason != Reason::Spread));
         if roomy.is_none() && reason != Reason::Spread {
             *(if best.is_some() { &mut self.without_room } else { &mut self.without_disk }) += 1;
         }
         roomy
     }
 
-    /// Whether `disk` has room for its seats and so many `more`.
-    fn fits(&self, disk: DiskIndex, more: u64) -> bool {
-        let limit_bytes = self.layout.fleet.disks[disk].capacity_bytes / 100 * REBUILD_FILL_PERCENT;
+    /// Whether `disk` can start a move that is not urgent. It must have the room now, while it still
+    /// holds all that it is giving up.
+    fn may_join_more(&self, disk: DiskIndex) -> bool {
+        let entry = self.layout.fleet.disks[disk];
+        let fill_percent = self.obstacles.fill_percent.get(&entry.id).copied().unwrap_or(0);
+        let room_bytes =
+            entry.capacity_bytes / 100 * REBUILD_FILL_PERCENT.saturating_sub(fill_percent);
+        self.joins[disk] < self.joins_per_disk
+            && !self.obstacles.full.contains(&entry.id)
+            && (self.joins[disk] as u64 + 1).saturating_mul(self.partition_bytes) <= room_bytes
+    }
+
+    /// Whether `disk` is no fuller than `percent` with its seats and so many `more`.
+    fn fits(&self, disk: DiskIndex, more: u64, percent: u64) -> bool {
+        let limit_bytes = self.layout.fleet.disks[disk].capacity_bytes / 100 * percent;
         (self.layout.seats(disk) as u64 + more).saturating_mul(self.partition_bytes) <= limit_bytes
     }
 
@@ -265,7 +298,7 @@ impl<'a> Planner<'a> {
             let rank = (claim.0, !self.can_start(id, holder, claim.1, Reason::Balance));
             if claim.0 < hold && best.is_none_or(|(best, _)| rank < best) {
                 best = Some((rank, (claim, id)));
-                if claim.0 == strongest && (!rank.1 || self.joins_left[claim.1] == 0) {
+                if claim.0 == strongest && (!rank.1 || !self.may_join_more(claim.1)) {
                     break;
                 }
             }
@@ -275,7 +308,7 @@ impl<'a> Planner<'a> {
 
     fn hand_over(&mut self, id: PartitionId, from: DiskIndex, to: DiskIndex, reason: Reason) {
         if self.can_start(id, from, to, reason) {
-            self.joins_left[to] = self.joins_left[to].saturating_sub(1);
+            self.joins[to] += 1;
             let [from, to] = [from, to].map(|disk| self.layout.fleet.disks[disk].id);
             let change = Change::StartMove { partition: id, from, to };
             self.plan.steps.push(Step { reason, change });
@@ -298,7 +331,7 @@ impl<'a> Planner<'a> {
         let fit =
             |disk: DiskIndex| if urgent { !disks[disk].is_gone() } else { self.is_sound(id, disk) };
         !self.busy[id.0 as usize]
-            && (urgent || self.joins_left[to] > 0)
+            && (urgent || self.may_join_more(to))
             && beside(self.layout.row(id), from).all(fit)
             && disks[to].takes(id)
             && self.reaches(to, beside(self.layout.row(id), from))

@@ -5,7 +5,7 @@ use crate::{DiskId, Map, REPLICAS, Shortfall};
 
 /// No operator's change may fill the disks beyond this: garbage collection needs the rest to keep
 /// pace.
-const PLANNED_FILL_PERCENT: u64 = 90;
+pub(super) const PLANNED_FILL_PERCENT: u64 = 90;
 
 /// A rebuild may go further, as a slow cluster is better than one with two copies.
 pub(super) const REBUILD_FILL_PERCENT: u64 = 95;

@@ -28,6 +28,7 @@ struct State {
     files: Files,
     longest_save: Option<Duration>,
     is_failing: bool,
+    is_hung: bool,
     /// When each map was saved.
     saves: Vec<(Duration, Landmark)>,
     /// When its files were last replaced by others.
@@ -55,6 +56,11 @@ impl Folder {
     /// Makes saves fail, as on a file system that is full or broken.
     pub fn set_failing(&self, is_failing: bool) {
         self.0.lock().is_failing = is_failing;
+    }
+
+    /// Keeps saves from ending.
+    pub fn set_hung(&self, is_hung: bool) {
+        self.0.lock().is_hung = is_hung;
     }
 
     /// The map that it has.
@@ -85,6 +91,9 @@ impl Folder {
         Box::pin(async move {
             let longest = self.0.lock().longest_save.unwrap_or(usual);
             executor::sleep(dice::up_to(longest)).await;
+            while self.0.lock().is_hung {
+                executor::sleep(ms(200)).await;
+            }
             let mut state = self.0.lock();
             // A save may also fail at its last step, with the new file already in place.
             if !state.is_failing || dice::chance(0.1) {

@@ -7,6 +7,7 @@
 mod client;
 mod finale;
 mod folder;
+mod healing;
 mod large;
 mod layout;
 mod machine;
@@ -28,6 +29,7 @@ use futures::future::join;
 
 pub use client::{Client, Upload};
 pub use folder::{Files, Folder};
+pub use healing::{Affliction, Ailment, simulate_healing};
 pub use large::simulate_large;
 pub use layout::{Layout, NEVER, WINDOW_BYTES, ms};
 pub use machine::{Crash, Life, Machine};

@@ -132,6 +132,19 @@ fn the_others_do_not_take_what_a_full_disk_that_is_away_could_never_copy() {
 }
 
 #[test]
+#[should_panic(expected = "only one node is away")]
+fn known_issue_a_disk_that_is_too_full_to_catch_up_gives_errors_with_one_node_away() {
+    holds(async |stage| {
+        fill(&stage, C, 0).await;
+        stage.client(WRITER).put("missed", 6000).await.expect("A and B have ample room");
+        stage.machine(A).crash(Crash::Power);
+        let get = stage.client(READER).get("missed").await;
+        assert!(get.is_ok(), "only one node is away, and a get gives {get:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn one_full_disk_refuses_no_put_and_keeps_room_for_the_read_repairs_of_gets() {
     holds(async |stage| {
         fill(&stage, C, 70_000).await;

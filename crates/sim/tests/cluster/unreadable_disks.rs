@@ -1,8 +1,10 @@
 //! Disks that no longer open, and so cannot hand over what they have.
 
+use cairn_cluster::Operation;
+use cairn_disk::Faults;
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, ms};
+use cairn_sim::cluster::{Crash, ms, until_nothing};
 
 use crate::stage::*;
 
@@ -76,5 +78,31 @@ fn with_no_spare_they_are_formatted_when_an_operator_asks() {
         sleep(ms(5000)).await;
         [A, B].into_iter().for_each(|node| stage.machine(node).offer_drives());
         expect_healing(&stage).await
+    });
+}
+
+#[test]
+fn a_lost_disk_that_holds_up_the_members_and_cannot_be_read_is_named() {
+    holds_in_production(async |stage| {
+        let look_ups = stage.hold(C, [A, B], "LookUp");
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        stage.until_caught(&look_ups, 1).await?;
+        let drive = stage.machine(C).drives().remove(0);
+        drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+        [A, B].into_iter().for_each(|node| stage.restart(node));
+        until_nothing(async || {
+            let troubles = stage.machine(READER).perform(async |it| it.troubles().await).await?;
+            let is_named = troubles.iter().any(|it| it.contains("the lost disk at 0 on n3"));
+            (!is_named).then(|| format!("{troubles:?}"))
+        })
+        .await?;
+
+        // The advice ends the wait.
+        drop(look_ups);
+        stage.restart(C);
+        until_nothing(async || Some(stage.client(READER).get(KEY).await.err()?.to_string()))
+            .await?;
+        drive.disk().set_faults(Faults::default());
+        Ok(())
     });
 }

@@ -30,7 +30,7 @@ function showStatus(status, verification) {
   } else if (status.troubles.length > 0) {
     verdict("warn", "Not whole: some data may have fewer than three good copies.", status.troubles);
   } else {
-    verdict("good", "Your data is safe: everything has three good copies.");
+    verdict("good", "Your data is safe: everything has three good copies.", status.warnings);
   }
 
   const disks = status.nodes.flatMap((node) => node.disks);

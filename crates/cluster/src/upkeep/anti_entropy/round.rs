@@ -89,6 +89,7 @@ impl Host {
             if left == 0 {
                 drop(map);
                 disk.lacks_room.lock()[lane as usize] = false;
+                disk.awaited.lock()[lane as usize] = None;
                 backoff = self.upkeep.backoff();
                 let change = self.follower().after(epoch);
                 self.node.env.runtime.within(settle_at - self.node.now(), change).await;
@@ -161,11 +162,11 @@ impl Rounds<'_> {
         let table = host.table_of(self.disk, map.partition_count()).await.ok()?;
         self.disk.replica.drain().await.ok()?;
         let mut assignments = self.assignments(map, present);
+        self.avoid_the_unratified(map, &mut assignments);
         self.prioritize(map, &mut assignments);
         // So that a registry rebuilt from the nodes lacks at most the end of one move (after two,
         // none of the members that it knew of need have the latest writes), and knows who has copies.
-        let seated =
-            assignments.iter().filter_map(|it| Some(map.partition(it.partition)?.seated_at));
+        let seated = assignments.iter().filter_map(|it| self.rests_on(map, it));
         let secured = host.guard.secure(map.landmark(seated.max()?));
         job.wait(Blocker::Majority, secured)
             .await
@@ -272,6 +273,31 @@ impl Rounds<'_> {
         map.partitions_of(disk).filter_map(assignment).collect()
     }
 
+    /// The last change of seats that this round would act on.
+    fn rests_on(&self, map: &Map, assignment: &Assignment) -> Option<Epoch> {
+        let disks = assignment.sources.iter().copied().chain([self.disk.id()]);
+        disks.map(|disk| map.seat_rests_on(assignment.partition, disk)).max()
+    }
+
+    /// Keeps a catch-up to what needs no majority, if there is any such thing, as there may be none
+    /// for long. The rest is left to the next round.
+    fn avoid_the_unratified(&self, map: &Map, assignments: &mut Vec<Assignment>) {
+        if self.lane != Lane::CatchUp {
+            return;
+        }
+        for Assignment { partition, sources } in assignments.iter_mut() {
+            let mut old = sources.clone();
+            old.retain(|disk| map.seat_rests_on(*partition, *disk) <= map.ratified());
+            if old != *sources && self.gain(map, *partition, &old).is_some() {
+                *sources = old;
+            }
+        }
+        let is_free = |it: &Assignment| self.rests_on(map, it) <= Some(map.ratified());
+        if assignments.iter().any(is_free) {
+            assignments.retain(is_free);
+        }
+    }
+
     /// What a round with `sources` would prove, if that would change anything.
     fn gain(&self, map: &Map, id: PartitionId, sources: &[DiskId]) -> Option<Grade> {
         let (disk, partition) = (map.disk(self.disk.id())?, map.partition(id)?);
@@ -304,9 +330,15 @@ impl Rounds<'_> {
             |it: &Assignment| map.may_need_the_lost(it.partition, self.disk.id(), &it.sources);
         let partitions: Vec<_> =
             assignments.iter().filter(|it| waits(it)).map(|it| it.partition).collect();
-        if !partitions.is_empty() && self.host.any_handing_over(&partitions).await.is_some() {
+        let awaited = if partitions.is_empty() {
+            None
+        } else {
+            self.host.any_handing_over(&partitions).await
+        };
+        if awaited.is_some() {
             assignments.retain(|assignment| !partitions.contains(&assignment.partition));
         }
+        self.disk.awaited.lock()[self.lane as usize] = awaited;
     }
 
     /// Passes over the partitions that would rest on members which have all crashed, while another

@@ -3,50 +3,120 @@
 //! Only the controller listens, so the cost grows in line with the cluster, and no node ever
 //! watches another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cairn_map::placement::Obstacles;
 use cairn_map::registry::Report;
 use cairn_map::{Change, Disk, DiskId, Epoch, Map, NodeId, Presence};
 
-use crate::{Instant, NodeReport, Upkeep};
+use crate::{DiskReport, Instant, NodeReport, Upkeep};
 
 #[derive(Default)]
 pub(super) struct Liveness {
-    /// How long this controller has been listening. It stands still while the registry is down or
+    /// How long this controller has been listening. It stands still while the registry takes no reports or
     /// this process is paused: nobody could have been heard, so nobody has been silent.
     listened: Duration,
     last_poll: Option<Instant>,
     nodes: BTreeMap<NodeId, Heard>,
-    /// When each opening was first seen in the map, which is as good as a report.
-    openings: BTreeMap<DiskId, (Epoch, Duration)>,
+    /// The nodes that reach the registry, and few of their peers.
+    cut_off: BTreeSet<NodeId>,
+    /// Until when each disk's silence does not count: its opening was first seen in the map then, or
+    /// most nodes were unable to work.
+    excused: BTreeMap<DiskId, (Epoch, Duration)>,
     /// When each disk was last seen to be up in the map.
     up: BTreeMap<DiskId, Duration>,
-    /// When each disk was last reported as serving.
+    /// When each disk was last reported as working.
     serving: BTreeMap<DiskId, (Epoch, Duration)>,
 }
 
 struct Heard {
     revision: u64,
+    /// When it was new. A report that was there when this controller began may be of any age.
+    at: Option<Duration>,
     report: NodeReport,
 }
 
 impl Liveness {
     pub fn hear(&mut self, reports: Vec<Report>, now: Instant, upkeep: &Upkeep) {
         let elapsed = self.last_poll.replace(now).map_or(Duration::ZERO, |last| now - last);
-        self.listened += elapsed.min(upkeep.report_every * 2);
         let earlier = std::mem::take(&mut self.nodes);
-        for Report { node, revision, body } in reports {
-            let Some(report) = NodeReport::decode(&body) else { continue };
-            // A report that was there when this controller began may be of any age.
-            if earlier.get(&node).is_some_and(|heard| heard.revision != revision) {
-                for disk in report.disks.iter().filter(|disk| disk.serving) {
+        let is_new = |it: &Report| earlier.get(&it.node).is_some_and(|e| e.revision != it.revision);
+        // A registry that can be read but not written is as good as down.
+        if reports.iter().any(is_new) {
+            self.listened += elapsed.min(upkeep.report_every * 2);
+        }
+        let mut news = Vec::new();
+        for raw in &reports {
+            let Some(report) = NodeReport::decode(&raw.body) else { continue };
+            let before = earlier.get(&raw.node).and_then(|heard| heard.at);
+            let at = if is_new(raw) { Some(self.listened) } else { before };
+            news.extend(is_new(raw).then_some(raw.node));
+            self.nodes.insert(raw.node, Heard { revision: raw.revision, at, report });
+        }
+
+        self.cut_off = self.find_cut_off(upkeep);
+        let is_well = |&(node, report): &(_, &NodeReport)| {
+            report.disks.iter().any(|disk| self.works(node, report, disk))
+        };
+        let most_are_well =
+            self.storing(upkeep).filter(is_well).count() * 2 > self.storing(upkeep).count();
+        for node in news {
+            let report = &self.nodes[&node].report;
+            for disk in report.disks.iter().filter(|disk| disk.serving) {
+                if self.works(node, report, disk) {
                     self.serving.insert(disk.disk, (disk.opened_at, self.listened));
+                } else if !most_are_well {
+                    // There is nowhere better for its partitions, and the cause is likely to be shared.
+                    self.excused.insert(disk.disk, (disk.opened_at, self.listened));
                 }
             }
-            self.nodes.insert(node, Heard { revision, report });
         }
+    }
+
+    /// Whether a disk can do its work. One that cannot counts as unheard, just as a dead one.
+    fn works(&self, node: NodeId, report: &NodeReport, disk: &DiskReport) -> bool {
+        disk.serving && !disk.hung && !report.cannot_save && !self.cut_off.contains(&node)
+    }
+
+    fn is_recent(&self, heard: &Heard, upkeep: &Upkeep) -> bool {
+        heard.at.is_some_and(|at| self.listened - at < upkeep.silent_after)
+    }
+
+    /// The nodes that report, and have a disk open.
+    fn storing(&self, upkeep: &Upkeep) -> impl Iterator<Item = (NodeId, &NodeReport)> {
+        let recent = self.nodes.iter().filter(|(_, heard)| self.is_recent(heard, upkeep));
+        let reports = recent.map(|(&node, heard)| (node, &heard.report));
+        reports.filter(|(_, report)| report.disks.iter().any(|disk| disk.serving))
+    }
+
+    /// Those of them that are severed from most of the others, whichever side has noticed.
+    fn find_cut_off(&self, upkeep: &Upkeep) -> BTreeSet<NodeId> {
+        let mut severed: BTreeMap<_, _> =
+            self.storing(upkeep).map(|(node, _)| (node, BTreeSet::new())).collect();
+        for (node, report) in self.storing(upkeep) {
+            for &peer in &report.severed {
+                let Some(theirs) = severed.get_mut(&peer) else { continue };
+                theirs.insert(node);
+                severed.entry(node).or_default().insert(peer);
+            }
+        }
+        let others = severed.len().saturating_sub(1);
+        severed.into_iter().filter(|(_, peers)| peers.len() * 2 > others).map(|it| it.0).collect()
+    }
+
+    /// Whether enough nodes are there, and can save a vow, for a change of shape to be ratified.
+    pub fn has_majority(&self, map: &Map, upkeep: &Upkeep) -> bool {
+        // Until a new controller has listened for long enough, the map knows better.
+        let passes_for_up = |node| {
+            self.listened < upkeep.silent_after
+                && map.disks_of(node).all(|it| it.is_lost() || it.presence == Presence::Up)
+        };
+        map.is_majority(|node| match self.nodes.get(&node) {
+            Some(heard) if heard.report.cannot_save => false,
+            Some(heard) if self.is_recent(heard, upkeep) => true,
+            _ => passes_for_up(node),
+        })
     }
 
     pub fn reports(&self) -> impl Iterator<Item = &NodeReport> {
@@ -58,13 +128,16 @@ impl Liveness {
         for (&node, Heard { report, .. }) in &self.nodes {
             obstacles.severed.extend(report.severed.iter().map(|&peer| (node, peer)));
             obstacles.full.extend(report.disks.iter().filter(|it| it.lacks_room).map(|it| it.disk));
+            let percent =
+                |it: &DiskReport| (it.disk, it.used_bytes * 100 / it.capacity_bytes.max(1));
+            obstacles.fill_percent.extend(report.disks.iter().map(percent));
         }
         obstacles
     }
 
     /// The changes that would make the map agree with what has been heard.
     pub fn verdicts(&mut self, map: &Map, upkeep: &Upkeep) -> Vec<Change> {
-        self.openings.retain(|&disk, _| map.disk(disk).is_some());
+        self.excused.retain(|&disk, _| map.disk(disk).is_some());
         self.up.retain(|&disk, _| map.disk(disk).is_some());
         self.serving.retain(|&disk, _| map.disk(disk).is_some());
         let verdict = |disk: &Disk| {
@@ -76,14 +149,14 @@ impl Liveness {
     }
 
     fn presence(&mut self, disk: &Disk, upkeep: &Upkeep) -> Presence {
-        let opening = self.openings.entry(disk.id).or_insert((disk.opened_at, self.listened));
-        if opening.0 != disk.opened_at {
-            *opening = (disk.opened_at, self.listened);
+        let excused = self.excused.entry(disk.id).or_insert((disk.opened_at, self.listened));
+        if excused.0 != disk.opened_at {
+            *excused = (disk.opened_at, self.listened);
         }
         let heard =
             self.serving.get(&disk.id).filter(|(opened_at, _)| *opened_at == disk.opened_at);
         let heard_at = heard.map(|&(_, at)| at);
-        let silence = self.listened - heard_at.unwrap_or_default().max(opening.1);
+        let silence = self.listened - heard_at.unwrap_or_default().max(excused.1);
         let report = self.nodes.get(&disk.node).and_then(|heard| heard.report.disk(disk.id));
         let failed = report.is_some_and(|it| it.failed && it.opened_at == disk.opened_at);
         if disk.presence == Presence::Up {

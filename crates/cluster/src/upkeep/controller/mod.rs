@@ -17,6 +17,7 @@ use super::Host;
 use super::operate::stored_bytes;
 use crate::Instant;
 use crate::jobs::{Blocker, Job};
+use crate::restore::NO_MAJORITY;
 
 /// How many partitions may be joining one disk for no more urgent reason than balance.
 const IDLE_JOINS: usize = 32;
@@ -153,6 +154,13 @@ impl<'a> Controller<'a> {
             // A disk that was wiped rejoins within moments, and is the best place for what it held.
             self.hold_until = self.hold_until.max(now + upkeep.report_every / 2);
         }
+        // Until it is ratified, to start or cancel a move only makes quorums harder to find.
+        if !self.liveness.has_majority(map, upkeep) {
+            let must_move = map.disks().any(|it| !it.is_in_service() && !it.partitions.is_empty());
+            *self.host.shortfall.lock() = must_move.then(|| NO_MAJORITY.into());
+            self.planned = None;
+            return Vec::new();
+        }
         let obstacles = self.liveness.obstacles();
         let shape = shape(map, &obstacles);
         let still_good =
@@ -172,7 +180,12 @@ impl<'a> Controller<'a> {
         let planned_at = self.host.node.now();
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
         *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| shortfall.to_string());
-        plan.steps.into_iter().map(|step| step.change).collect()
+        // Beside a member on probation, every quorum would need a disk that may not yet take keys.
+        let (early, due): (Vec<_>, _) = plan.steps.into_iter().map(|step| step.change).partition(
+            |it| matches!(*it, Change::StartMove { partition, .. } if map.has_probation(partition)),
+        );
+        self.planned.take_if(|_| !early.is_empty());
+        due
     }
 }
 
@@ -180,7 +193,7 @@ impl<'a> Controller<'a> {
 /// epochs change nothing that bears on it.
 fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    obstacles.hash(&mut hasher);
+    (&obstacles.severed, &obstacles.full).hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);

@@ -14,6 +14,7 @@ mod open;
 mod scrub;
 mod serving;
 mod stamp;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -11,6 +11,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::open::ReadyDisk;
 use super::stamp::Stamp;
+use super::watchdog::Watchdog;
 use crate::policy::{Budget, RateLimiter};
 use crate::upkeep::Host;
 use crate::upkeep::anti_entropy::{Digests, Lane, PartialWrites};
@@ -30,8 +31,11 @@ pub(in crate::upkeep) struct ServingDisk {
     pub turned_back: Notify,
     /// For each lane of rounds, whether its last one ran out of room.
     pub lacks_room: Mutex<[bool; 2]>,
+    /// For each lane, the lost disk that its last round waited for.
+    pub awaited: Mutex<[Option<String>; 2]>,
     /// The bytes of copies that are on their way here.
     pub arriving: Budget,
+    pub watchdog: Arc<Watchdog>,
     stamp: Stamp,
 }
 
@@ -69,10 +73,21 @@ impl ServingDisk {
             capacity_bytes: stats.capacity_bytes,
             damaged: self.replica.damaged_count() as u64,
             lacks_room: self.lacks_room.lock().contains(&true),
+            hung: self.watchdog.is_hung(),
         }
     }
 
     pub fn problem(&self) -> Option<String> {
+        if self.watchdog.is_hung() {
+            return Some(format!("the drive of {} has stopped answering; replace it", self.id()));
+        }
+        if let Some(lost) = self.awaited.lock().iter().flatten().next() {
+            return Some(format!(
+                "{} waits for the lost disk at {lost} to hand over its keys; if that drive cannot \
+                 be read, take it out and restart its node",
+                self.id()
+            ));
+        }
         let problem = "has no room for what it must copy; add disks or delete objects";
         self.lacks_room.lock().contains(&true).then(|| format!("{} {problem}", self.id()))
     }
@@ -90,7 +105,7 @@ impl ServingDisk {
 
 impl Host {
     pub(super) async fn serve(&self, ready: ReadyDisk) -> Ending {
-        let ReadyDisk { disk: id, opened_at, store, stamp, events } = ready;
+        let ReadyDisk { disk: id, opened_at, store, stamp, events, watchdog } = ready;
         let disk = Arc::new(ServingDisk {
             replica: self.server.attach(id, store.clone()),
             opened_at,
@@ -102,7 +117,9 @@ impl Host {
             reported_flush_count: AtomicU64::new(0),
             turned_back: Notify::new(),
             lacks_room: Mutex::default(),
+            awaited: Mutex::default(),
             arriving: Budget::new(u64::MAX),
+            watchdog,
             stamp,
         });
         self.serving.lock().insert(id, disk.clone());
@@ -117,7 +134,9 @@ impl Host {
             Ending::TurnedBack => DiskReport { flush_count: u64::MAX, ..report },
             _ => DiskReport { failed: matches!(ending, Ending::Failed(_)), ..report },
         });
-        let closed = store.close().await;
+        let closed =
+            disk.watchdog.unless_hung(&*self.node.env.runtime, &self.upkeep, store.close());
+        let closed = closed.await.unwrap_or(Err(Error::Closed));
         match (&ending, closed) {
             (Ending::Stopped, Ok(flush_count)) => {
                 self.note(DiskReport { flush_count, ..disk.report() });
@@ -169,6 +188,7 @@ impl Host {
             self.keep_collecting_garbage(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),
             disk.replica.catalog.keep_synced().boxed(),
+            disk.watchdog.watch(&*self.node.env.runtime, &self.upkeep).boxed(),
             ticks.boxed(),
         ];
         // Each job has a waker of its own in this set, so one's progress does not poll the rest.

@@ -25,6 +25,17 @@ pub enum Timing {
     HddWriteThrough,
 }
 
+/// Which requests a drive leaves unanswered, with no error.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Hang {
+    /// Reads.
+    Reads,
+    /// Writes and flushes.
+    Writes,
+    /// All.
+    All,
+}
+
 /// A handle to one drive.
 #[derive(Clone)]
 pub struct Drive(Arc<Mutex<State>>);
@@ -42,6 +53,7 @@ struct State {
     is_harmed: bool,
     timing: Timing,
     slowdown: u32,
+    hang: Option<Hang>,
     /// A flush that is submitted meanwhile does not complete until then.
     flushes_stuck_until: Duration,
     /// How much longer than usual the next write takes.
@@ -118,6 +130,7 @@ impl Drive {
             is_harmed: false,
             timing,
             slowdown: 1,
+            hang: None,
             flushes_stuck_until,
             next_write_delay: Duration::ZERO,
             last_id: 0,
@@ -186,6 +199,19 @@ impl Drive {
         self.0.lock().slowdown = slowdown;
     }
 
+    /// Leaves such requests unanswered until it is called with `None`.
+    pub fn set_hang(&self, hang: Option<Hang>) {
+        self.0.lock().hang = hang;
+    }
+
+    fn hangs_on(&self, command: &Command) -> bool {
+        match (self.0.lock().hang, command) {
+            (None, _) | (_, Command::Yield(_)) => false,
+            (Some(hang), Command::Read { .. }) => hang != Hang::Writes,
+            (Some(hang), _) => hang != Hang::Reads,
+        }
+    }
+
     /// Lets writes complete, but no flush that is submitted in the next `duration`.
     pub fn stick_flushes(&self, duration: Duration) {
         self.0.lock().flushes_stuck_until = executor::now() + duration;
@@ -199,6 +225,9 @@ impl Drive {
 
 impl Cable {
     async fn serve(&self, io: Io, (theirs, sink): Return, price: Duration) {
+        while self.drive.hangs_on(&io.command) {
+            executor::sleep(Duration::from_millis(200)).await;
+        }
         let (slowdown, stuck_until) = {
             let state = self.drive.0.lock();
             (state.slowdown, state.flushes_stuck_until)

@@ -14,7 +14,7 @@ pub mod trace;
 
 pub use autopsy::Autopsy;
 pub use contents::Contents;
-pub use drive::{Drive, Timing};
+pub use drive::{Drive, Hang, Timing};
 pub use network::{Hold, Message, Network, REGISTRY, Weather, address_of};
 pub use registry::{DELTA_BYTES, Revision, SimRegistry};
 pub use runtime::SimRuntime;

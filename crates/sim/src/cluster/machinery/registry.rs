@@ -54,6 +54,7 @@ struct Contents {
     revisions: Vec<Revision>,
     controller: Option<NodeId>,
     amnesia: bool,
+    is_full: bool,
     /// When it was restored, each time.
     restorations: Vec<Duration>,
     foundings: Vec<Duration>,
@@ -81,6 +82,7 @@ impl SimRegistry {
             forsaken,
             has_jumped: false,
             has_forked: false,
+            is_full: false,
             restorations,
             foundings: Vec::new(),
         };
@@ -186,9 +188,17 @@ impl SimRegistry {
         self.0.changed.notify_waiters();
     }
 
+    /// Has it answer reads and refuse writes, as etcd does over its quota.
+    pub fn set_full(&self, is_full: bool) {
+        self.0.contents.lock().is_full = is_full;
+    }
+
     /// Carries out `call` here and now.
     pub fn execute(&self, call: Call) -> Result<Answer, Error> {
         let mut contents = self.0.contents.lock();
+        if contents.is_full && call.must_be_saved() {
+            return Err(Error::Unavailable("database space exceeded".into()));
+        }
         let answer = contents.state.execute(call.clone(), executor::now())?;
         if let Call::Append { delta, .. } = &call {
             trace::add(DELTA_BYTES, delta.len() as u64);

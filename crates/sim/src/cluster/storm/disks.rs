@@ -16,7 +16,7 @@ use futures::future::join_all;
 
 use super::Storm;
 use crate::cluster::layout::{WINDOW_BYTES, ms};
-use crate::cluster::machinery::{Drive, dice, executor};
+use crate::cluster::machinery::{Drive, Hang, dice, executor};
 use crate::cluster::{Crash, Machine, World};
 
 /// The one drive that may be harmed for now.
@@ -113,6 +113,14 @@ impl Storm {
         let duration = dice::up_to(self.longest_fault);
         self.any_victim().drive.stick_flushes(duration);
         self.lull(duration).await;
+    }
+
+    pub(super) async fn hung_disk(&self) {
+        let drive = self.any_victim().drive;
+        drive.set_hang(Some(dice::one_of([Hang::Reads, Hang::Writes, Hang::All])));
+        self.endure().await;
+        self.endure().await;
+        drive.set_hang(None);
     }
 
     /// Takes all the room there is, with uploads that never send a byte.

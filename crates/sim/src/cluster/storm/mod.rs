@@ -46,6 +46,7 @@ const LOCAL_FAULTS: &[Fault] = faults![
     late_step: 8,
     slow_disk: 2,
     stuck_flushes: 3,
+    hung_disk: 2,
     full_disk: 2,
     failing_disk: 2,
     rotting_disk: 2,

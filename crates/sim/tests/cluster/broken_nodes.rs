@@ -1,0 +1,170 @@
+//! Nodes that go on reporting, and cannot do their work; and a registry that takes no reports.
+
+use std::rc::Rc;
+
+use cairn_cluster::{Diagnosis, Operation};
+use cairn_map::{Change, NodeId, Presence};
+use cairn_sim::Campaign;
+use cairn_sim::cluster::machinery::Hang;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{
+    Ailment, Crash, Layout, World, ms, script, simulate_healing, until, until_nothing,
+};
+
+use crate::stage::*;
+
+const DRAINED: NodeId = NodeId(4);
+const BROKEN: NodeId = NodeId(5);
+
+fn among_five(scene: impl AsyncFn(Rc<World>) -> Played + Copy + Sync + 'static) {
+    let layout = || {
+        let mut layout = Layout::plain(5);
+        (layout.upkeep.partitions_per_disk, layout.upkeep.rebuild_after) = (8, ms(4000));
+        layout
+    };
+    let scene = move |world| async move { scene(world).await };
+    campaign(6).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+}
+
+fn seats(world: &World, node: NodeId) -> usize {
+    world.map().disks_of(node).map(|it| it.partitions.len()).sum()
+}
+
+async fn diagnose(world: &World) -> Diagnosis {
+    world.machine(A).perform(async |host| host.diagnose().await).await.expect("it runs")
+}
+
+fn was_any_given_up(world: &World) -> bool {
+    let changes = world.registry.revisions().into_iter().flat_map(|it| it.changes.to_vec());
+    changes
+        .into_iter()
+        .any(|it| matches!(it, Change::SetPresence { presence: Presence::GivenUp, .. }))
+}
+
+/// It is whole without that node, and says what is wrong with it. Once mended, the node is used again.
+async fn heals_around(world: &Rc<World>, ailment: Ailment, warning: &str, drains: bool) -> Played {
+    let affliction = world.afflict(BROKEN, ailment);
+    if drains {
+        let drain = Operation::Drain(world.map().disks_of(DRAINED).map(|it| it.id).collect());
+        until_nothing(async || world.operate(A, drain.clone()).await.err()).await?;
+    }
+    until("the broken node is rebuilt", || seats(world, BROKEN) == 0).await?;
+    world.until_settled().await?;
+    until_nothing(async || {
+        let Diagnosis { troubles, warnings } = diagnose(world).await;
+        let is_named = warnings.iter().any(|it| it.contains("n5") && it.contains(warning));
+        (!troubles.is_empty() || !is_named).then(|| format!("{troubles:?}, {warnings:?}"))
+    })
+    .await?;
+    drop(affliction);
+    until("it has seats again", || seats(world, BROKEN) > 0).await
+}
+
+fn a_drain_ends_beside(ailment: Ailment, warning: &'static str) {
+    among_five(async move |world| {
+        world.under_light_load(heals_around(&world, ailment, warning, true)).await
+    });
+}
+
+#[test]
+fn a_disk_whose_writes_hang_is_rebuilt() {
+    a_drain_ends_beside(Ailment::HungDrive(Hang::Writes), "has stopped answering");
+}
+
+#[test]
+fn a_disk_whose_reads_hang_is_rebuilt() {
+    a_drain_ends_beside(Ailment::HungDrive(Hang::Reads), "has stopped answering");
+}
+
+#[test]
+fn a_disk_that_hangs_while_nobody_uses_it_is_rebuilt() {
+    let ailment = Ailment::HungDrive(Hang::All);
+    among_five(async move |world| {
+        heals_around(&world, ailment, "has stopped answering", false).await
+    });
+}
+
+#[test]
+fn a_node_that_starts_with_a_hung_drive_gets_ready_and_names_it() {
+    among_five(async |world| {
+        let machine = world.machine(BROKEN);
+        machine.crash(Crash::Power);
+        let _affliction = world.afflict(BROKEN, Ailment::HungDrive(Hang::All));
+        machine.start();
+        until("it is ready", || machine.host().is_some_and(|it| it.is_ready())).await?;
+        world.until_settled().await?;
+        let warnings = diagnose(&world).await.warnings;
+        assert!(warnings.iter().any(|it| it.contains("drive does not answer")), "{warnings:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_whose_folder_is_full_is_rebuilt() {
+    a_drain_ends_beside(Ailment::FailingFolder, "state_dir");
+}
+
+#[test]
+fn a_node_whose_folder_hangs_is_rebuilt() {
+    a_drain_ends_beside(Ailment::HungFolder, "state_dir");
+}
+
+#[test]
+fn a_node_that_reaches_only_the_registry_is_rebuilt() {
+    a_drain_ends_beside(Ailment::Severed, "cannot reach");
+}
+
+#[test]
+fn a_fault_that_strikes_all_nodes_is_a_trouble_and_gives_nobody_up() {
+    for ailment in [Ailment::FailingFolder, Ailment::HungDrive(Hang::All), Ailment::Severed] {
+        among_five(async move |world| {
+            let afflict = |node| world.afflict(NodeId(node), ailment);
+            let afflictions: Vec<_> = (1..=5).map(afflict).collect();
+            world.under_light_load(sleep(ms(40_000))).await;
+            assert!(!diagnose(&world).await.troubles.is_empty(), "{ailment:?} is not seen");
+            drop(afflictions);
+            world.until_settled().await?;
+            assert!(!was_any_given_up(&world), "{ailment:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_registry_that_takes_no_writes_gives_nobody_up() {
+    among_five(async |world| {
+        sleep(ms(2000)).await;
+        world.registry.set_full(true);
+        sleep(ms(15_000)).await;
+        // So that it loses the race between its next report and the controller's next look.
+        let late = if world.registry.controller() == Some(A) { B } else { A };
+        let process = world.machine(late).life().expect("it runs").process;
+        process.pause();
+        world.registry.set_full(false);
+        sleep(ms(1000)).await;
+        process.resume();
+        world.until_settled().await?;
+        assert!(!was_any_given_up(&world));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_registry_that_takes_no_writes_is_a_trouble() {
+    among_five(async |world| {
+        world.registry.set_full(true);
+        sleep(ms(5000)).await;
+        let troubles = diagnose(&world).await.troubles;
+        assert!(troubles.iter().any(|it| it.contains("space exceeded")), "{troubles:?}");
+        world.registry.set_full(false);
+        until_nothing(async || diagnose(&world).await.troubles.pop()).await
+    });
+}
+
+#[test]
+fn random_runs_heal_around_a_fault_that_stays() {
+    let counters = Campaign::new(0, 24).run(simulate_healing).expect_no_violation();
+    for path in ["healing at 85% full", "healing around a broken node", "disk-hangs"] {
+        assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
+    }
+}

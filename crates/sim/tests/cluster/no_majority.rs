@@ -1,0 +1,122 @@
+//! Half of the nodes are away, so no change of seats can be ratified.
+
+use cairn_cluster::Operation;
+use cairn_map::{NodeId, Presence};
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Hold, Message};
+use cairn_sim::cluster::{Crash, ms, until, until_nothing};
+
+use crate::stage::*;
+
+fn hold_vows(stage: &Stage) -> Hold {
+    stage.network.hold(|it: &Message| (it.text)().starts_with("Vow"))
+}
+
+fn is_moving(stage: &Stage) -> bool {
+    stage.map().moving().next().is_some()
+}
+
+async fn until_readable(stage: &Stage, through: NodeId) -> Played {
+    until_nothing(async || Some(stage.client(through).get(KEY).await.err()?.to_string())).await
+}
+
+async fn a_gets_its_vote_back(stage: &Stage) -> Played {
+    assert!(stage.map().awaits_ratification());
+    let opened_at = stage.disk(A).opened_at;
+    stage.restart(A);
+    until("A opens", || stage.disk(A).opened_at > opened_at).await?;
+    until("A votes", || stage.disk(A).unsynced.is_empty()).await?;
+    until_readable(stage, B).await?;
+    assert!(stage.map().awaits_ratification());
+    Ok(())
+}
+
+#[test]
+fn no_move_starts_without_a_majority() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        until("D is ratified", || !stage.map().awaits_ratification()).await?;
+        [C, WRITER, READER].into_iter().for_each(|it| stage.machine(it).crash(Crash::Power));
+        until("C is missed", || stage.disk(C).presence == Presence::Silent).await?;
+        sleep(ms(2000)).await;
+        let give_up = Operation::GiveUp(vec![stage.disk(C).id]);
+        until_nothing(async || stage.operate(A, give_up.clone()).await.err()).await?;
+        sleep(ms(10_000)).await;
+        assert!(!is_moving(&stage));
+        let troubles = stage.machine(A).perform(async |host| host.troubles().await).await;
+        assert!(troubles.iter().flatten().any(|it| it.contains("most nodes must")), "{troubles:?}");
+
+        stage.machine(READER).start();
+        stage.until_whole().await
+    });
+}
+
+#[test]
+fn a_member_catches_up_while_the_start_of_a_move_is_not_ratified() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let vows = hold_vows(&stage);
+        stage.machine(C).crash(Crash::Power);
+        stage.give_up(C).await?;
+        until("the move starts", || is_moving(&stage)).await?;
+        a_gets_its_vote_back(&stage).await?;
+        vows.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_catches_up_while_the_end_of_a_move_is_not_ratified() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let rounds = stage.hold_rounds(D);
+        stage.machine(C).crash(Crash::Power);
+        stage.give_up(C).await?;
+        stage.until_caught(&rounds, 1).await?;
+        let vows = hold_vows(&stage);
+        rounds.release();
+        until("the move ends", || !is_moving(&stage)).await?;
+        a_gets_its_vote_back(&stage).await?;
+        vows.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn no_move_starts_until_the_end_of_the_last_one_is_ratified() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let rounds = stage.hold_rounds(D);
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        stage.until_caught(&rounds, 1).await?;
+        stage.add_newcomer().await?;
+        let vows = hold_vows(&stage);
+        rounds.release();
+        until("the move ends", || !is_moving(&stage)).await?;
+        stage.order(Operation::Drain(vec![stage.disk(B).id])).await?;
+        sleep(ms(3000)).await;
+        assert!(!is_moving(&stage));
+        stage.put().await?;
+        vows.release();
+        until("B is drained", || stage.disk(B).partitions.is_empty()).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "three disks have the key")]
+fn known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let rounds = stage.hold_rounds(D);
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        stage.until_caught(&rounds, 1).await?;
+        let vows = hold_vows(&stage);
+        rounds.release();
+        until("the move ends", || !is_moving(&stage)).await?;
+        stage.machine(A).crash(Crash::Power);
+        let get = stage.client(READER).get(KEY).await;
+        assert!(get.is_ok(), "three disks have the key, and a get gives {get:?}");
+        vows.release();
+        Ok(())
+    });
+}
