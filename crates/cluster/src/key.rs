@@ -40,7 +40,7 @@ pub enum Kind {
     Part = 2,
     /// The last good value of an object whose newer version has no good copy.
     Salvage = 3,
-    /// The tags that one version of an object was given after its put.
+    /// The tags that an earlier release gave one version of an object after its put.
     Tags = 4,
     /// The conditional write of an object that is being agreed on.
     Claim = 5,

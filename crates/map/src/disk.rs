@@ -106,8 +106,8 @@ pub struct Disk {
     /// Where writes may have been acknowledged, or read, that it has not flushed.
     pub behind: PartitionSet,
     /// Where it may have keys that it must not show. Of a partition that it has left, that is all of
-    /// them, and it may not join again. Of one that it is in, it is deleted values that a roll-back
-    /// has brought back, and it answers nothing there.
+    /// them, and it may not join again. Of one that it is in, it is deleted values and failed writes
+    /// that a roll-back has brought back, and it answers nothing there.
     pub leftover: PartitionSet,
 }
 

@@ -67,11 +67,15 @@ pub enum Rule {
     RenewedReservations,
     /// A partial write is made void by way of a claim, so that no conditional write is passed over.
     ClaimedVoids,
+    /// A disk that was rolled back shows no write that the others lack until it has asked them.
+    RestoredWritesAreVetted,
+    /// A conditional write looks for failed writes again if its ballot is of a later epoch.
+    FailedPutsInEachEpoch,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 33] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -103,5 +107,7 @@ impl Rule {
         Self::FailedPutsFirst,
         Self::RenewedReservations,
         Self::ClaimedVoids,
+        Self::RestoredWritesAreVetted,
+        Self::FailedPutsInEachEpoch,
     ];
 }

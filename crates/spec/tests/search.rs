@@ -54,6 +54,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::ExpiredClaimsSought
         | Rule::FailedPutsFirst
         | Rule::RenewedReservations
+        | Rule::RestoredWritesAreVetted
+        | Rule::FailedPutsInEachEpoch
         | Rule::ClaimedVoids => return None,
         // In the model a disk hands over and forgets in one step. The simulator's `erasing` tests miss this.
         Rule::HandOversAreRechecked => return None,

@@ -78,7 +78,7 @@ impl Coordinator {
         }
         let count = u16::try_from(parts.len()).map_err(|_| Error::TooLarge)?;
         let proposer = match condition {
-            Some(_) => self.prepare_to_check(&key).await?,
+            Some(_) => Proposer::prepare_to_check(self, &key).await?,
             None => Proposer::prepare(self, &key).await?,
         };
         let upload = key::upload_for(&key, id);

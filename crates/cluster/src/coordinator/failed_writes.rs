@@ -41,8 +41,13 @@ struct Search<'a> {
 }
 
 impl Coordinator {
-    /// Afterwards none of the `sought` writes can turn up above what a read finds.
-    pub(super) async fn surface(self: &Arc<Self>, key: &Key, sought: Sought) -> Result<(), Error> {
+    /// Afterwards none of the `sought` writes can turn up above what a read finds. That holds for the
+    /// epoch that this gives: a later one may begin with the restore of a disk that has such a write.
+    pub(super) async fn surface(
+        self: &Arc<Self>,
+        key: &Key,
+        sought: Sought,
+    ) -> Result<Epoch, Error> {
         let (began, config) = (self.node.now(), &self.node.config);
         let mut attempts = Attempts::new(self, config.quorum_timeout);
         let mut backoff = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
@@ -52,7 +57,7 @@ impl Coordinator {
         loop {
             let route = attempts.route(key, Access::Write).await?;
             let alarm = attempts.retries.deadline.min(self.node.now() + backoff.next_delay());
-            let Err(refusal) = search.run(&route, alarm).await else { return Ok(()) };
+            let Err(refusal) = search.run(&route, alarm).await else { return Ok(route.epoch) };
             // A write that is merely in progress ends sooner than this.
             if std::mem::take(&mut search.needs_fence)
                 && self.node.now() - began > config.behind_after

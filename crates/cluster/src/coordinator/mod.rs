@@ -32,6 +32,7 @@ use std::sync::Arc;
 
 pub use self::get::Object;
 pub use self::put::Put;
+pub use self::tags::Description;
 use crate::{Node, RestoreGuard};
 
 /// Carries out clients' requests.

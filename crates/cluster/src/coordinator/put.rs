@@ -3,13 +3,13 @@
 //! A body is cut into blocks. If it is longer than a window, `put_stream.rs` sends it ahead. Then
 //! `reserve.rs` chooses its version, and `commit.rs` has it stored.
 
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cairn_map::Bucket;
 use cairn_store::{Attributes, BLOCK_BYTES, Block, Key, Version};
 
+use super::Description;
 use super::put_stream::PutStream;
 use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, Source};
@@ -38,8 +38,6 @@ pub struct Put {
     put_stream: Option<Box<PutStream>>,
     /// For the bytes that have come. Those that are only declared cost nothing.
     share: Share,
-    /// That of the object whose tags it keeps.
-    tags_id: Option<NonZeroU32>,
 }
 
 impl Coordinator {
@@ -108,7 +106,6 @@ impl Put {
             window_began: coordinator.node.now(),
             put_stream: None,
             share: coordinator.node.transfers.share(),
-            tags_id: None,
         }
     }
 
@@ -203,10 +200,16 @@ impl Put {
         Ok((key, body))
     }
 
-    /// Has [`commit_if`](Self::commit_if) keep the tags of `replaced`, including any that are set
-    /// on it from now on. The condition must be that the key still has that very object.
-    pub fn keep_tags_of(&mut self, replaced: &ObjectInfo) {
-        self.tags_id = Some(Tagged::of(replaced).id);
+    /// Commits a copy of `source` in its place, if the key still has that object. Its tags may have
+    /// changed meanwhile, so `metadata` is told what it has now.
+    pub async fn commit_over(
+        mut self,
+        source: &ObjectInfo,
+        etag: [u8; 16],
+        metadata: impl FnOnce(Description) -> Option<Bytes>,
+    ) -> Result<ObjectInfo, Error> {
+        let (key, body) = self.finish().await?;
+        self.coordinator.replace_with_copy(&key, source, etag, body, metadata).await
     }
 
     /// Like [`commit`](Self::commit), but only if `condition` holds of the object that it replaces.
@@ -218,8 +221,7 @@ impl Put {
     ) -> Result<ObjectInfo, Error> {
         let (key, body) = self.finish().await?;
         let Self { coordinator, size_bytes, .. } = &self;
-        let mut attributes = coordinator.attributes_of_claim(etag, 0);
-        attributes.tags_id = self.tags_id.or(attributes.tags_id);
+        let attributes = coordinator.attributes_of_claim(etag, 0);
         let write =
             coordinator.write_if(&key, Some((attributes, metadata)), body, *size_bytes, condition);
         Ok(ObjectInfo { version: write.await?, size_bytes: *size_bytes, attributes })

@@ -157,3 +157,53 @@ async fn a_listing_of_parts_never_shows_an_upload_that_has_ended_as_open() {
         assert_eq!(listed.map(|parts| parts.len()), expected);
     }
 }
+
+/// All nodes are out of reach for a while, from each moment of a completion in turn. The part that
+/// follows begins after it, or has been on its way since before it.
+#[tokio::test(start_paused = true)]
+async fn a_completion_that_has_failed_does_not_undo_a_later_part() {
+    for begins_first in [false, true] {
+        let (mut kept, mut refused) = (0, 0);
+        for hops in 0..40 {
+            let stage = Stage::new().await;
+            let id = stage.begin("k").await;
+            stage.put_part(id, 1, body(1, 200)).await.unwrap();
+            let begin = || stage.client.put_part(&stage.bucket, "k", id, 1, 200);
+            let early = if begins_first { Some(begin().await) } else { None };
+            let (first, ()) = futures::join!(stage.complete(id, &[1]), async {
+                sleep(hops * HOP).await;
+                stage.down(&[1, 2, 3]);
+            });
+            stage.down(&[]);
+            sleep(1000 * HOP).await;
+            if first.is_ok() || stage.get("k").await != Err(Error::NoSuchKey) {
+                continue;
+            }
+            let replace = async {
+                let mut put = if let Some(put) = early { put? } else { begin().await? };
+                put.write(body(2, 200)).await?;
+                put.commit([1; 16], Bytes::new()).await
+            };
+            let (part, second) = (replace.await.map(drop), stage.complete(id, &[1]).await);
+            let object = stage.get("k").await;
+            if part.is_ok() {
+                kept += 1;
+                assert!(second.is_ok() && object == Ok(body(2, 200)), "undone at hop {hops}");
+            } else {
+                refused += 1;
+                assert_eq!((part, object), (Err(Error::NoSuchUpload), Ok(body(1, 200))));
+            }
+        }
+        assert!(kept > 0 && refused > 0, "{kept} were kept and {refused} refused");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_parts_at_once_do_not_each_wait_for_a_turn_and_a_flush() {
+    let stage = Stage::new().await;
+    let id = stage.begin("k").await;
+    (1..=3).for_each(|disk| stage.slow_disk(disk, 50 * HOP));
+    let parts = (1..=100).map(|number| stage.put_part(id, number, body(number.into(), 100)));
+    let parts = futures::future::join_all(parts).await;
+    assert_eq!(parts.iter().filter(|part| part.is_err()).count(), 0);
+}

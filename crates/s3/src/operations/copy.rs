@@ -2,20 +2,21 @@
 
 use std::mem;
 
-use cairn_cluster::{ByteRange, Error, Object, ObjectInfo};
+use cairn_cluster::{ByteRange, Description, Error, Object, Put};
 use futures::StreamExt;
 use s3s::dto::*;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{self, Verdict};
 use super::precondition::Precondition;
+use super::tagging::tags_of;
 use super::write::{Described, Stored};
 use super::{Answer, Operations, permit, read, submission};
 use crate::checksum::{self, Algorithm, checksum_fields};
 use crate::clients::Charge;
 use crate::error::from_cluster;
 use crate::metadata::{ObjectRecord, Record, StoredHeaders};
-use crate::payload::{Payload, Verifier};
+use crate::payload::{Digests, Payload, Verifier};
 use crate::tags::Tags;
 use crate::text;
 
@@ -31,6 +32,14 @@ struct CopyRequest<'a> {
     headers: Option<StoredHeaders>,
     tags: Option<Tags>,
     algorithm: Option<Algorithm>,
+}
+
+impl CopyRequest<'_> {
+    /// What the copy is to have beside its bytes, if the source has this metadata and these tags.
+    fn describe(&self, metadata: &[u8], tags: Tags) -> S3Result<Described> {
+        let headers = self.headers.clone().unwrap_or(ObjectRecord::decode(metadata)?.headers);
+        Ok(Described { headers, tags: self.tags.clone().unwrap_or(tags) })
+    }
 }
 
 impl Operations {
@@ -71,27 +80,38 @@ impl Operations {
 
     async fn copy_elsewhere(&self, copy: &CopyRequest<'_>) -> S3Result<Stored> {
         let (permit, condition) = (permit(&copy.request.extensions), copy.precondition.condition());
-        let (_, mut payload, described) = self.open_source(copy).await?;
+        let (bucket, key, headers) = (permit.source(), copy.source_key, &copy.request.headers);
+        let (object, tags) = match copy.tags {
+            Some(_) => (self.open(bucket, key, ByteRange::ALL, headers).await?, Tags::default()),
+            None => self.open_with_tags(bucket, key, ByteRange::ALL, headers).await?,
+        };
+        let described = copy.describe(&object.metadata, tags)?;
+        let mut payload = self.bytes_to_copy(copy, object)?;
         let put = self.begin_put(permit, &copy.request.input.key, &payload)?;
         self.store_object(permit, put, &mut payload, described, condition.as_deref()).await
     }
 
-    /// It may replace only the version that it read, or it would undo a write that came between.
+    /// It may replace only the object that it read, or it would undo a write that came between. What
+    /// it keeps of the headers and tags is read when its turn among conditional writes has come.
     async fn copy_onto_itself(&self, copy: &CopyRequest<'_>) -> S3Result<Stored> {
-        let permit = permit(&copy.request.extensions);
+        let S3Request { headers, extensions, .. } = copy.request;
+        let (permit, key) = (permit(extensions), copy.source_key);
         for _ in 0..MAX_TRIES_ONTO_ITSELF {
-            let (source, mut payload, described) = self.open_source(copy).await?;
+            let object = self.open(permit.source(), key, ByteRange::ALL, headers).await?;
+            let source = object.info;
+            let mut payload = self.bytes_to_copy(copy, object)?;
             if !copy.precondition.holds(Some(&source)) {
                 return Err(from_cluster(Error::ConditionFailed { exists: true }));
             }
-            let mut put = self.begin_put(permit, copy.source_key, &payload)?;
-            if copy.tags.is_none() {
-                put.keep_tags_of(&source);
-            }
-            let is_source = |now: Option<&ObjectInfo>| {
-                now.is_some_and(|now| now.version.is_same_write(source.version))
+            let commit = async |put: Put, digests: &Digests| {
+                let record = |now: Description| {
+                    let tags = tags_of(&now.metadata, now.tags_apart).ok()?;
+                    Some(copy.describe(&now.metadata, tags).ok()?.record(digests))
+                };
+                put.commit_over(&source, digests.md5, record).await
             };
-            match self.store_object(permit, put, &mut payload, described, Some(&is_source)).await {
+            let put = self.begin_put(permit, key, &payload)?;
+            match self.store(permit, put, &mut payload, commit).await {
                 Err(error) if came_second(&error) => {}
                 outcome => return outcome,
             }
@@ -99,24 +119,14 @@ impl Operations {
         Err(s3_error!(SlowDown, "the object keeps changing; try again"))
     }
 
-    /// The source, its bytes, and what the copy is to have beside them.
-    async fn open_source(
-        &self,
-        copy: &CopyRequest<'_>,
-    ) -> S3Result<(ObjectInfo, Payload, Described)> {
-        let S3Request { headers, extensions, .. } = copy.request;
-        let (bucket, key) = (permit(extensions).source(), copy.source_key);
-        let (object, tags) = match &copy.tags {
-            Some(tags) => (self.open(bucket, key, ByteRange::ALL, headers).await?, tags.clone()),
-            None => self.open_with_tags(bucket, key, ByteRange::ALL, headers).await?,
-        };
-        let (info, record) = (object.info, ObjectRecord::decode(&object.metadata)?);
-        let mut payload = self.copy_of(object, copy.request)?;
-        if let Some(algorithm) = copy.algorithm.or(record.checksum.map(|it| it.algorithm)) {
+    /// The bytes of the source, with the checksum that the copy is to have.
+    fn bytes_to_copy(&self, copy: &CopyRequest<'_>, source: Object) -> S3Result<Payload> {
+        let checksum = ObjectRecord::decode(&source.metadata)?.checksum;
+        let mut payload = self.copy_of(source, copy.request)?;
+        if let Some(algorithm) = copy.algorithm.or(checksum.map(|it| it.algorithm)) {
             payload.compute(algorithm)?;
         }
-        let headers = copy.headers.clone().unwrap_or(record.headers);
-        Ok((info, payload, Described { headers, tags }))
+        Ok(payload)
     }
 
     pub(super) async fn upload_part_copy(

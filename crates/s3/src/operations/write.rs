@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use cairn_cluster::{Condition, ObjectInfo, Put};
+use cairn_cluster::{Condition, Error, ObjectInfo, Put};
 use hyper::HeaderMap;
 use hyper::header::ETAG;
 use s3s::dto::*;
@@ -28,6 +28,14 @@ const MAX_PAYLOAD_BYTES: u64 = 5 << 30;
 pub struct Described {
     pub headers: StoredHeaders,
     pub tags: Tags,
+}
+
+impl Described {
+    /// The metadata of an object with these digests.
+    pub fn record(self, digests: &Digests) -> Bytes {
+        ObjectRecord { headers: self.headers, checksum: digests.checksum.clone(), upload: None }
+            .encode_with_annex(&Annex::of(self.tags))
+    }
 }
 
 /// An object or a part that has been committed.
@@ -92,12 +100,16 @@ impl Operations {
         permit: &Permit,
         put: Put,
         payload: &mut Payload,
-        Described { headers, tags }: Described,
+        described: Described,
         condition: Option<&Condition<'_>>,
     ) -> S3Result<Stored> {
-        self.store(permit, put, payload, condition, |digests| {
-            ObjectRecord { headers, checksum: digests.checksum.clone(), upload: None }
-                .encode_with_annex(&Annex::of(tags))
+        self.store(permit, put, payload, async |put, digests| {
+            let record = described.record(digests);
+            match condition {
+                None => put.commit(digests.md5, record).await,
+                // Boxed, or every plain put would carry its large state.
+                Some(condition) => Box::pin(put.commit_if(digests.md5, record, condition)).await,
+            }
         })
         .await
     }
@@ -115,21 +127,20 @@ impl Operations {
         }
         let put =
             self.coordinator.put_part(&upload.bucket, upload.key, upload.id, number, size_bytes);
-        self.store(permit, put.await.or_s3_error()?, payload, None, |digests| {
-            PartRecord { etag: digests.md5, size_bytes, checksum: digests.checksum.clone() }
-                .encode()
+        self.store(permit, put.await.or_s3_error()?, payload, async |put, digests| {
+            let (etag, checksum) = (digests.md5, digests.checksum.clone());
+            put.commit(etag, PartRecord { etag, size_bytes, checksum }.encode()).await
         })
         .await
     }
 
     /// The one place where a body is committed. Any early return drops the put, which aborts it.
-    async fn store(
+    pub(super) async fn store(
         &self,
         permit: &Permit,
         mut put: Put,
         payload: &mut Payload,
-        condition: Option<&Condition<'_>>,
-        record: impl FnOnce(&Digests) -> Bytes,
+        commit: impl AsyncFnOnce(Put, &Digests) -> Result<ObjectInfo, Error>,
     ) -> S3Result<Stored> {
         while let Some(pieces) = payload.next().await? {
             for piece in pieces {
@@ -138,13 +149,7 @@ impl Operations {
         }
         let digests = payload.finish()?;
         permit.confirm(&self.coordinator)?;
-        let (etag, record) = (digests.md5, record(&digests));
-        let committed = match condition {
-            None => put.commit(etag, record).await,
-            // Boxed, or every plain put would carry its large state.
-            Some(condition) => Box::pin(put.commit_if(etag, record, condition)).await,
-        };
-        let info = committed.or_s3_error()?;
+        let info = commit(put, &digests).await.or_s3_error()?;
         self.metrics.received_bytes.inc_by(info.size_bytes);
         Ok(Stored { info, checksum: digests.checksum })
     }
