@@ -35,6 +35,7 @@ fn the_promises_hold_with_more_requests_and_faults() {
         Bounds::new(&[Delete, Create], &[Fail, Seal, Restart]),
         Bounds::new(&[Replace, Delete, Create], &[Seal]),
         Bounds::absent(&[Create, Delete, Create], &[Seal]),
+        Bounds::new(&[Put, Remove, Vet], &[Fail, RestoreTwice]),
     ] {
         expect_no_fault(&bounds);
     }
@@ -52,6 +53,8 @@ fn every_rule_is_needed() {
         (Rule::ExpiredClaimsSought, Bounds::absent(&[Create, Create, Get], &[Seal])),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
+        (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),
+        (Rule::FailedPutsInEachEpoch, Bounds::new(&[Put, Replace], &[Fail, RestoreTwice, Restart])),
     ] {
         expect_no_fault(&bounds);
         let (states, run) = Bounds { omitted: Some(rule), ..bounds }.search(1);

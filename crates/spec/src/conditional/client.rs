@@ -9,6 +9,9 @@ use crate::register::Operation;
 /// How many ballots a client takes before it dies. Two can outbid each other for ever.
 const MAX_BALLOTS: u8 = 2;
 
+/// The proposer of the claim that takes the place of one that has expired.
+const NOBODY: usize = usize::MAX;
+
 /// What a client asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Request {
@@ -26,13 +29,15 @@ pub enum Request {
     Remove,
     /// Finishes and frees whatever claim there is.
     Sweep,
+    /// What a restored member does with a write that the others lack, while those vote.
+    Vet,
 }
 
 impl Request {
     fn operation(self, client: usize) -> Operation {
         let (own, absent) = (Some(Value::Of(client as u8)), Some(Value::Absent));
         let (writes, expects) = match self {
-            Self::Get | Self::Sweep => (None, None),
+            Self::Get | Self::Sweep | Self::Vet => (None, None),
             Self::Put => (own, None),
             Self::Delete => (absent, None),
             Self::Create => (own, absent),
@@ -49,6 +54,8 @@ pub(super) struct Client {
     phase: Phase,
     ballot: Ballot,
     ballots_taken: u8,
+    /// The last epoch in which it has looked for failed puts, if it must.
+    surfaced_in: Option<u8>,
     /// It has written a claim of its own.
     proposed: bool,
     failed: bool,
@@ -57,7 +64,15 @@ pub(super) struct Client {
 impl Client {
     pub fn new(request: Request) -> Self {
         let (phase, ballot) = (Phase::Waiting, Ballot::default());
-        Self { request, phase, ballot, ballots_taken: 0, proposed: false, failed: false }
+        Self {
+            request,
+            phase,
+            ballot,
+            ballots_taken: 0,
+            surfaced_in: None,
+            proposed: false,
+            failed: false,
+        }
     }
 }
 
@@ -89,6 +104,9 @@ impl World {
         let operation = client.request.operation(at);
         let next = match (client.phase, members.count_ones()) {
             (Phase::Waiting, 0) if client.request == Request::Sweep => Phase::TakeBallot,
+            (Phase::Waiting, 0) if client.request == Request::Vet => {
+                self.unvetted.map(|_| Phase::TakeBallot)?
+            }
             (Phase::Waiting, 2) if client.request == Request::Get => {
                 self.register.begin(at, operation);
                 let found = value_of(self.read(members));
@@ -122,7 +140,16 @@ impl World {
                     false => Phase::Write(record, self.epoch, 0),
                 }
             }
-            (Phase::Surface(began_in), _) => self.surface(began_in, members)?,
+            (Phase::Surface(began_in), _) => {
+                self.clients[at].surfaced_in = Some(self.epoch);
+                self.surface(began_in, members)?
+            }
+            (Phase::TakeBallot, 0)
+                if client.surfaced_in.is_some_and(|epoch| epoch < self.epoch)
+                    && self.obeys(Rule::FailedPutsInEachEpoch) =>
+            {
+                Phase::Surface(self.epoch)
+            }
             _ => self.propose(at, members)?,
         };
         self.clients[at].phase = next;
@@ -151,7 +178,8 @@ impl World {
 
     /// The steps of a conditional write from its ballot on.
     fn propose(&mut self, at: usize, members: Members) -> Option<Phase> {
-        let Client { request, phase, ballot, ballots_taken, proposed, failed } = self.clients[at];
+        let Client { request, phase, ballot, ballots_taken, proposed, failed, .. } =
+            self.clients[at];
         let is_fresh = ballot.0 == self.epoch || !self.obeys(Rule::FreshBallots);
         Some(match (phase, members.count_ones()) {
             (Phase::TakeBallot, 0) if ballots_taken < MAX_BALLOTS => {
@@ -171,6 +199,7 @@ impl World {
                 Phase::Judge(claim, true)
             }
             (Phase::ReadKey, 0) if request == Request::Sweep => Phase::Free,
+            (Phase::ReadKey, 2) if request == Request::Vet => self.vet(at, members)?,
             (Phase::ReadKey, 2) if request != Request::Sweep => {
                 self.check(at, request.operation(at), members)?
             }
@@ -214,10 +243,17 @@ impl World {
             && self.obeys(Rule::ClaimsExpire);
         let may_be_read =
             claim.write.value != Value::Absent && self.obeys(Rule::ExpiredClaimsSought);
+        let is_undone = found
+            .is_some_and(|found| is_done && found.step == 0 && found.order.0 < claim.write.born);
         match claim.proposer == at {
             _ if is_expired && may_be_read && !asked_all => Phase::AskAll(claim),
-            true if is_expired => self.give_up(at),
-            false if is_done || is_expired => Phase::ReadKey,
+            true if is_expired || is_undone => self.give_up(at),
+            false if is_done => Phase::ReadKey,
+            false if is_expired => {
+                let void =
+                    Record { order: (self.floor, 0), step: 1, born: 0, value: Value::Absent };
+                Phase::Accept(Claim { proposer: NOBODY, write: void })
+            }
             _ => Phase::Accept(claim),
         }
     }
@@ -232,14 +268,28 @@ impl World {
         if value_of(found) == Value::Absent && self.obeys(Rule::StepFromFloor) {
             base = base.max(((self.floor, 0), 0));
         }
-        let write = Record { order: base.0, step: base.1 + 1, born: 0, value: operation.writes? };
+        let (born, value) = (self.clients[at].ballot.0, operation.writes?);
+        let write = Record { order: base.0, step: base.1 + 1, born, value };
         let claim = Claim { proposer: at, write };
         self.clients[at].proposed = true;
         Some(if self.obeys(Rule::Claims) { Phase::Accept(claim) } else { Phase::Commit(claim, 0) })
     }
 
+    fn vet(&mut self, at: usize, members: Members) -> Option<Phase> {
+        let (_, write) = self.unvetted?;
+        if self.read(members) >= Some(write) || self.has_passed_over(members, write) {
+            self.rejoin(false);
+            return Some(Phase::Done);
+        }
+        self.clients[at].proposed = true;
+        Some(Phase::Accept(Claim { proposer: at, write }))
+    }
+
     fn succeed(&mut self, at: usize, claim: Claim) -> Phase {
-        self.end(at, claim.write.value);
+        match self.clients[at].request {
+            Request::Vet => self.rejoin(true),
+            _ => _ = self.end(at, claim.write.value),
+        }
         Phase::Free
     }
 
@@ -257,7 +307,7 @@ impl World {
         let client = &mut self.clients[at];
         let is_writing =
             matches!(client.phase, Phase::Write(..) | Phase::Accept(_) | Phase::Commit(..));
-        (is_writing && !client.failed && client.request != Request::Sweep)
+        (is_writing && !client.failed && client.request.operation(at).writes.is_some())
             .then(|| client.failed = true)?;
         self.register.fail(at);
         Some(())

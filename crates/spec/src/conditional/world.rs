@@ -42,6 +42,8 @@ pub enum Fault {
     Restart,
     /// Every epoch so far is sealed.
     Seal,
+    /// A member is rolled back to before a write that it alone has, and later restored to after it.
+    RestoreTwice,
 }
 
 /// One atomic step.
@@ -55,6 +57,12 @@ pub enum Action {
     Restart,
     /// See [`Fault::Seal`].
     Seal,
+    /// The first half of [`Fault::RestoreTwice`].
+    RollBack(usize),
+    /// The second half.
+    Restore,
+    /// The restored member judges its write with no claim, as the others have restarted.
+    VetAlone,
     /// These members give each other what they have.
     Copy(Members),
     /// The floor rises to the seal.
@@ -83,6 +91,10 @@ pub struct World {
     pub(super) claim: (Ballot, bool, Option<Claim>),
     pub(super) clients: Vec<Client>,
     pub(super) register: Register,
+    /// A member, and the write that only a backup of it has.
+    backup: Option<(Members, Record)>,
+    /// The same once that is restored. The member answers nothing until it has vetted the write.
+    pub(super) unvetted: Option<(Members, Record)>,
     /// A chosen claim could not be committed.
     pub(super) stuck: bool,
     faults: Vec<Fault>,
@@ -106,6 +118,8 @@ impl World {
             claim: Default::default(),
             clients: bounds.requests.iter().copied().map(Client::new).collect(),
             register: Register::new(value_of(held)),
+            backup: None,
+            unvetted: None,
             stuck: false,
             faults: bounds.faults.clone(),
             omitted: bounds.omitted,
@@ -114,7 +128,25 @@ impl World {
 
     /// The requests so far are strictly linearizable, and any get that ran now would keep them so.
     pub(super) fn keeps_promises(&self) -> bool {
-        !self.stuck && PAIRS.iter().all(|&pair| self.register.allows(value_of(self.newest(pair))))
+        let mut pairs = PAIRS.into_iter().filter(|&pair| self.answer(pair));
+        !self.stuck && pairs.all(|pair| self.register.allows(value_of(self.newest(pair))))
+    }
+
+    fn answer(&self, members: Members) -> bool {
+        self.unvetted.is_none_or(|(member, _)| members & member == 0)
+    }
+
+    /// The restored member catches up, and keeps its write if that `may_stay`.
+    pub(super) fn rejoin(&mut self, may_stay: bool) {
+        let Some((member, record)) = self.unvetted.take() else { return };
+        let newest = self.newest(ALL & !member).max(may_stay.then_some(record));
+        each(member).for_each(|member| self.held[member] = newest);
+    }
+
+    /// Whether one of `members` has a conditional write that came after `record` and sorts below it.
+    pub(super) fn has_passed_over(&self, members: Members, record: Record) -> bool {
+        let mut held = each(members).filter_map(|member| self.held[member]);
+        held.any(|it| it < record && it.step > 0 && it.born > record.born)
     }
 
     pub(super) fn obeys(&self, rule: Rule) -> bool {
@@ -128,12 +160,34 @@ impl World {
         }
         actions.extend(PAIRS.into_iter().chain([ALL]).map(Action::Copy));
         actions.extend((0..MEMBERS).map(Action::Forget));
+        // The members are alike, so one will do.
+        actions.extend([Action::RollBack(0), Action::Restore, Action::VetAlone]);
         actions.extend([Action::Restart, Action::Seal, Action::RaiseFloor]);
     }
 
     pub(super) fn after(&self, action: Action) -> Option<Self> {
         let mut next = self.clone();
         match action {
+            Action::Step(_, members) | Action::Copy(members) if !self.answer(members) => {
+                return None;
+            }
+            Action::RollBack(member) => {
+                let others = self.newest(ALL & !(1 << member));
+                let record = self.held[member].filter(|&it| Some(it) > others)?;
+                next.spend(Fault::RestoreTwice)?;
+                (next.held[member], next.backup) = (others, Some((1 << member, record)));
+                next.epoch += 1;
+            }
+            Action::Restore => {
+                (next.unvetted, next.epoch) = (Some(next.backup.take()?), self.epoch + 1);
+                if !self.obeys(Rule::RestoredWritesAreVetted) {
+                    next.rejoin(true);
+                }
+            }
+            Action::VetAlone => {
+                let (member, record) = self.unvetted.filter(|_| !self.compared)?;
+                next.rejoin(!self.has_passed_over(ALL & !member, record));
+            }
             Action::Step(client, members) => next.step(client, members)?,
             Action::Fail(client) => next.spend(Fault::Fail).and_then(|()| next.fail(client))?,
             Action::Restart => {
