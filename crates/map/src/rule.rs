@@ -71,11 +71,13 @@ pub enum Rule {
     RestoredWritesAreVetted,
     /// A conditional write looks for failed writes again if its ballot is of a later epoch.
     FailedPutsInEachEpoch,
+    /// The floor passes the completion of an upload only once that has been finished.
+    CompletionsBeforeFloors,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 33] = [
+    pub const ALL: [Self; 34] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -109,5 +111,6 @@ impl Rule {
         Self::ClaimedVoids,
         Self::RestoredWritesAreVetted,
         Self::FailedPutsInEachEpoch,
+        Self::CompletionsBeforeFloors,
     ];
 }

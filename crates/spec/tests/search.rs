@@ -65,6 +65,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::FlushesAreNoted => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
+        // The model has no uploads. The simulator's `failed_completions` tests miss this.
+        Rule::CompletionsBeforeFloors => return None,
         // The model has no buckets. The simulator's `catalogs` tests miss this.
         Rule::Catalogs => return None,
     })

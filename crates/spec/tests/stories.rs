@@ -135,7 +135,8 @@ fn a_restored_disk_drops_a_value_whose_tombstone_is_dropped() {
         deleted.raise_floor().then([A, B, C].map(DropTombstone)).then([Fault(Restore(A))])
     };
     story(None).ends_with(Some(Value::Absent));
-    story(Some(Rule::DeletedValuesAreDropped)).round(A, &[B, C]).goes_wrong(None);
+    let careless = story(Some(Rule::DeletedValuesAreDropped)).then([DropDeleted(A)]);
+    careless.round(A, &[B, C]).goes_wrong(None);
 }
 
 #[test]

@@ -30,6 +30,7 @@ mod tally;
 
 use std::sync::Arc;
 
+pub(crate) use self::claim::ends_upload_before;
 pub use self::get::Object;
 pub use self::put::Put;
 pub use self::tags::Description;

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Change, DiskId, Epoch, Grade, Map, Partition, PartitionId, REPLICAS, Synced};
+use cairn_map::{
+    Change, DiskId, Epoch, Grade, Map, Partition, PartitionId, REPLICAS, Rule, Synced,
+};
 use futures::StreamExt;
 use futures::future::join_all;
 use smallvec::SmallVec;
@@ -191,9 +193,11 @@ impl Rounds<'_> {
         self.confirm_sources(map, &mut assignments).await;
         self.await_the_lost(map, &mut assignments).await;
         self.await_the_opening(map, &mut assignments, present).await;
+        let unsettled = self.seals_to_leave(map, &assignments).await;
         let proved = |Assignment { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
+            let seal = if unsettled.contains(&partition) { Epoch(0) } else { seal };
             Some(Synced { partition, began: map.epoch(), sources, grade, seal })
         };
         let synced: Vec<_> = assignments.into_iter().filter_map(proved).collect();
@@ -207,6 +211,17 @@ impl Rounds<'_> {
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
         let verdicts = host.persist(|| host.follower().propose_each(record.clone()));
         job.wait(Blocker::Registry, verdicts).await.iter().any(Result::is_ok).then_some(count)
+    }
+
+    /// The partitions whose seals this round must not settle. Getting a vote back waits for no claim.
+    async fn seals_to_leave(&self, map: &Map, assignments: &[Assignment]) -> BTreeSet<PartitionId> {
+        let awaits = |&id: &PartitionId| {
+            map.partition(id).is_some_and(|it| it.awaits_settling(self.disk.id()))
+                && map.obeys(Rule::CompletionsBeforeFloors)
+        };
+        let due = assignments.iter().map(|it| it.partition).filter(awaits).collect();
+        let may_wait = self.lane == Lane::Bulk;
+        self.host.with_unfinished_completions(self.disk, map, &due, may_wait).await.unwrap_or(due)
     }
 
     /// Copies from every source, and says which could not give all that they have of a partition.

@@ -1,10 +1,13 @@
 //! Sealing old epochs, which is the first step toward garbage collection of their tombstones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_map::{Change, Epoch, Map, PartitionId};
 
+use super::PAGE_ENTRIES;
+use crate::coordinator::ends_upload_before;
 use crate::jobs::Blocker;
+use crate::key::{self, Kind};
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
@@ -34,6 +37,42 @@ impl Host {
             let seals = earlier.into_iter().filter_map(due).collect();
             job.attempt(Blocker::Registry, self.follower().propose_each(seals)).await.ok();
         }
+    }
+
+    /// Those of `partitions` in which `disk` has the unfinished claim of a completion from before the
+    /// seal, after it has tried to finish them if it `may_wait`. It must not settle those seals.
+    ///
+    /// Once the floor had passed such a claim, nothing would show whether its object was never written
+    /// or has been deleted. The upload would have to stay open in one case, and end in the other.
+    pub(super) async fn with_unfinished_completions(
+        &self,
+        disk: &ServingDisk,
+        map: &Map,
+        partitions: &BTreeSet<PartitionId>,
+        may_wait: bool,
+    ) -> Option<BTreeSet<PartitionId>> {
+        let mut unfinished = BTreeSet::new();
+        for bucket in map.buckets().filter(|_| !partitions.is_empty()) {
+            let first = key::prefix(bucket, Kind::Claim, "").ok()?;
+            let (end, mut next) = (key::beyond(&first), Some(first));
+            while let Some(start) = next {
+                let page = disk.replica.store.scan(start, Some(end.clone()), PAGE_ENTRIES);
+                let page = page.await.ok()?;
+                for (claim, stat) in page.entries {
+                    let id = key::partition(map, &claim)?;
+                    let is_due = partitions.contains(&id)
+                        && !unfinished.contains(&id)
+                        && ends_upload_before(&stat, map.partition(id)?.seal);
+                    let finish =
+                        || self.coordinator().settle_claim(key::as_kind(&claim, Kind::Object));
+                    if is_due && !(may_wait && finish().await.is_ok()) {
+                        unfinished.insert(id);
+                    }
+                }
+                next = page.next;
+            }
+        }
+        Some(unfinished)
     }
 }
 
