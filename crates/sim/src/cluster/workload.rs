@@ -24,6 +24,7 @@ enum Request {
     List,
     SetTags,
     GetTags,
+    CopyOntoItself,
     /// Anything that can be done in a bucket that is removed whenever it is found empty.
     InPassingBucket,
 }
@@ -46,7 +47,7 @@ pub struct Workload {
 impl Workload {
     /// Every kind of request, in proportions that are left to the dice.
     pub fn draw() -> Self {
-        let tags = dice::one_of([0, 0, 0, 2]);
+        let tags = dice::one_of([0, 0, 0, 2, 6]);
         let weights = [
             (Request::Put, dice::one_of([1, 3, 6])),
             (Request::Multipart, dice::one_of([0, 0, 1])),
@@ -57,6 +58,7 @@ impl Workload {
             (Request::List, dice::one_of([0, 0, 1])),
             (Request::SetTags, tags),
             (Request::GetTags, tags),
+            (Request::CopyOntoItself, tags / 2),
             (Request::InPassingBucket, dice::one_of([0, 0, 0, 0, 6])),
         ];
         Self {
@@ -111,6 +113,7 @@ impl Workload {
             Request::List => client.list(self.any_query()).await.map(drop),
             Request::SetTags => client.set_tags(&name).await,
             Request::GetTags => client.get_tags(&name).await,
+            Request::CopyOntoItself => client.copy_onto_itself(&name).await,
             Request::InPassingBucket => in_passing_bucket(client).await,
         }
     }
@@ -151,15 +154,26 @@ async fn upload_in_parts(world: &World, client: &Client, name: &str) -> Result<(
         }
         client.put_part(&mut upload, size_bytes).await?;
     }
+    // Every try is the same request, as the history has one write for each value.
+    let condition =
+        dice::chance(0.4).then(|| dice::one_of([Condition::Absent, Condition::Present]));
+    let complete = async move |client: Client, upload| match condition {
+        Some(condition) => client.complete_if(upload, condition).await,
+        None => client.complete(upload).await.map(drop),
+    };
     if dice::chance(0.3) {
         let (other, upload) = (other.clone(), upload.clone());
-        send_later(world, async move { _ = other.complete(upload).await });
+        send_later(world, async move { _ = complete(other, upload).await });
+    }
+    if dice::chance(0.3) {
+        let (other, mut upload) = (other.clone(), upload.clone());
+        send_later(world, async move { _ = other.put_part(&mut upload, 0).await });
     }
     if dice::chance(0.3) {
         let upload = upload.clone();
         send_later(world, async move { _ = other.abort(&upload).await });
     }
-    client.complete(upload).await.map(drop)
+    complete(client.clone(), upload).await
 }
 
 /// The finale waits for it as for any request.

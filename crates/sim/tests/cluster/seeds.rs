@@ -73,6 +73,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     let counters = Campaign::new(0, RUNS).run(simulate).expect_no_violation();
     let rare_paths = [
         "acknowledged aborts",
+        "acknowledged copies",
         "acknowledged multipart uploads",
         "acknowledged parts",
         "acknowledgements checked against the drives",
@@ -83,6 +84,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "destroyed entries checked",
         "disk-failed",
         "entry-forgotten",
+        "fault: disk_restored_twice",
         "fetched_parts",
         "handed_over",
         "marks checked",

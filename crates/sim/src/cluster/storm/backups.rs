@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use cairn_cluster::Step;
 use cairn_disk::Image;
 use futures::future::join_all;
 
@@ -46,7 +47,26 @@ impl Storm {
         self.swap_contents(victim, image).await;
     }
 
-    /// The same, but its node runs on and is not told.
+    /// Writes reach only one node and fail. Its drive goes back to before them, and later to after.
+    pub(super) async fn disk_restored_twice(&self) {
+        let victim = self.doom();
+        let (node, before) = (victim.machine.id, victim.drive.disk().snapshot());
+        let lost = self.world.network.hold(move |message| {
+            message.to != node
+                && matches!((message.step)(), Some(Step::Commit | Step::Pull | Step::Compare))
+        });
+        self.endure().await;
+        let after = victim.drive.disk().snapshot();
+        victim.machine.crash(Crash::Power);
+        self.world.roll_back(node, victim.slot, before);
+        drop(lost);
+        victim.machine.start();
+        self.endure().await;
+        self.endure().await;
+        self.swap_contents(victim, after).await;
+    }
+
+    /// As for `ancient_disk`, but its node runs on and is not told.
     pub(super) async fn disk_swapped_in_use(&self) {
         let victim = self.doom();
         // No node could tell if a drive changed between its last look and formatting it.

@@ -31,7 +31,7 @@ pub(super) struct Casualty {
 /// A drive, and where it is.
 pub(super) struct Victim {
     pub machine: Rc<Machine>,
-    slot: usize,
+    pub slot: usize,
     pub drive: Drive,
 }
 

@@ -73,6 +73,7 @@ const WIDER_FAULTS: &[Fault] = faults![
     failing_disks: 1,
     rotten_last_commit: 2,
     ancient_disk: 2,
+    disk_restored_twice: 2,
     disk_swapped_in_use: 1,
     old_disks: 2,
     old_machines: 2,
