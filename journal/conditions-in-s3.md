@@ -35,6 +35,8 @@ With another client putting the key as fast as it could, 100 of 100 copies of 10
 
 ## Tags
 
+*Since replaced: [tags are now part of the object](bugs/a-failed-write-undoes-tags.md).*
+
 A condition on the object cannot guard its tags, as they are a key of their own. These were weighed on paper.
 
 | Option | |

@@ -1,5 +1,7 @@
 # Changing the tags of an object that never changes
 
+*This design has been replaced: a change of tags is now a conditional write. [Why](bugs/a-failed-write-undoes-tags.md).*
+
 S3 lets a client change an object's tags and nothing else of it. Our keys are registers with no leader, where the higher
 version wins, so we have no way to say "write this only if the object is still that one". Yet setting tags must never
 undo a put, bring back a deleted object, or change an ETag or a time. Gets and puts must not pay for it either.
