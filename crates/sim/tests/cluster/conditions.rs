@@ -19,7 +19,7 @@ impl Stage {
     }
 
     /// Holds back the writer's commits to `to` of the object itself, or of its claim.
-    fn hold_commits<const N: usize>(&self, to: [NodeId; N], of_claim: bool) -> Hold {
+    pub fn hold_commits<const N: usize>(&self, to: [NodeId; N], of_claim: bool) -> Hold {
         let object = format!("Commit {{ key: {:?}", self.store_key(KEY));
         self.network.hold(move |message: &Message| {
             let is_wanted = |text: String| match of_claim {
