@@ -15,8 +15,8 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{log_queue, signals};
 
-/// `s3s` logs every 404 as an error.
-const DEFAULT_LOG_FILTER: &str = "info,s3s=off";
+/// These log what any stranger sends, each time. They stay off unless `CAIRN_LOG` names them.
+const SILENCED: &str = "s3s=off,rustls=off";
 const BACKLOG: u32 = 4096;
 const EXPECTED_FILES: u64 = 16 * 1024;
 /// A process that was killed lets go of its files and ports a moment after the signal.
@@ -38,7 +38,9 @@ pub fn memory_bytes() -> u64 {
 
 /// Logs to standard error, as much as `CAIRN_LOG` says.
 pub fn start_logging() {
-    let filter = EnvFilter::try_from_env("CAIRN_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let asked = std::env::var("CAIRN_LOG").ok().filter(|text| !text.is_empty());
+    let filter = asked.and_then(|text| EnvFilter::try_new(format!("{SILENCED},{text}")).ok());
+    let filter = filter.unwrap_or_else(|| format!("{SILENCED},info").into());
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(log_queue::Line::default)

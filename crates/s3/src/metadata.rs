@@ -187,14 +187,18 @@ impl StoredHeaders {
     }
 }
 
+/// Whether one of the names in `Content-Encoding` is that of S3's framing.
+pub fn is_aws_chunked(encoding: &[u8]) -> bool {
+    encoding.trim_ascii().eq_ignore_ascii_case(b"aws-chunked")
+}
+
 /// `aws-chunked` describes the request, not the object.
 fn without_aws_chunked(encodings: &[u8]) -> Cow<'_, [u8]> {
-    let is_framing = |name: &&[u8]| name.trim_ascii().eq_ignore_ascii_case(b"aws-chunked");
     let all = encodings.split(|&byte| byte == b',');
-    if !all.clone().any(|name| is_framing(&name)) {
+    if !all.clone().any(is_aws_chunked) {
         return encodings.into();
     }
-    let others: Vec<_> = all.filter(|name| !is_framing(name)).map(<[u8]>::trim_ascii).collect();
+    let others: Vec<_> = all.filter(|name| !is_aws_chunked(name)).map(<[u8]>::trim_ascii).collect();
     others.join(&b',').into()
 }
 

@@ -86,6 +86,11 @@ pub fn whole_seconds(time_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(time_ms / 1000)
 }
 
+/// A date as HTTP writes it.
+pub fn date(text: &str) -> Option<SystemTime> {
+    httpdate::parse_http_date(text).ok()
+}
+
 /// A stored time for a header.
 pub fn http_date(time_ms: u64) -> HeaderValue {
     header_value(httpdate::fmt_http_date(whole_seconds(time_ms)))

@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use cairn_cluster::{ByteRange, Error, ListQuery};
+use cairn_map::Bucket;
 use futures::StreamExt;
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -35,6 +36,8 @@ pub struct Tickets(hmac::Key);
 #[derive(Deserialize)]
 struct Ticket {
     bucket: String,
+    /// The name may pass to another owner.
+    bucket_id: u64,
     key: String,
     expires: u64,
     signature: String,
@@ -45,22 +48,24 @@ impl Tickets {
         Self(hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes()))
     }
 
-    fn link(&self, bucket: &str, key: &str) -> String {
-        let expires = now_s() + TICKET_LIFE_S;
-        let signature = hex::encode(hmac::sign(&self.0, &signed(bucket, key, expires)));
+    fn link(&self, bucket: &Bucket, key: &str) -> String {
+        let (bucket, id, expires) = (&bucket.name, bucket.id.0, now_s() + TICKET_LIFE_S);
+        let signature = hex::encode(hmac::sign(&self.0, &signed(bucket, id, key, expires)));
         let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
-        format!("/download?bucket={bucket}&key={key}&expires={expires}&signature={signature}")
+        format!(
+            "/download?bucket={bucket}&bucket_id={id}&key={key}&expires={expires}&signature={signature}"
+        )
     }
 
-    fn admits(&self, Ticket { bucket, key, expires, signature }: &Ticket) -> bool {
+    fn admits(&self, Ticket { bucket, bucket_id, key, expires, signature }: &Ticket) -> bool {
         let signature = hex::decode(signature).unwrap_or_default();
-        hmac::verify(&self.0, &signed(bucket, key, *expires), &signature).is_ok()
+        hmac::verify(&self.0, &signed(bucket, *bucket_id, key, *expires), &signature).is_ok()
             && now_s() < *expires
     }
 }
 
-fn signed(bucket: &str, key: &str, expires: u64) -> Vec<u8> {
-    serde_json::to_vec(&("download", bucket, key, expires)).expect("plain data always encodes")
+fn signed(bucket: &str, id: u64, key: &str, expires: u64) -> Vec<u8> {
+    serde_json::to_vec(&("download", bucket, id, key, expires)).expect("plain data always encodes")
 }
 
 fn now_s() -> u64 {
@@ -123,7 +128,7 @@ async fn list(
     let query = ListQuery { prefix, after, delimiter, limit: PAGE_ENTRIES, possibly_stale: false };
     let page = coordinator.list(&bucket, &query).await.map_err(refused)?;
     let objects = page.entries.into_iter().map(|(key, info)| Listed {
-        link: tickets.link(&bucket.name, &key),
+        link: tickets.link(&bucket, &key),
         size_bytes: info.size_bytes,
         modified_ms: info.attributes.modified_ms,
         key,
@@ -160,6 +165,9 @@ async fn upload(
 async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&ticket.bucket).await.map_err(refused)?;
+    if bucket.id.0 != ticket.bucket_id {
+        return Err(refused(Error::NoSuchBucket));
+    }
     let object =
         coordinator.get(&bucket, &ticket.key, ByteRange::ALL.into()).await.map_err(refused)?;
     let file_name =

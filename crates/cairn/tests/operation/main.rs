@@ -12,6 +12,7 @@ mod harness;
 mod identity;
 mod inspection;
 mod jobs;
+mod logs;
 mod membership;
 mod runbook;
 mod secrets;

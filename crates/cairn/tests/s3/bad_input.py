@@ -131,6 +131,32 @@ class Signatures(WithEarlierValue):
                 request.target = request.target.replace(old, new)
                 self.assert_refused(request, 403, "SignatureDoesNotMatch")
 
+    def test_the_overrides_of_a_version_2_url_can_be_neither_joined_nor_split(self):
+        url = lambda s3, **more: s3.generate_presigned_url("get_object", self.at("key") | more)
+        both = {"ResponseContentDisposition": "attachment", "ResponseContentType": "text/plain"}
+        joined = url(self.s3, **both).replace("&response-content-type=", "%26response-content-type%3D")
+        chosen = url(self.s3, ResponseContentDisposition="inline; filename=a&response-content-type=text/html")
+        split = chosen.replace("%26response-content-type%3D", "&response-content-type=")
+        for forged in joined, split:
+            self.assertEqual(Request("GET", forged).send().outcome, (403, "AccessDenied"), forged)
+        one = url(self.s3, ResponseContentDisposition='attachment; filename="Q&A"')
+        for honest in one, url(self.version_4, **both):
+            self.assertIn("attachment", Request("GET", honest).send().headers["Content-Disposition"])
+
+    def test_the_holder_of_a_presigned_put_cannot_choose_how_browsers_treat_the_object(self):
+        pages = "text/html", "image/svg+xml", "image/png,text/html", "application/unknown", "png"
+        added = [(self.version_4, {"Content-Type": it}) for it in pages]
+        for name in "Content-Disposition", "Content-Encoding", "Cache-Control", "Expires":
+            added += [(presigner, {name: "chosen"}) for presigner in (self.s3, self.version_4)]
+        for presigner, headers in added:
+            request = self.presigned(presigner)
+            request.headers |= headers
+            self.assert_refused(request, 403, "AccessDenied")
+        for signed, sent in ({}, "image/jpeg"), ({"ContentType": "text/html"}, "text/html"):
+            url = self.version_4.generate_presigned_url("put_object", self.at("key") | signed)
+            self.assertEqual(Request("PUT", url, b"new", {"Content-Type": sent}).send().status, 200)
+            self.assertEqual(self.s3.head_object(**self.at("key"))["ContentType"], sent)
+
     def test_a_presigned_url_expires_and_lasts_a_week_at_most(self):
         expiring = self.presigned(self.version_4, 1), self.presigned(self.s3, 1)
         time.sleep(2.1)
@@ -320,6 +346,45 @@ class Requests(WithEarlierValue):
         self.assert_refused(
             Signed("POST", f"/{self.bucket}", b"--b--", form), 400, "InvalidArgument"
         )
+
+    def test_no_part_of_a_request_is_passed_over(self):
+        def unsigned(request, **headers):
+            request.headers |= {name.replace("_", "-"): value for name, value in headers.items()}
+            return request
+
+        get = lambda query="", **headers: unsigned(Signed("GET", self.path + query), **headers)
+        put = lambda headers, body=b"new": Signed("PUT", self.path, body, headers)
+        source = {"x-amz-copy-source": self.path}
+        copy = lambda name, value: Signed("PUT", self.path + "2", b"", source | {name: value})
+        md5 = lambda body: b64(hashlib.md5(body).digest())
+        twice = put({"x-amz-checksum-crc32": f"{crc32(b'new')},{crc32(b'other')}"})
+        twice.headers["x-amz-checksum-crc32"] = crc32(b"new")
+        since = "x-amz-copy-source-if-unmodified-since"
+        upload, parts = self.upload_one_part("key", b"new")
+        tag = parts["MultipartUpload"]["Parts"][0]["ETag"]
+        listed = f"<Part><PartNumber>1</PartNumber><ETag>{tag}</ETag></Part>"
+        listed = f"<CompleteMultipartUpload>{listed}</CompleteMultipartUpload>".encode()
+        complete = lambda it: Signed("POST", f"{self.path}?uploadId={upload['UploadId']}", listed, it)
+        for status, request in [
+            (400, put({"Content-Encoding": "aws-chunked"}, b"2\r\nAB\r\n0\r\n\r\n")),
+            (400, copy(since, "Wed, 31 Dec 1969 00:00:00 GMT")),
+            (400, copy(since, "Tue, 01 Jan 2001 00:00:00 GMT")),
+            (400, get(If_Unmodified_Since="yesterday")),
+            (400, get(If_Match="“0123”")),
+            (400, get(Range="bytes=5-", If_Range="“0123”")),
+            (400, unsigned(put({}), Content_MD5=md5(b"new"), content_md5=md5(b"other"))),
+            (400, unsigned(twice, X_Amz_Checksum_Crc32=crc32(b"other"))),
+            (400, Signed("PUT", f"/{self.bucket}-2?x-cairn-grouping-depth=999")),
+            (400, get("?x-cairn-read=nonsense")),
+            (400, Signed("PUT", f"{self.path}?x-amz-meta-a=b", b"new", {"x-amz-meta-a": "c"})),
+            (501, copy("x-amz-sdk-checksum-algorithm", "NONSENSE")),
+            (501, complete({"x-amz-checksum-algorithm": "NONSENSE"})),
+            (501, complete({"x-amz-checksum-type": "NONSENSE"})),
+            (400, complete({"x-amz-checksum-algorithm": "SHA256"})),
+        ]:
+            with self.subTest(request.head()):
+                self.assertEqual(request.send().status, status)
+        self.assert_unchanged()
 
     def test_a_possibly_stale_read_of_a_healthy_cluster_is_fresh(self):
         self.assertEqual(

@@ -304,10 +304,21 @@ class EveryAdminOperation(Test):
             self.assertIn(ask_admin("GET", forged, None).status, (400, 401, 403), forged)
         self.assertEqual(ask_admin("GET", link.replace("=key", "=kez"), None).status, 403)
 
+        bucket_id = int(link.split("bucket_id=")[1].split("&")[0])
         for left_s, status in (600, 200), (-1, 403):
             expires = int(time.time()) + left_s
-            signed = json.dumps(["download", self.bucket, "key", expires], separators=",:")
+            signed = json.dumps(["download", self.bucket, bucket_id, "key", expires], separators=",:")
             signature = hmac.new(CLUSTER["admin_token"].encode(), signed.encode(), "sha256")
-            link = f"/download?bucket={self.bucket}&key=key&expires={expires}"
+            link = f"/download?bucket={self.bucket}&bucket_id={bucket_id}&key=key&expires={expires}"
             answer = ask_admin("GET", f"{link}&signature={signature.hexdigest()}", None)
             self.assertEqual(answer.status, status)
+
+    def test_a_link_of_the_console_does_not_outlast_its_bucket(self):
+        self.put("key")
+        listing = ask_admin("GET", f"/v1/objects?bucket={self.bucket}&prefix=")
+        link = json.loads(listing.body)["objects"][0]["link"]
+        self.s3.delete_object(**self.at("key"))
+        self.s3.delete_bucket(Bucket=self.bucket)
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.put("key", b"somebody else's")
+        self.assertEqual(ask_admin("GET", link, None).status, 404)

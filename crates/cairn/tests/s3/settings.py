@@ -31,6 +31,18 @@ class Settings(BucketTest):
         self.assert_holds("a/b c", b"value")
         self.assertIn(b"<Key>a/b c</Key>", Signed("GET", "/?prefix=a", headers=host).send().body)
 
+    def test_a_host_under_the_domain_never_leaves_the_bucket_to_the_path(self):
+        other = f"{self.bucket}-other"
+        self.s3.create_bucket(Bucket=other)
+        self.s3.put_object(Bucket=other, Key="key", Body=b"value")
+        delete = lambda host: Signed("DELETE", f"/{other}/key", headers={"Host": host}).send()
+        plain = f"{self.bucket}.cairn.test"
+        for host in plain.upper(), plain + ".", plain + ".:9000":
+            self.put(f"{other}/key")
+            self.assertEqual((delete(host).status, self.keys()), (204, []), host)
+        self.assertEqual(delete("no_bucket.cairn.test").outcome, (400, "InvalidBucketName"))
+        self.s3.head_object(Bucket=other, Key="key")
+
     def test_version_2_is_turned_off(self):
         self.put("key")
         get = lambda s3: Request("GET", s3.generate_presigned_url("get_object", self.at("key")))

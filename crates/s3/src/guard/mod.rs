@@ -8,6 +8,7 @@
 mod operation;
 mod permit;
 mod post;
+mod presigned;
 mod query;
 mod sigv2;
 mod sigv4;
@@ -133,7 +134,7 @@ impl Guard {
     /// Works out what a request is for.
     pub fn read_head(&self, parts: Parts) -> S3Result<Head> {
         let query = Query::parse(parts.uri.query().unwrap_or_default())?;
-        let host_bucket = self.bucket_in_host(&parts.headers).map(str::to_owned);
+        let host_bucket = self.bucket_in_host(&parts.headers)?;
         let path = parts.uri.path().strip_prefix('/').ok_or_else(|| s3_error!(InvalidURI))?;
         let (bucket, key) = match &host_bucket {
             Some(bucket) => (bucket.as_str(), path),
@@ -150,11 +151,20 @@ impl Guard {
         Ok(Head { parts, query, host_bucket, target, operation })
     }
 
-    fn bucket_in_host<'a>(&self, headers: &'a HeaderMap) -> Option<&'a str> {
-        let domain = self.config.domain.as_ref()?;
-        let host = text::header(headers, HOST)?.split(':').next()?;
-        let bucket = host.strip_suffix(domain)?.strip_suffix('.')?;
-        s3s::path::check_bucket_name(bucket).then_some(bucket)
+    /// A host under the domain, however it is spelled, names a bucket or is refused. To go by its
+    /// path would be to act on another bucket.
+    fn bucket_in_host(&self, headers: &HeaderMap) -> S3Result<Option<String>> {
+        let Some((domain, host)) = self.config.domain.as_ref().zip(headers.get(HOST)) else {
+            return Ok(None);
+        };
+        let host = String::from_utf8_lossy(host.as_bytes()).to_ascii_lowercase();
+        let name = host.split(':').next().unwrap_or_default().trim_end_matches('.');
+        match name.strip_suffix(domain).and_then(|rest| rest.strip_suffix('.')) {
+            Some(bucket) if !s3s::path::check_bucket_name(bucket) => {
+                Err(s3_error!(InvalidBucketName, "a host under {domain} must name a bucket"))
+            }
+            bucket => Ok(bucket.map(str::to_owned)),
+        }
     }
 
     /// Turns a request into one that is safe to give to `s3s`.
@@ -254,8 +264,8 @@ impl Guard {
         let key = self.key(claim.access_key()).await?;
         let chain = claim.verify(&head.query, &key.secret, &self.signing_keys)?;
 
-        head.parts.headers.remove(AUTHORIZATION);
         if v4_signature.is_some() {
+            presigned::check_unsigned_headers(head, |name| claim.covers(name))?;
             for name in sigv4::PARAMETERS {
                 head.query.take(name);
             }
@@ -264,6 +274,7 @@ impl Guard {
                 head.query.take(X_AMZ_CHECKSUM_CRC32.as_str());
             }
         }
+        head.parts.headers.remove(AUTHORIZATION);
         head.query.restore_headers(&mut head.parts.headers)?;
         Ok((Some(key), chain))
     }
@@ -275,7 +286,9 @@ impl Guard {
         let claim = sigv2::Claim::take(&mut head.query, now_s)?;
         head.query.restore_headers(&mut head.parts.headers)?;
         let key = self.key(&claim.access_key).await?;
-        claim.verify(&head.parts, &head.full_path(), &head.query, &key.secret).map(|()| key)
+        claim.verify(&head.parts, &head.full_path(), &head.query, &key.secret)?;
+        presigned::check_unsigned_headers(head, |name| name == CONTENT_TYPE)?;
+        Ok(key)
     }
 
     async fn key(&self, id: &str) -> S3Result<Arc<AccessKey>> {

@@ -5,14 +5,16 @@
 //! `PUT /bucket/key?renameObject` empties it.
 
 use cairn_map::Right;
+use hyper::header::CONTENT_ENCODING;
 use hyper::{HeaderMap, Method};
-use s3s::header::X_AMZ_COPY_SOURCE;
+use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_COPY_SOURCE};
 use s3s::{S3Result, s3_error};
 
 use super::permit::Need;
 use super::query::Query;
 use crate::checksum::Algorithm;
-use crate::metadata::USER_PREFIX;
+use crate::metadata::{USER_PREFIX, is_aws_chunked};
+use crate::payload::undecodable_chunks;
 use crate::text;
 
 /// What a request's path names.
@@ -195,7 +197,7 @@ pub static OPERATIONS: [Operation; 32] = {
         Operation {
             input: Input::PartList,
             selectors: &["uploadId"],
-            headers: &["if-match", "if-none-match", "x-amz-checksum-type", "x-amz-mp-object-size"],
+            headers: &["if-match", "if-none-match", "x-amz-mp-object-size"],
             ..on(Object, "POST", "CompleteMultipartUpload", WRITER)
         },
         Operation {
@@ -319,7 +321,7 @@ impl Operation {
             Some((name, _)) => format!("parameter {}", name.escape_default()),
             None => match header() {
                 Some((name, _)) => format!("header {name}"),
-                None => return Ok(()),
+                None => return self.check_values(headers),
             },
         };
         let name = self.name;
@@ -327,6 +329,26 @@ impl Operation {
             NotImplemented,
             "the {unknown} is not implemented for {name}; nothing was done"
         ))
+    }
+
+    /// Refuses a header of which an operation would read only a part, or nothing.
+    fn check_values(&self, headers: &HeaderMap) -> S3Result<()> {
+        for name in headers.keys().filter(|name| has_one_value(name.as_str())) {
+            let mut values = headers.get_all(name).iter();
+            let text = values.next().and_then(|value| value.to_str().ok());
+            let is_readable = |text| !is_strict_date(name.as_str()) || text::date(text).is_some();
+            if values.next().is_some() || !text.is_some_and(is_readable) {
+                return Err(s3_error!(InvalidArgument, "send {name} once, and well formed"));
+            }
+        }
+        let is_decoded = text::header(headers, X_AMZ_CONTENT_SHA256)
+            .is_some_and(|hash| hash.starts_with("STREAMING-"));
+        let encodings = headers.get_all(CONTENT_ENCODING).iter();
+        let mut encodings = encodings.flat_map(|list| list.as_bytes().split(|&byte| byte == b','));
+        if self.input == Input::Payload && !is_decoded && encodings.any(is_aws_chunked) {
+            return Err(undecodable_chunks());
+        }
+        Ok(())
     }
 
     fn knows_parameter(&self, name: &str, value: &str) -> bool {
@@ -344,6 +366,7 @@ impl Operation {
             return true;
         }
         let has_body = matches!(self.input, Input::Payload | Input::Xml | Input::PartList);
+        let is_algorithm = || Algorithm::named(&String::from_utf8_lossy(value)).is_ok();
         match name {
             "x-amz-date" | "x-amz-content-sha256" => true,
             // These only describe the client, and what it would like in an answer.
@@ -356,8 +379,11 @@ impl Operation {
             "x-amz-storage-class" => value == b"STANDARD",
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
-            "x-amz-sdk-checksum-algorithm" => true,
-            "x-amz-checksum-algorithm" if has_body => true,
+            "x-amz-sdk-checksum-algorithm" => is_algorithm(),
+            "x-amz-checksum-algorithm" if has_body => is_algorithm(),
+            "x-amz-checksum-type" if self.input == Input::PartList => {
+                matches!(value, b"FULL_OBJECT" | b"COMPOSITE")
+            }
             "x-amz-checksum-type" if self.input == Input::Payload => value == b"FULL_OBJECT",
             "x-amz-decoded-content-length" | "x-amz-trailer" => has_body,
             _ if name.starts_with(USER_PREFIX) => self.stores_headers,
@@ -368,6 +394,20 @@ impl Operation {
             }
         }
     }
+}
+
+/// Whether a header bears on what a request does, and is read as a single text.
+fn has_one_value(header: &str) -> bool {
+    let is_free = header.starts_with(USER_PREFIX)
+        || ["x-amz-object-attributes", "x-amz-tagging", "x-amz-user-agent"].contains(&header);
+    (is_extension(header) && !is_free)
+        || header.starts_with("if-")
+        || ["content-md5", "host"].contains(&header)
+}
+
+/// HTTP has a server ignore a bad `If-Modified-Since`, which only costs its sender a download.
+fn is_strict_date(header: &str) -> bool {
+    header.ends_with("modified-since") && header != "if-modified-since"
 }
 
 /// Whether a header is one of S3's or ours. Those change what a request does, so they must be signed.

@@ -1,9 +1,10 @@
 //! A request's query.
 
 use hyper::HeaderMap;
-use hyper::header::{HeaderName, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 
+use super::operation::is_extension;
 use crate::text::encode_component;
 
 /// More than any operation takes, with room for headers that a presigned URL carries.
@@ -51,7 +52,7 @@ impl Query {
     /// refused like any other.
     pub fn restore_headers(&mut self, headers: &mut HeaderMap) -> S3Result<()> {
         let is_header = |(name, _): &mut (String, String)| {
-            name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"))
+            is_extension(&name.to_ascii_lowercase())
                 || ["content-md5", "content-type"].contains(&name.as_str())
         };
         for (name, value) in self.parameters.extract_if(.., is_header) {
@@ -59,6 +60,10 @@ impl Query {
             else {
                 return Err(s3_error!(InvalidArgument, "a header in the query is malformed"));
             };
+            // Browsers send a content type unasked.
+            if name != CONTENT_TYPE && headers.get_all(&name).iter().any(|sent| *sent != value) {
+                return Err(s3_error!(InvalidArgument, "{name} has two values"));
+            }
             headers.insert(name, value);
             self.changed = true;
         }

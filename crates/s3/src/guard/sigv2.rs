@@ -46,8 +46,9 @@ impl Claim {
         parameters.sort_unstable();
         let mut names: Vec<_> = request.headers.keys().map(|name| name.as_str()).collect();
         names.sort_unstable();
-        // This version cannot sign these, so whoever holds the URL could have added them.
+        // This version cannot sign these, so whoever holds the URL could have made them.
         if parameters.iter().any(|(name, _)| !is_signable(name))
+            || is_ambiguous(&parameters)
             || names.iter().any(|name| name.starts_with("x-cairn-"))
         {
             return Err(s3_error!(AccessDenied, "presign this request with Signature Version 4"));
@@ -81,6 +82,17 @@ pub fn verify(text: &[u8], signature: &str, secret: &str) -> S3Result<()> {
     let mac = Hmac::<Sha1>::new_from_slice(secret.as_bytes()).expect("HMAC takes any key");
     let claimed = base64_simd::STANDARD.decode_to_vec(signature).unwrap_or_default();
     mac.chain_update(text).verify_slice(&claimed).map_err(|_| wrong_signature())
+}
+
+/// Whether other parameters would be signed as the same text. Values are signed unescaped, so one
+/// can swallow those after it. And of two overrides, the second may have been part of a file name
+/// that the URL's holder chose for the first.
+fn is_ambiguous(parameters: &[(&str, &str)]) -> bool {
+    let hides_another = |value: &str| {
+        value.split('&').skip(1).any(|text| is_signable(text.split('=').next().unwrap_or_default()))
+    };
+    parameters.iter().any(|(_, value)| hides_another(value))
+        || parameters.iter().filter(|(name, _)| name.starts_with("response-")).count() > 1
 }
 
 fn is_signable(parameter: &str) -> bool {

@@ -111,6 +111,11 @@ impl<'a> Claim<'a> {
         self.credential.split_once('/').unwrap_or_default().0
     }
 
+    /// Whether it says that it covers the header `name`.
+    pub fn covers(&self, name: &str) -> bool {
+        self.signed_headers.split(';').any(|signed| signed == name)
+    }
+
     fn scope(&self) -> &str {
         self.credential.split_once('/').unwrap_or_default().1
     }

@@ -6,13 +6,13 @@ use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{
     ChecksumType, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart,
 };
-use s3s::header::X_AMZ_CHECKSUM_TYPE;
+use s3s::header::{X_AMZ_CHECKSUM_ALGORITHM, X_AMZ_CHECKSUM_TYPE};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::precondition::Precondition;
 use super::uploads::{Upload, part_number};
 use super::{Answer, Operations};
-use crate::checksum::{self, Checksum, Scheme, checksum_fields};
+use crate::checksum::{self, Algorithm, Checksum, Scheme, checksum_fields};
 use crate::error::{OrS3Error, from_cluster};
 use crate::metadata::{Annex, ObjectRecord, PartRecord, Record};
 use crate::parts::Layout;
@@ -23,6 +23,7 @@ struct Manifest {
     parts: Vec<ListedPart>,
     size_bytes: Option<i64>,
     checksum: Option<Checksum>,
+    algorithm: Option<Algorithm>,
     coverage: Option<String>,
 }
 
@@ -135,7 +136,9 @@ impl Manifest {
             return Err(from_cluster(Error::InvalidPartOrder));
         }
         let coverage = text::header(headers, X_AMZ_CHECKSUM_TYPE).map(Into::into);
-        Ok(Self { parts, size_bytes, checksum: Checksum::in_headers(headers)?, coverage })
+        let algorithm = text::header(headers, X_AMZ_CHECKSUM_ALGORITHM).map(Algorithm::named);
+        let (checksum, algorithm) = (Checksum::in_headers(headers)?, algorithm.transpose()?);
+        Ok(Self { parts, size_bytes, checksum, algorithm, coverage })
     }
 
     fn etag(&self) -> [u8; 16] {
@@ -155,7 +158,11 @@ impl Manifest {
             (Some(scheme), _) if coverage.is_some_and(|name| name != scheme.coverage.name()) => {
                 Err(s3_error!(InvalidRequest, "the upload was begun with another checksum type"))
             }
+            (Some(scheme), _) if self.algorithm.is_some_and(|it| it != scheme.algorithm) => Err(
+                s3_error!(InvalidRequest, "the upload was begun with another checksum algorithm"),
+            ),
             (None, Some(checksum)) => Scheme::new(checksum.algorithm, coverage).map(Some),
+            (None, None) => self.algorithm.map(|it| Scheme::new(it, coverage)).transpose(),
             _ => Ok(begun),
         }
     }

@@ -1,7 +1,5 @@
 //! The conditions on a read, or on the source of a copy (RFC 9110, section 13).
 
-use std::time::SystemTime;
-
 use cairn_store::Attributes;
 use hyper::HeaderMap;
 use hyper::header::{self, HeaderName};
@@ -48,7 +46,7 @@ impl Conditions {
     /// Where a request has both an ETag and a date, the ETag decides.
     pub fn judge(&self, headers: &HeaderMap, object: &Attributes) -> Verdict {
         let modified = text::whole_seconds(object.modified_ms);
-        let date = |name| text::header(headers, name).and_then(parse_date);
+        let date = |name| text::header(headers, name).and_then(text::date);
         let is_expected = match text::header(headers, &self.matches) {
             Some(tags) => lists(tags, object, |tag| tag),
             None => date(&self.unmodified_since).is_none_or(|since| modified <= since),
@@ -68,7 +66,7 @@ impl Conditions {
 /// Whether `If-Range` lets the range stand: a client that resumes a download must not be handed
 /// the rest of another object.
 pub fn range_stands(headers: &HeaderMap, object: &Attributes) -> bool {
-    text::header(headers, header::IF_RANGE).is_none_or(|value| match parse_date(value) {
+    text::header(headers, header::IF_RANGE).is_none_or(|value| match text::date(value) {
         Some(date) => date == text::whole_seconds(object.modified_ms),
         None => lists(value, object, |tag| tag),
     })
@@ -79,9 +77,4 @@ pub fn lists(tags: &str, object: &Attributes, normalize: impl Fn(&str) -> &str) 
     let etag = text::etag(object);
     let mut tags = tags.split(',').map(|tag| normalize(tag.trim()));
     tags.any(|tag| tag == "*" || tag.trim_matches('"') == etag.value())
-}
-
-/// A date as HTTP writes it.
-pub fn parse_date(text: &str) -> Option<SystemTime> {
-    httpdate::parse_http_date(text).ok()
 }

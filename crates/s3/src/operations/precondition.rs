@@ -10,7 +10,7 @@ use s3s::header::{X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, X_AMZ_IF_MATCH_SIZE};
 use s3s::{S3Result, s3_error};
 use time::OffsetDateTime;
 
-use super::conditions::{lists, parse_date};
+use super::conditions::lists;
 use crate::text;
 
 /// What a client demands of the object that its write replaces or deletes.
@@ -37,7 +37,7 @@ impl Precondition {
             is_absent,
             etags: sole(headers, IF_MATCH, |etags| Some(etags.into()))?,
             size_bytes: sole(headers, X_AMZ_IF_MATCH_SIZE, |size| size.parse().ok())?,
-            modified: sole(headers, X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, parse_date)?,
+            modified: sole(headers, X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, text::date)?,
         })
     }
 

@@ -77,6 +77,14 @@ pub fn stalled() -> S3Error {
     s3_error!(RequestTimeout, "the body stopped coming; send it again")
 }
 
+/// The answer to a body whose framing would be stored as if it were the object.
+pub fn undecodable_chunks() -> S3Error {
+    s3_error!(
+        InvalidRequest,
+        "an aws-chunked body needs a STREAMING- value in x-amz-content-sha256"
+    )
+}
+
 impl Payload {
     /// Of the bytes that `source` brings.
     pub fn new(

@@ -80,12 +80,8 @@ impl Verifier {
         let decoded_length = text::header(headers, X_AMZ_DECODED_CONTENT_LENGTH);
         let length = match (&decoder, decoded_length.and_then(|text| text.parse().ok())) {
             (Some(_), decoded) => decoded,
-            // Otherwise the framing would be stored as if it were the object.
             (None, Some(decoded)) if content_length != Some(decoded) => {
-                return Err(s3_error!(
-                    InvalidRequest,
-                    "an aws-chunked body needs a STREAMING- value in x-amz-content-sha256"
-                ));
+                return Err(super::undecodable_chunks());
             }
             (None, _) => content_length,
         };

@@ -1,0 +1,52 @@
+//! The headers that the holder of a presigned URL may add to an upload.
+//!
+//! The standard ones are stored, and decide what a browser later does with the object. So they must
+//! be signed, but for the harmless values that browsers and HTTP libraries send unasked.
+
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderName};
+use s3s::{S3Result, s3_error};
+
+use super::Head;
+use crate::metadata::STANDARD_HEADERS;
+
+/// Refuses a header that would be stored, though whoever signed the URL did not choose it.
+pub fn check_unsigned_headers(head: &Head, is_signed: impl Fn(&str) -> bool) -> S3Result<()> {
+    if !head.operation.is_some_and(|operation| operation.stores_headers) {
+        return Ok(());
+    }
+    for name in STANDARD_HEADERS.iter().filter(|name| !is_signed(name.as_str())) {
+        let mut values = head.parts.headers.get_all(name).iter();
+        let Some(value) = values.next() else { continue };
+        if values.next().is_some() || !value.to_str().is_ok_and(|text| is_harmless(name, text)) {
+            return Err(s3_error!(
+                AccessDenied,
+                "the URL does not allow this {name}; sign that header, with Signature Version 4"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn is_harmless(name: &HeaderName, value: &str) -> bool {
+    let value = value.to_ascii_lowercase();
+    match *name {
+        CONTENT_TYPE => is_inert(&value),
+        CACHE_CONTROL => ["no-cache", "no-store", "max-age=0"].contains(&value.as_str()),
+        _ => false,
+    }
+}
+
+/// Whether no browser runs content of this type as a page or a script, or guesses its type.
+fn is_inert(content_type: &str) -> bool {
+    let essence = content_type.split(';').next().unwrap_or_default().trim();
+    let Some((kind, subtype)) = essence.split_once('/') else { return false };
+    let is_token = |byte: u8| byte.is_ascii_alphanumeric() || b"+-._".contains(&byte);
+    let is_active = ["", "xml", "unknown", "wasm"].contains(&subtype)
+        || ["+xml", "javascript", "ecmascript"].iter().any(|end| subtype.ends_with(end));
+    let is_known = match kind {
+        "text" => ["plain", "csv", "markdown"].contains(&subtype),
+        _ => ["application", "audio", "binary", "font", "image", "video"].contains(&kind),
+    };
+    // Of a list, a browser takes the last.
+    is_known && !is_active && subtype.bytes().all(is_token) && !content_type.contains(',')
+}
