@@ -16,6 +16,8 @@ use crate::text;
 
 const MAX_RULES: usize = 100;
 const MAX_BYTES: usize = 64 * 1024;
+/// What every answer to a page repeats of a rule.
+const MAX_REPEATED_BYTES: usize = 4 * 1024;
 const MAX_NAMES: usize = 100;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 const VARY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
@@ -138,6 +140,10 @@ impl Rule {
             "an AllowedOrigin or AllowedHeader has at most one *"
         } else if !rule.exposed.iter().all(is_name) {
             "an ExposeHeader is the name of one header"
+        } else if rule.exposed.iter().chain(&rule.methods).map(|it| it.len() + 2).sum::<usize>()
+            > MAX_REPEATED_BYTES
+        {
+            "a rule's AllowedMethods and ExposeHeaders must fit into 4 KiB"
         } else {
             return Ok(rule);
         };

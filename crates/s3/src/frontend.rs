@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use cairn_cluster::Coordinator;
+use cairn_net::Incidents;
 use crossbeam_utils::CachePadded;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{
@@ -21,10 +22,11 @@ use crate::clients::{Charge, Connection};
 use crate::cors::Rules;
 use crate::guard::{Guard, Head, Operation, Submission};
 use crate::metrics::Metrics;
-use crate::operations::Operations;
+use crate::operations::{Operations, Pacer};
 use crate::{Config, Handler, keep_alive, shedding, text};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
+const MAX_ERROR_BYTES: usize = 1024;
 
 /// Takes requests through the guard to their operation, and names and counts them.
 pub struct Frontend {
@@ -33,6 +35,8 @@ pub struct Frontend {
     operations: Operations,
     service: S3Service,
     metrics: Arc<Metrics>,
+    /// A client can repeat one at will, such as the get of a damaged object.
+    failures: Arc<Incidents>,
     /// Starts anywhere, so that ids from different nodes and runs differ.
     next_request_id: CachePadded<AtomicU64>,
 }
@@ -63,18 +67,20 @@ impl Handler for Frontend {
 
         let browser = head.as_ref().ok().and_then(|head| self.headers_for_browser(head));
 
+        let mut charge = None;
         let (mut response, read_all) = match head {
             Ok(head) if head.parts.method == Method::OPTIONS => {
                 let rules = Rules::of(self.coordinator.node(), head.bucket());
                 (rules.preflight(&head.parts.headers).unwrap_or_else(refusal), false)
             }
-            Ok(head) => self.pass(head, body, connection, &id).await,
+            Ok(head) => self.pass(head, body, connection, &id, &mut charge).await,
             Err(error) => (refusal(error), false),
         };
         if !operation.is_some_and(Operation::returns_object) {
             escape_carriage_returns(response.body_mut());
-            // Any other request has had its effect, and can no longer be refused.
-            if is_get && let Err(error) = charge_for_xml(response.body_mut(), connection) {
+            if response.status().is_success()
+                && let Err(error) = charge_for_xml(response.body_mut(), charge, is_get, connection)
+            {
                 response = refusal(error);
             }
         }
@@ -87,10 +93,10 @@ impl Handler for Frontend {
             let xml = annotate_error(&mut response, &id);
             // Not the query, which may hold a signature.
             let (operation, path) = (operation.map(|it| it.name), uri.path());
+            tracing::debug!(request_id = id, operation, path, xml, "an S3 request did not succeed");
             if status == StatusCode::INTERNAL_SERVER_ERROR {
-                tracing::warn!(request_id = id, operation, path, xml, "an S3 request failed");
-            } else {
-                tracing::debug!(request_id = id, operation, path, xml, "an S3 request was refused");
+                let operation = operation.unwrap_or_default();
+                self.failures.report(format_args!("{connection} ({operation} {path}: {xml})"));
             }
         } else if response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
@@ -115,6 +121,7 @@ impl Frontend {
             coordinator: coordinator.clone(),
             config: config.clone(),
             metrics: metrics.clone(),
+            pacer: Pacer::new(metrics.refused_changes.clone()).into(),
         };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
@@ -123,6 +130,7 @@ impl Frontend {
             operations,
             service,
             metrics,
+            failures: Incidents::new("an S3 request failed", Default::default()).into(),
             next_request_id: AtomicU64::new(rand::random()).into(),
         }
     }
@@ -135,13 +143,14 @@ impl Frontend {
         rules.headers_for(method, headers).map(Box::new)
     }
 
-    /// The answer, and whether the request's body was read to its end.
+    /// The answer, and whether the request's body was read to its end. Sets the `charge` for its work.
     async fn pass(
         &self,
         head: Head,
         body: Incoming,
         connection: &Arc<Connection>,
         id: &str,
+        charge: &mut Option<Charge>,
     ) -> (HttpResponse, bool) {
         let (operation, permit, request) = match self.guard.admit(head, body, connection).await {
             Ok(admitted) => admitted,
@@ -149,6 +158,13 @@ impl Frontend {
         };
         let submission = request.extensions().get::<Submission>().cloned();
         let (mut parts, body) = request.into_parts();
+        let xml = body.bytes().unwrap_or_default();
+        let footprint = self.operations.footprint_bytes(operation, &permit, &parts, &xml);
+        drop(xml);
+        match async { Charge::for_work(connection, footprint?).await }.await {
+            Ok(taken) => *charge = taken,
+            Err(error) => return (refusal(error), submission.is_none()),
+        }
         let response = match self
             .operations
             .answer_directly(operation, &permit, &parts, connection)
@@ -165,7 +181,8 @@ impl Frontend {
                 });
                 if operation.is_copy() {
                     let (id, pause) = (id.to_owned(), self.operations.config.stall_timeout() / 2);
-                    let late = move |response| late_xml(response, &id);
+                    let (failures, connection) = (self.failures.clone(), connection.clone());
+                    let late = move |response| late_xml(response, &id, &failures, &connection);
                     return (Box::pin(keep_alive::keep_waiting(call, pause, late)).await, true);
                 }
                 call.await
@@ -180,19 +197,32 @@ fn refusal(error: S3Error) -> HttpResponse {
     error.to_http_response().expect("an error can be written into memory")
 }
 
-/// A long listing is charged until its last byte has been sent, however slowly it is read.
-fn charge_for_xml(body: &mut Body, connection: &Arc<Connection>) -> S3Result<()> {
-    if let Some(xml) = body.bytes() {
-        *body = Charge::for_finished_answer(connection, xml)?.into();
+/// A long answer is charged until its last byte has been sent, however slowly it is read. Only a get
+/// can still be refused, as any other request has had its effect.
+fn charge_for_xml(
+    body: &mut Body,
+    for_work: Option<Charge>,
+    is_get: bool,
+    connection: &Arc<Connection>,
+) -> S3Result<()> {
+    match (body.bytes().filter(|xml| !xml.is_empty()), for_work) {
+        (Some(xml), Some(charge)) => *body = charge.pass_to(xml).into(),
+        (Some(xml), None) if is_get => *body = Charge::for_finished_answer(connection, xml)?.into(),
+        _ => {}
     }
     Ok(())
 }
 
 /// What is left to send of an answer whose head has gone ahead.
-fn late_xml(mut response: HttpResponse, request_id: &str) -> Bytes {
+fn late_xml(
+    mut response: HttpResponse,
+    request_id: &str,
+    failures: &Incidents,
+    client: &Connection,
+) -> Bytes {
     if !response.status().is_success() {
         let xml = annotate_error(&mut response, request_id);
-        tracing::warn!(request_id, xml, "a long copy failed");
+        failures.report(format_args!("{client} (a long copy: {xml})"));
     }
     response.body_mut().take_bytes().unwrap_or_default()
 }
@@ -204,12 +234,25 @@ fn escape_carriage_returns(body: &mut Body) {
     }
 }
 
+/// A message may repeat what a stranger sent, at several times its length.
+fn shorten_message(xml: &str) -> String {
+    match xml.rfind("</Message>").filter(|&end| end > MAX_ERROR_BYTES) {
+        None => xml.to_owned(),
+        Some(end) => {
+            let kept = &xml[..xml.floor_char_boundary(MAX_ERROR_BYTES)];
+            // Not in the middle of an escape.
+            let torn = kept.rfind('&').filter(|&at| !kept[at..].contains(';'));
+            [&kept[..torn.unwrap_or(kept.len())], "...", &xml[end..]].concat()
+        }
+    }
+}
+
 /// Adds to an error's XML what `s3s` leaves out, and returns it: the request's id, and the right
 /// region, which is how clients that guessed wrong find it.
 fn annotate_error(response: &mut HttpResponse, request_id: &str) -> String {
     let written = response.body_mut().take_bytes().unwrap_or_default();
     let written = String::from_utf8_lossy(&written);
-    let mut xml = written.strip_suffix("</Error>").unwrap_or(&written).to_owned();
+    let mut xml = shorten_message(written.strip_suffix("</Error>").unwrap_or(&written));
     if let Some(region) = text::header(response.headers(), X_AMZ_BUCKET_REGION) {
         xml += &format!("<Region>{region}</Region>");
     }

@@ -20,6 +20,7 @@ pub struct Metrics {
     /// In the order of [`OPERATIONS`], and then one for requests that named none.
     by_operation: Vec<Series>,
     pub failed_authentications: Counter,
+    pub refused_changes: Counter,
     pub shed_requests: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
@@ -48,6 +49,7 @@ impl Metrics {
         let metrics = Self {
             by_operation: by_operation.collect(),
             failed_authentications: Counter::default(),
+            refused_changes: Counter::default(),
             shed_requests: Counter::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
@@ -58,6 +60,8 @@ impl Metrics {
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
         let help = "Requests with a wrong signature, and forms that broke their policy";
         registry.register("failed_authentications", help, metrics.failed_authentications.clone());
+        let help = "Changes of buckets that were refused, as their key had used up its share";
+        registry.register("refused_changes", help, metrics.refused_changes.clone());
         let help = "Requests that admission control refused. They are not among the others";
         registry.register("shed_requests", help, metrics.shed_requests.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());

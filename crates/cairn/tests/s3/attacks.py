@@ -15,7 +15,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from xml.etree import ElementTree
 
+from intruders import Key
+from operations import OWNER, cors
 from support import CLUSTER, KIB, MIB, BucketTest, client_without_retries, memory_growth
 from wire import Answer, Form, Request, Signed, ask_admin, metric
 
@@ -45,6 +48,11 @@ def pid():
 
 def evictions(port, resource):
     return metric(f'{port}_evictions_total{{resource="{resource}"}}')
+
+
+def long_name(number):
+    """The longest key. XML writes each of its quotation marks as six bytes."""
+    return f"{number:04}" + '"' * 1020
 
 
 def is_at_a_standstill():
@@ -205,6 +213,72 @@ class Attacks(BucketTest):
                 ended.set()
             flooding.result()
         self.assert_logged("short of memory for bodies, and closed")
+
+    def leave_unread(self, request, count):
+        with self.within_budget():
+            self.hold(S3, count, request)
+            await_answers(self.crowd)
+            self.wait_for("the crowd to count as slow", is_at_a_standstill)
+            self.assert_served()
+            self.assertIn("honest0", self.keys_at_first_node("honest"))
+
+    def keys_at_first_node(self, prefix):
+        page = client_without_retries().list_objects_v2(Bucket=self.bucket, Prefix=prefix)
+        return [entry["Key"] for entry in page["Contents"]]
+
+    def test_long_listings_are_asked_for_and_never_read(self):
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda number: self.put(long_name(number), b""), range(1000)))
+        self.leave_unread(Signed("GET", f"/{self.bucket}").head(), CROWD)
+        self.assert_logged("short of memory for bodies, and could not make room")
+
+    def test_the_answers_to_batches_of_deletes_are_never_read(self):
+        # Each is refused for its version, which spares the disks. Its key is repeated all the same.
+        entry = "<Object><Key>{}</Key><VersionId>1</VersionId></Object>"
+        body = "".join(entry.format(long_name(number)) for number in range(1000))
+        request = Signed("POST", f"/{self.bucket}?delete", f"<Delete>{body}</Delete>".encode())
+        self.leave_unread(request.head() + request.body, 100)
+
+    def test_small_requests_ask_for_much(self):
+        refusal = Request("PUT", f"{NODE['s3']}/{self.bucket}/key?" + "'" * 60 * KIB).send()
+        self.assertEqual(refusal.outcome, (501, "NotImplemented"))
+        self.assertLess(len(ElementTree.tostring(ElementTree.fromstring(refusal.body))), 2 * KIB)
+        grants = f"<AccessControlList>{'<Grant/>' * 500_000}</AccessControlList>"
+        body = f"<AccessControlPolicy>{grants}</AccessControlPolicy>".encode()
+        with self.within_budget():
+            answer = Signed("PUT", f"/{self.bucket}?acl", body).send()
+        self.assertEqual(answer.outcome, (400, "MalformedXML"))
+        self.assertIn(b"too many elements", answer.body)
+        rules = cors("*")
+        rules["CORSConfiguration"]["CORSRules"][0]["ExposeHeaders"] = ["a"] * 30_000
+        self.assert_fails("InvalidRequest", self.s3.put_bucket_cors, Bucket=self.bucket, **rules)
+
+    def test_an_owner_changes_its_bucket_without_end(self):
+        key, made, ended = Key(OWNER, self.bucket), [], threading.Event()
+        rule = f"<AllowedOrigin>{'o' * 60 * KIB}</AllowedOrigin><AllowedMethod>GET</AllowedMethod>"
+        body = f"<CORSConfiguration><CORSRule>{rule}</CORSRule></CORSConfiguration>".encode()
+        request, began = Signed("PUT", f"/{self.bucket}?cors", body, **key.identity), time.monotonic()
+
+        def flood(_):
+            while not ended.is_set():
+                made.append(request.send().outcome)
+
+        with ThreadPoolExecutor(8) as pool:
+            floods = pool.map(flood, range(8))
+            try:
+                self.wait_for("the flood", lambda: len(made) > 500)
+                s3 = client_without_retries()
+                s3.put_bucket_cors(Bucket=self.bucket, **cors("*"))
+                s3.create_bucket(Bucket=f"{self.bucket}-2")
+                self.assert_served()
+                key.revoke()
+            finally:
+                ended.set()
+            list(floods)
+        allowed_bytes = MIB + 256 * KIB / 3 * (time.monotonic() - began + 2)
+        self.assertLess(made.count((200, None)) * 60 * KIB, allowed_bytes)
+        self.assertIn((503, "SlowDown"), made)
+        self.assert_logged("changes buckets too fast")
 
     def test_heads_are_never_finished(self):
         with self.within_budget():

@@ -3,25 +3,34 @@
 //! Each key that is shown or left out has been resolved as a get would resolve it, at some moment
 //! during the call. The listing as a whole is not a snapshot.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_map::Bucket;
+use cairn_map::{Bucket, REPLICAS};
 use cairn_store::Key;
 use futures::StreamExt;
 
 use super::attempts::{Access, Attempts};
-use super::quorum_scan::QuorumScan;
+use super::quorum_scan::{QuorumScan, page_limit};
 use crate::key::{self, HEAD_BYTES, Kind, Parsed};
 use crate::message::{Folding, Scan};
-use crate::{Coordinator, Error, ListQuery, Listing, ObjectInfo};
+use crate::policy::Share;
+use crate::{Coordinator, Error, ListQuery, Listing, MAX_KEY_BYTES, ObjectInfo};
 
 /// How many keys on which the replicas disagree are read at once.
 const DISPUTES_AT_ONCE: usize = 16;
 
 /// The most keys that one round asks for.
 const MAX_BATCH: usize = 1 << 16;
+
+/// A round of as many keys as the caller wants, within these bounds, is the caller's to account for.
+/// A longer one is made only while the node has memory for it.
+const OWN_BATCH: RangeInclusive<usize> = 64..=1024;
+
+/// What a key takes in a page or a listing beside its name, and what a call for a page takes.
+const ENTRY_BYTES: usize = 256;
+const CALL_BYTES: usize = 4096;
 
 /// Which keys to list.
 pub(super) struct Scope {
@@ -47,7 +56,9 @@ impl Scope {
         resume: impl FnOnce(&str) -> Result<Key, Error>,
     ) -> Result<Self, Error> {
         let prefix = key::prefix(bucket, kind, &query.prefix)?;
-        let delimiter = query.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
+        // It goes to every disk, and no key can hold a longer one.
+        let can_occur = |text: &&str| (1..=MAX_KEY_BYTES).contains(&text.len());
+        let delimiter = query.delimiter.as_deref().filter(can_occur);
         let common_prefix_bytes = |name: &str| {
             let at = name.strip_prefix(&query.prefix)?.find(delimiter?)?;
             Some(query.prefix.len() + at + delimiter?.len())
@@ -76,7 +87,50 @@ impl Scope {
     }
 }
 
+fn own_batch(limit: usize) -> usize {
+    limit.clamp(*OWN_BATCH.start(), *OWN_BATCH.end())
+}
+
+/// The most that the pages of one round take.
+fn round_bytes(batch: usize, disks: usize, name_bytes: usize) -> u64 {
+    (disks * (CALL_BYTES + page_limit(batch, disks) * (ENTRY_BYTES + name_bytes))) as u64
+}
+
+fn enumeration_bytes(limit: usize, disks: usize, name_bytes: usize) -> u64 {
+    round_bytes(own_batch(limit + 1), disks, name_bytes)
+        + (limit * (ENTRY_BYTES + name_bytes)) as u64
+}
+
 impl Coordinator {
+    /// The most memory that a listing of `limit` objects or uploads takes. The caller must bound
+    /// how many run at once.
+    pub fn listing_bytes(&self, bucket: &Bucket, prefix: &str, limit: usize) -> u64 {
+        let grouped = key::folder(prefix.as_bytes(), bucket.grouping_depth).is_some();
+        enumeration_bytes(limit, self.disks_to_scan(grouped), MAX_KEY_BYTES)
+    }
+
+    /// The same for finding `limit` parts of an upload, whose key is `name_bytes` long.
+    pub fn parts_listing_bytes(&self, name_bytes: usize, limit: usize) -> u64 {
+        enumeration_bytes(limit, self.disks_to_scan(true), name_bytes.min(MAX_KEY_BYTES))
+    }
+
+    fn disks_to_scan(&self, grouped: bool) -> usize {
+        if grouped { REPLICAS } else { self.node.peek_map().disks().count().max(1) }
+    }
+
+    /// Cuts `batch` down until it is the caller's own, or `share` has the memory for it.
+    fn afford(&self, scope: &Scope, mut batch: usize, own: usize, share: &mut Share) -> usize {
+        while batch > own {
+            let bytes = round_bytes(batch, self.disks_to_scan(scope.grouped), MAX_KEY_BYTES);
+            if share.resize(bytes) <= self.long_rounds.limit() {
+                return batch;
+            }
+            batch = (batch / 2).max(own);
+        }
+        share.resize(0);
+        batch
+    }
+
     /// One page of a bucket's objects.
     pub async fn list(
         self: &Arc<Self>,
@@ -133,7 +187,9 @@ impl Coordinator {
         limit: usize,
     ) -> Result<Vec<Item>, Error> {
         let (mut items, mut batch) = (Vec::new(), limit.min(MAX_BATCH));
+        let mut share = self.long_rounds.share();
         while items.len() < limit && !scope.range.is_empty() {
+            batch = self.afford(&scope, batch, own_batch(limit), &mut share);
             let quorum_scan = self.quorum_scan(&scope, batch).await?;
             if quorum_scan.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
                 return Err(Error::PossiblyStale);

@@ -30,10 +30,13 @@ mod tally;
 
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
+
 pub(crate) use self::claim::ends_upload_before;
 pub use self::get::Object;
 pub use self::put::Put;
 pub use self::tags::Description;
+use crate::policy::Budget;
 use crate::{Node, RestoreGuard};
 
 /// Carries out clients' requests.
@@ -45,12 +48,23 @@ pub struct Coordinator {
     guard: Arc<RestoreGuard>,
     pending_records: behind::PendingRecords,
     committed: committed::Committed,
+    /// Memory for the rounds of listings that are longer than their callers account for.
+    pub(crate) long_rounds: Budget,
+    /// For finding the parts of uploads that have ended, which no client waits for.
+    part_searches: Semaphore,
 }
 
 impl Coordinator {
     pub(crate) fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
         let committed = committed::Committed::new(node.config.cache_bytes);
-        Arc::new(Self { node, guard, pending_records: Default::default(), committed })
+        Arc::new(Self {
+            long_rounds: Budget::new(node.config.transfer_bytes / 8),
+            part_searches: Semaphore::new(multipart::SEARCHES_AT_ONCE),
+            pending_records: Default::default(),
+            node,
+            guard,
+            committed,
+        })
     }
 
     /// The node that it runs on.

@@ -37,6 +37,11 @@ struct Pass {
     pages: BTreeMap<DiskId, Page>,
 }
 
+/// How many keys to ask of each of `disks`, to get `limit` from all. Each has its share, give or take.
+pub(super) fn page_limit(limit: usize, disks: usize) -> usize {
+    limit.min(limit * REPLICAS * 3 / 2 / disks + 8).min(Scan::MAX_ENTRIES)
+}
+
 impl QuorumScan {
     /// `scan.limit` is how many keys are wanted from all the disks together. `group` is a key
     /// of the partition in which they all lie, if there is one.
@@ -49,9 +54,7 @@ impl QuorumScan {
         let map = node.map();
         let only = group.and_then(|key| key::partition(&map, key)).map(|id| BTreeSet::from([id]));
         let first = Pass::new(map, only);
-        // Each disk has its share of the keys, give or take.
-        let disks = first.disks().len().max(1);
-        scan.limit = scan.limit.min(scan.limit * REPLICAS * 3 / 2 / disks + 8);
+        scan.limit = page_limit(scan.limit, first.disks().len().max(1));
         let first = first.ask(node, &scan, deadline).await?;
         let (mut map, mut left) = first.disturbed(node).await?;
         let mut quorum_scan = Self { first, disturbed: left.clone(), later: Vec::new() };

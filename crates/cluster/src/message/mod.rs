@@ -213,6 +213,11 @@ pub(crate) struct Scan {
     pub folding: Option<Folding>,
 }
 
+impl Scan {
+    /// The most entries in one answer.
+    pub const MAX_ENTRIES: usize = 2048;
+}
+
 /// How a listing rolls keys up into common prefixes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Folding {

@@ -4,9 +4,6 @@ use super::Handler;
 use crate::key;
 use crate::message::{Page, Refusal, Reply, Response, Scan};
 
-/// The most entries in one answer.
-const MAX_ENTRIES: usize = 2048;
-
 /// How many entries to take from the index at a time when most may be skipped.
 const FOLDED_BATCH: usize = 64;
 
@@ -15,7 +12,7 @@ impl Handler<'_> {
     /// or later and says in which it ended, and the caller checks that nothing changed between.
     pub(super) async fn scan(&self, scan: Scan) -> Response {
         self.catch_up(self.target.basis.epoch).await?;
-        let (store, limit) = (&self.replica.store, scan.limit.clamp(1, MAX_ENTRIES));
+        let (store, limit) = (&self.replica.store, scan.limit.clamp(1, Scan::MAX_ENTRIES));
         if key::is_in_closing_bucket(&self.node.peek_map(), &scan.range.start) {
             // Whether the bucket may go depends on this answer: it must show every write let in.
             self.replica.drain().await?;

@@ -107,3 +107,21 @@ async fn large_folders_are_skipped_not_read() {
     assert_eq!(list_all(&stage, query).await.unwrap(), ["0/", "1/", "2/", "3/"]);
     assert_eq!(stage.calls("").await.len(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_over_tombstones_asks_for_longer_pages_only_while_there_is_memory_for_them() {
+    let stage = Stage::new().await;
+    for name in 0..1000 {
+        stage.client.delete(&stage.bucket, &name.to_string()).await.unwrap();
+    }
+    let rounds = async || {
+        stage.calls("").await;
+        let query = ListQuery { limit: 63, ..Default::default() };
+        assert_eq!(list_all(&stage, query).await, Ok(Vec::new()));
+        stage.calls("Scan").await.len() / 3
+    };
+    assert_eq!(rounds().await, 5);
+    let memory = &stage.client.long_rounds;
+    let _others = memory.take(memory.limit());
+    assert_eq!(rounds().await, 1000usize.div_ceil(64));
+}

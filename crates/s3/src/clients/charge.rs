@@ -19,6 +19,9 @@ const FREE_ANSWER_BYTES: u64 = 64 * 1024;
 const RESERVED_SHARE: u64 = 16;
 const SMALL_UPLOAD_BYTES: u64 = 1 << 20;
 
+/// The memory for bodies is short when less than one part in so many is free.
+const SHORT_SHARE: u64 = 8;
+
 /// Memory that a connection holds for a body. It is given back when this is dropped.
 pub struct Charge {
     connection: Arc<Connection>,
@@ -35,11 +38,22 @@ impl Charge {
     /// Has `make` make an answer, and charges for the bytes that it says the answer will hold,
     /// unless they are few. A client can ask for one at no cost to itself, so it never gets the
     /// reserve. An answer that has to wait for memory is dropped meanwhile, and made again.
-    pub async fn for_answer<T, F: Future<Output = S3Result<(T, u64)>>>(
+    ///
+    /// While memory is short that would waste most of what is made. So `measure` is asked first.
+    pub async fn for_answer<T, F, M>(
         connection: &Arc<Connection>,
+        measure: impl FnOnce() -> M,
         make: impl Fn() -> F,
-    ) -> S3Result<(T, Option<Arc<Self>>)> {
+    ) -> S3Result<(T, Option<Arc<Self>>)>
+    where
+        F: Future<Output = S3Result<(T, u64)>>,
+        M: Future<Output = S3Result<u64>>,
+    {
+        let budget = &connection.clients.pool(Resource::Bodies).budget;
         let mut charge = None;
+        if budget.used() > budget.limit() - budget.limit() / SHORT_SHARE {
+            charge = Self::for_work(connection, Box::pin(measure()).await?).await?;
+        }
         loop {
             let (answer, bytes) = make().await?;
             if bytes <= FREE_ANSWER_BYTES {
@@ -54,7 +68,27 @@ impl Charge {
         }
     }
 
-    /// The same for an answer that cannot be made again. It cannot wait, as it would hold its memory.
+    /// For a request that may come to hold `bytes`, unless they are few. However many they are, two
+    /// such requests have room.
+    pub async fn for_work(connection: &Arc<Connection>, bytes: u64) -> S3Result<Option<Self>> {
+        if bytes <= FREE_ANSWER_BYTES {
+            return Ok(None);
+        }
+        let mut charge = Self::new(connection);
+        let bytes = bytes.min(charge.limit_bytes(false) / 2);
+        if !charge.try_grow(bytes, false) {
+            Box::pin(charge.wait_for(bytes, false)).await?;
+        }
+        Ok(Some(charge))
+    }
+
+    /// The work is done, and the charge is from now on for its `answer`.
+    pub fn pass_to(mut self, answer: Bytes) -> Bytes {
+        self.resize(answer.len() as u64);
+        Arc::new(self).attach(answer)
+    }
+
+    /// For an answer that cannot be made again. It cannot wait, as it would hold its memory.
     pub fn for_finished_answer(connection: &Arc<Connection>, answer: Bytes) -> S3Result<Bytes> {
         let bytes = answer.len() as u64;
         if bytes <= FREE_ANSWER_BYTES {

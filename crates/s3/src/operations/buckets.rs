@@ -5,6 +5,7 @@ use cairn_map::{BucketAccess, Right};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
+use super::map_changes::{BUCKET_BYTES, CHANGE_BYTES};
 use super::{Answer, Operations, acl, owner, permit};
 use crate::error::OrS3Error;
 use crate::guard::key_in;
@@ -47,6 +48,10 @@ impl Operations {
             public_read: acl.as_ref().map_or(Ok(false), acl::is_public)?,
             grants: [(key.id.clone(), Right::Owner)].into(),
         };
+        // Some clients try to create their bucket before each upload, which changes nothing.
+        if self.coordinator.node().peek_map().bucket_named(&bucket).is_none() {
+            self.admit_change(permit(&request.extensions), CHANGE_BYTES, BUCKET_BYTES).await?;
+        }
         let created = self.coordinator.create_bucket(&bucket, grouping_depth, access).await;
         let map = self.coordinator.node().map();
         let is_anothers =
@@ -130,10 +135,10 @@ impl Operations {
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> Answer<DeleteBucketOutput> {
-        self.coordinator
-            .delete_bucket(permit(&request.extensions).bucket().id)
-            .await
-            .or_s3_error()?;
+        let permit = permit(&request.extensions);
+        // It is closed, and then removed or opened again.
+        self.admit_change(permit, 2 * CHANGE_BYTES, 0).await?;
+        self.coordinator.delete_bucket(permit.bucket().id).await.or_s3_error()?;
         Ok(S3Response::new(DeleteBucketOutput::default()))
     }
 }

@@ -14,7 +14,7 @@ use crate::text;
 const MAX_KEYS_A_BATCH: usize = 1000;
 
 /// Enough for a batch's deletes to share flushes, and too few to crowd other requests out.
-const DELETES_IN_FLIGHT: usize = 128;
+pub const DELETES_IN_FLIGHT: usize = 128;
 
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<()> {

@@ -9,7 +9,9 @@ mod copy;
 mod cors;
 mod delete;
 mod direct;
+mod footprint;
 mod list;
+mod map_changes;
 mod post;
 mod precondition;
 mod read;
@@ -25,6 +27,7 @@ use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
+pub use self::map_changes::Pacer;
 use crate::Config;
 use crate::guard::{Permit, Submission};
 use crate::metrics::Metrics;
@@ -38,6 +41,7 @@ pub struct Operations {
     pub coordinator: Arc<Coordinator>,
     pub config: Config,
     pub metrics: Arc<Metrics>,
+    pub pacer: Arc<Pacer>,
 }
 
 /// What the request may reach.

@@ -46,8 +46,14 @@ impl Operations {
             let held_bytes = (object.range.end - object.range.start).min(HELD_BYTES);
             Ok(((headers, object), held_bytes))
         };
+        let measure = || async {
+            let ObjectRequest { permit, key, parts: Parts { headers, .. } } = &request;
+            let object = self.open(permit.bucket(), key, ByteRange::Nothing, headers).await?;
+            let span = to_read(range_in(headers)).clip(object.info.size_bytes);
+            Ok((span.end - span.start).min(HELD_BYTES))
+        };
         // Before the first piece is taken, since that starts the reading ahead.
-        let ((headers, object), charge) = Charge::for_answer(connection, open).await?;
+        let ((headers, object), charge) = Charge::for_answer(connection, measure, open).await?;
         Ok((headers, self.send(object, charge).await?))
     }
 

@@ -22,7 +22,7 @@ use crate::metadata::{Annex, PartRecord, Record, UploadRecord};
 use crate::tags::Tags;
 use crate::text;
 
-const MAX_PARTS: u16 = 10_000;
+pub const MAX_PARTS: u16 = 10_000;
 
 /// An upload's parts lie on the same three disks, so asking for more at once would only queue.
 const PART_READS_IN_FLIGHT: usize = 8;

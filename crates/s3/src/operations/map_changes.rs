@@ -1,0 +1,134 @@
+//! Bounding what clients put into the registry.
+//!
+//! Buckets and their settings live in the map. etcd keeps every change for a minute or two, and
+//! takes none once it is full, not even the revocation of the key that filled it. So clients'
+//! changes are paced, and each key's buckets may take only so much of the map.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use cairn_map::{Bucket, Map, Right};
+use cairn_net::Incidents;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use s3s::{S3Result, s3_error};
+use tokio::time::{Instant, sleep};
+
+use super::Operations;
+use crate::guard::Permit;
+
+/// For all clients of all nodes together. Two minutes of it are a sixtieth of etcd's default quota.
+const BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
+/// What each key may change at once, through all nodes together; and through one at least, which
+/// must be more than the longest change.
+const BURST_BYTES: f64 = 3.0 * 1024.0 * 1024.0;
+const LEAST_BURST_BYTES: f64 = 96.0 * 1024.0;
+/// A change that would have to wait for longer is refused.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
+/// What any change costs the registry, beside the rules that it carries.
+pub const CHANGE_BYTES: usize = 1024;
+/// What a bucket takes of the map beside its rules, and what those of one key may take.
+pub const BUCKET_BYTES: usize = 256;
+const OWNED_BYTES: usize = 16 << 20;
+
+/// A leaky bucket for each key. Those that are not empty share this node's rate equally.
+pub struct Pacer {
+    debts: Mutex<Debts>,
+    refusals: Incidents,
+}
+
+struct Debts {
+    bytes_by_key: HashMap<String, f64>,
+    as_of: Instant,
+}
+
+impl Pacer {
+    pub fn new(refusals: Counter) -> Self {
+        Self {
+            debts: Mutex::new(Debts { bytes_by_key: HashMap::new(), as_of: Instant::now() }),
+            refusals: Incidents::new("a key changes buckets too fast, or has too many", refusals),
+        }
+    }
+
+    /// Books `bytes` for `key`, and says how long it must wait. `None` if that is too long.
+    fn book(&self, key: &str, bytes: usize, nodes: usize) -> Option<Duration> {
+        let rate = BYTES_PER_SECOND / nodes as f64;
+        let burst_bytes = (BURST_BYTES / nodes as f64).max(LEAST_BURST_BYTES);
+        let Debts { bytes_by_key, as_of } = &mut *self.debts.lock();
+        let elapsed = as_of.elapsed();
+        *as_of += elapsed;
+        let paid_bytes = rate * elapsed.as_secs_f64() / bytes_by_key.len().max(1) as f64;
+        bytes_by_key.retain(|_, debt| {
+            *debt -= paid_bytes;
+            *debt > 0.0
+        });
+        let debt = *bytes_by_key.entry(key.into()).or_default() + bytes as f64;
+        let wait_s = (debt - burst_bytes).max(0.0) * bytes_by_key.len() as f64 / rate;
+        let wait = Some(Duration::from_secs_f64(wait_s)).filter(|&wait| wait <= MAX_WAIT)?;
+        bytes_by_key.insert(key.into(), debt);
+        Some(wait)
+    }
+}
+
+impl Operations {
+    /// Returns when a request may send the registry `bytes`, of which `added_bytes` stay in the map.
+    pub(super) async fn admit_change(
+        &self,
+        permit: &Permit,
+        bytes: usize,
+        added_bytes: usize,
+    ) -> S3Result<()> {
+        let (node, key) = (self.coordinator.node(), &permit.key().id);
+        let refuse = |error| {
+            self.pacer.refusals.report(format_args!("the key {key}"));
+            Err(error)
+        };
+        let nodes = node.peek_map().node_count().max(1);
+        match self.pacer.book(key, bytes, nodes) {
+            None => return refuse(s3_error!(SlowDown, "this key changes buckets too fast")),
+            Some(Duration::ZERO) => {}
+            Some(wait) => sleep(wait).await,
+        }
+        if added_bytes > 0 && owned_bytes(&node.map(), key) + added_bytes > OWNED_BYTES {
+            return refuse(s3_error!(
+                TooManyBuckets,
+                "this key's buckets and their CORS rules would take over 16 MiB; delete some"
+            ));
+        }
+        permit.confirm(&self.coordinator)
+    }
+}
+
+fn owned_bytes(map: &Map, key: &str) -> usize {
+    let is_owned = |bucket: &Bucket| bucket.access.grants.get(key) == Some(&Right::Owner);
+    map.buckets().filter(|it| is_owned(it)).map(|bucket| BUCKET_BYTES + bucket.cors.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn greedy_keys_share_the_rate_of_the_cluster_and_delay_no_other() {
+        const LONG_BYTES: usize = 65 * 1024;
+        for nodes in [3, 150] {
+            let (pacer, mut booked_bytes) = (Pacer::new(Counter::default()), [0; 4]);
+            for second in 0..2000 {
+                for (key, booked) in booked_bytes.iter_mut().enumerate() {
+                    while pacer.book(&key.to_string(), LONG_BYTES, nodes).is_some() {
+                        *booked += LONG_BYTES * nodes;
+                    }
+                }
+                if second % 10 == 0 {
+                    assert_eq!(pacer.book("honest", CHANGE_BYTES, nodes), Some(Duration::ZERO));
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+            let share_bytes = 2000.0 * BYTES_PER_SECOND / 4.0;
+            for booked in booked_bytes {
+                assert!((0.8..1.15).contains(&(booked as f64 / share_bytes)), "{booked_bytes:?}");
+            }
+        }
+    }
+}
