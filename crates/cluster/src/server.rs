@@ -77,7 +77,7 @@ impl Server {
 
 impl Service for Server {
     /// Each kind of request gets a box of its own size, so that the common ones stay small.
-    fn dispatch(self: Arc<Self>, Call { from, request }: Call) -> BoxFuture<'static, Response> {
+    fn dispatch(self: Arc<Self>, Call { from, request, .. }: Call) -> BoxFuture<'static, Response> {
         match request {
             Request::Replica(target, op) => Box::pin(async move {
                 self.replica(target.disk).ok_or(Refusal::Unreachable)?.serve(from, target, op).await

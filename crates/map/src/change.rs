@@ -143,6 +143,18 @@ impl Change {
         )
     }
 
+    /// Whether it is one that S3 clients ask for.
+    pub fn is_a_clients(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateBucket { .. }
+                | Self::CloseBucket { .. }
+                | Self::RemoveBucket { .. }
+                | Self::SetPublicRead { .. }
+                | Self::SetCors { .. }
+        )
+    }
+
     /// Whether it changes the [catalog](crate::Map::catalog).
     pub fn changes_catalog(&self) -> bool {
         matches!(

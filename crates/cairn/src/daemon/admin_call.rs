@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cairn_cluster::{DiskState, Format};
 use cairn_map::DiskId;
@@ -39,13 +39,22 @@ pub enum AdminCall {
     IsFinishing,
 }
 
-impl AdminCall {
+/// An admin call, and the name of the node that it is for. Another may have its address by now.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Addressed {
+    to: String,
+    admin_call: AdminCall,
+}
+
+impl Addressed {
     /// An admin call has no header, as every call of the cluster's own has one.
     pub(super) fn from_message(message: &Message) -> Option<Self> {
         let json = message.payload.first().filter(|_| message.header.is_empty())?;
         serde_json::from_slice(json).ok()
     }
+}
 
+impl AdminCall {
     fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
@@ -66,7 +75,7 @@ impl Daemon {
             self.network.peer(node.id).with_context(|| format!("{} has no address", node.name))?;
         let call = tokio::time::timeout(
             admin_call.timeout(),
-            peer.call(Lane::Small, to_message(&admin_call)),
+            peer.call(Lane::Small, to_message(&Addressed { to: node.name.clone(), admin_call })),
         );
         let silent = || format!("{} does not answer", node.name);
         let reply = call.await.with_context(silent)?.with_context(silent)?;
@@ -75,12 +84,14 @@ impl Daemon {
         outcome.map_err(|why| anyhow!("{}: {why}", node.name))
     }
 
-    pub(super) async fn answer_admin_call(self: Arc<Self>, admin_call: AdminCall) -> Message {
-        let outcome = self.carry_out(admin_call).await.map_err(|error| format!("{error:#}"));
+    pub(super) async fn answer_admin_call(self: Arc<Self>, call: Addressed) -> Message {
+        let outcome = self.carry_out(call).await.map_err(|error| format!("{error:#}"));
         to_message(&outcome)
     }
 
-    async fn carry_out(&self, admin_call: AdminCall) -> Result<Value> {
+    async fn carry_out(&self, Addressed { to, admin_call }: Addressed) -> Result<Value> {
+        let name = &self.config.name;
+        ensure!(to == *name, "it does not run at its address, which is now that of {name}");
         let store = |disk| {
             anyhow::Ok(self.host()?.replica(disk).context("it is not serving")?.store.clone())
         };

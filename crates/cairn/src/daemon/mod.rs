@@ -116,7 +116,7 @@ impl Daemon {
         self: &Arc<Self>,
         request: Message,
     ) -> Option<impl Future<Output = Option<Message>> + use<>> {
-        let task = match AdminCall::from_message(&request) {
+        let task = match admin_call::Addressed::from_message(&request) {
             Some(admin_call) => tokio::spawn(self.clone().answer_admin_call(admin_call)),
             None => {
                 let (node, call) =

@@ -128,3 +128,25 @@ fn an_empty_machine_replaces_a_node_that_is_given_up_and_that_stops_if_it_wakes(
     });
     wait_until_moved(&cluster);
 }
+
+#[test]
+fn a_command_for_a_dead_node_is_not_carried_out_by_the_node_that_has_its_address() {
+    let mut cluster = cluster();
+    cluster.end(0, Signal::TERM);
+    cluster.end(1, Signal::KILL);
+    let config = fs::read_to_string(cluster.config_path(0)).unwrap();
+    fs::write(cluster.config_path(0), config.replace("127.0.0.11", "127.0.0.12")).unwrap();
+    cluster.spawn(0, &[]);
+    let third = cluster.config_path(2);
+    let admin = |words: &[&str]| {
+        succeeded(cairn().arg("admin").args(words).arg("--config").arg(&third).output().unwrap())
+    };
+    cluster.wait_for_status("the move", |status| identity(status).0.starts_with("127.0.0.12"));
+    eventually("the moved node to answer", || {
+        admin(&["add", "n1"]).or_else(|refusal| {
+            if refusal.contains("does not answer") { Err(refusal) } else { Ok(refusal) }
+        })
+    });
+    let refusal = admin(&["add", "n2"]).unwrap_err();
+    assert!(refusal.contains("now that of n1"), "{refusal}");
+}

@@ -123,3 +123,34 @@ async fn the_controller_keeps_etcd_from_filling_up() {
     });
     assert_eq!(registry.read(None).await.unwrap().snapshot, Some(snapshot(head)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_delta_that_keeps_losing_is_not_written_again_and_outlasts_trimming() {
+    let mut etcd = EtcdCluster::start();
+    let (registry, long) = (client(&etcd), Bytes::from(vec![7; 1 << 20]));
+    let mut head = founded(&*registry).await;
+    for _ in 0..10 {
+        let stale = head;
+        head = append_many(&*registry, head, 3).await[2].position;
+        assert_eq!(registry.append(stale, long.clone()).await, Err(Error::Conflict));
+        registry.compact(snapshot(head)).await.unwrap();
+    }
+    // It has 16 pieces, and the rounds write 10 keys each.
+    let puts = gauge(&etcd, "etcd_debugging_mvcc_put_total");
+    assert!(puts < 150.0, "{puts} keys were written");
+    let position = registry.append(head, long.clone()).await.unwrap();
+    let read = client(&etcd).read(Some(head)).await.unwrap();
+    assert!(read.entries == [Entry { position, delta: long }]);
+
+    // A restore takes the pieces away, and leaves the head that the next try is for.
+    let other = Bytes::from(vec![8; 100_000]);
+    etcd.back_up();
+    for _ in 0..2 {
+        assert_eq!(registry.append(head, other.clone()).await, Err(Error::Conflict));
+    }
+    etcd.restore();
+    let append = async || patiently(async || registry.append(position, other.clone()).await).await;
+    let _perhaps_refused = [append().await, append().await];
+    let read = patiently(async || registry.read(Some(position)).await).await.0.unwrap();
+    assert!(read.entries.iter().map(|entry| &entry.delta).eq([&other]));
+}

@@ -38,7 +38,7 @@ pub(crate) struct Follower {
     last_read: tokio::sync::Mutex<(u64, Result<(), Error>)>,
     reads_begun: AtomicU64,
     problem: Mutex<Option<Error>>,
-    proposals: propose::Queue,
+    proposals: propose::Queues,
     relay: Mutex<relay::Relay>,
 }
 
@@ -84,7 +84,7 @@ impl Follower {
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
             problem: Mutex::new(None),
-            proposals: propose::Queue::default(),
+            proposals: propose::Queues::default(),
             relay: Mutex::default(),
         }))
     }

@@ -1,6 +1,10 @@
 //! Proposing changes. All that wait at one time share one delta, so a node with twelve disks
 //! troubles the registry no more than a node with one.
+//!
+//! Clients' changes have a queue of their own, which races the other as another node would. So no
+//! change of an operator's or a disk's ever waits behind one of theirs.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cairn_map::registry::{Entry, Error};
@@ -11,6 +15,10 @@ use tokio::sync::{Notify, oneshot};
 use super::{FIRST_RETRY, Follower, LONGEST_RETRY};
 use crate::message::Verdicts;
 use crate::policy::Backoff;
+
+/// A batch of this size takes in nothing more. It then stays the same from try to try, so that the
+/// registry need not be sent all of it again.
+const FULL_BATCH_BYTES: usize = 16 * 1024;
 
 /// Why a change was not made, or may not have been.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -61,9 +69,36 @@ fn all_are_so(verdicts: &Verdicts) -> Result<(), Refusal> {
 }
 
 #[derive(Default)]
-pub(super) struct Queue {
-    waiting: Mutex<Vec<Proposal>>,
+pub(super) struct Queues {
+    own: Queue,
+    clients: Queue,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: Mutex<VecDeque<Proposal>>,
     arrived: Notify,
+}
+
+impl Queue {
+    /// Adds proposals to a `batch` that is not full, until it has `most_bytes`.
+    fn fill(&self, batch: &mut Vec<Proposal>, most_bytes: usize) {
+        let is_awaited = |proposal: &Proposal| !proposal.answer.is_closed();
+        let size_bytes = |proposal: &Proposal| Change::encode(&proposal.changes).len();
+        batch.retain(is_awaited);
+        let mut bytes: usize = batch.iter().map(size_bytes).sum();
+        if bytes >= FULL_BATCH_BYTES {
+            return;
+        }
+        let mut waiting = self.waiting.lock();
+        waiting.retain(is_awaited);
+        while bytes < most_bytes
+            && let Some(proposal) = waiting.pop_front()
+        {
+            bytes += size_bytes(&proposal);
+            batch.push(proposal);
+        }
+    }
 }
 
 impl Follower {
@@ -97,16 +132,25 @@ impl Follower {
             return Ok(Vec::new());
         }
         let (answer, answered) = oneshot::channel();
-        self.proposals.waiting.lock().push(Proposal { changes, condition, answer });
-        self.proposals.arrived.notify_one();
+        let Queues { own, clients } = &self.proposals;
+        let queue = if changes.iter().all(Change::is_a_clients) { clients } else { own };
+        queue.waiting.lock().push_back(Proposal { changes, condition, answer });
+        queue.arrived.notify_one();
         answered.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
     }
 
     pub(super) async fn carry_proposals(&self) {
+        let Queues { own, clients } = &self.proposals;
+        futures::join!(self.carry(own, usize::MAX), self.carry(clients, FULL_BATCH_BYTES));
+    }
+
+    async fn carry(&self, queue: &Queue, most_bytes: usize) {
         loop {
-            self.proposals.arrived.notified().await;
+            if queue.waiting.lock().is_empty() {
+                queue.arrived.notified().await;
+            }
             let mut batch = Vec::new();
-            let outcome = self.append(&mut batch).await;
+            let outcome = self.append(queue, most_bytes, &mut batch).await;
             let mut verdicts = outcome.map(Vec::into_iter);
             for Proposal { changes, answer, .. } in batch {
                 let own = verdicts.as_mut().map(|all| all.take(changes.len()).collect());
@@ -115,13 +159,17 @@ impl Follower {
         }
     }
 
-    /// Compares and swaps until it wins, taking whatever else arrives meanwhile into `batch`.
-    async fn append(&self, batch: &mut Vec<Proposal>) -> Result<Verdicts, Error> {
+    /// Compares and swaps until it wins, taking what else arrives meanwhile into `batch`.
+    async fn append(
+        &self,
+        queue: &Queue,
+        most_bytes: usize,
+        batch: &mut Vec<Proposal>,
+    ) -> Result<Verdicts, Error> {
         let mut backoff = Backoff::new(FIRST_RETRY / 8, LONGEST_RETRY);
         let mut losses = 0;
         loop {
-            batch.append(&mut self.proposals.waiting.lock());
-            batch.retain(|proposal| !proposal.answer.is_closed());
+            queue.fill(batch, most_bytes);
             let (head, map) = self.head();
             let changes = || batch.iter().flat_map(|proposal| &proposal.changes);
             let mut next = map.successor();

@@ -105,7 +105,7 @@ impl Follower {
 
         tracing::debug!(path = "proposal-relayed");
         let request = Request::Propose(head, changes.cloned().collect());
-        let (lane, frame) = (request.lane(), Call { from, request }.encode());
+        let (lane, frame) = (request.lane(), Call { from, to: controller, request }.encode());
         let [least, most] = TIMEOUT_PERIODS.map(|periods| self.period() * periods);
         let timeout = failing_for.clamp(least, most).max(MIN_TIMEOUT);
         let answer = runtime.within(timeout, self.env.transport.call(controller, lane, frame));

@@ -33,10 +33,12 @@ pub(crate) const SMALL_LANE_BYTES: u64 = 128 * 1024;
 /// listing is a few keys, which are not worth a second connection to every node.
 const SMALL_LANE_KEYS: usize = 16;
 
-/// A request, and who makes it.
+/// A request, who makes it, and whom it is for.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Call {
     pub(crate) from: NodeId,
+    /// Its address may have passed to another node, which must not be counted in its place.
+    pub(crate) to: NodeId,
     pub(crate) request: Request,
 }
 

@@ -175,13 +175,13 @@ impl Node {
         self.cache.used_bytes()
     }
 
-    /// Answers another node's call. Run it to its end.
+    /// Answers another node's call, or refuses one that is not for this node. Run it to its end.
     pub fn serve(self: &Arc<Self>, call: Call) -> impl Future<Output = Frame> + use<> {
         self.dispatch(call).map(Wire::encode)
     }
 
     fn dispatch(&self, call: Call) -> BoxFuture<'static, Response> {
-        match self.service.get().and_then(Weak::upgrade) {
+        match self.service.get().filter(|_| call.to == self.id).and_then(Weak::upgrade) {
             Some(service) => service.dispatch(call),
             None => Box::pin(async { Err(Refusal::Unreachable) }),
         }
@@ -214,18 +214,18 @@ impl Node {
         request: Request,
     ) -> BoxFuture<'static, Response> {
         match to == self.id {
-            true => self.dispatch(Call { from: self.id, request }),
+            true => self.dispatch(Call { from: self.id, to, request }),
             false => self.call_remote(to, request),
         }
     }
 
-    /// Calls whoever is at the address that the map has for `to`.
+    /// Calls the process at the address that the map has for `to`, even if that is this node's id.
     pub(crate) fn call_remote(
         self: &Arc<Self>,
         to: NodeId,
         request: Request,
     ) -> BoxFuture<'static, Response> {
-        let call = Call { from: self.id, request };
+        let call = Call { from: self.id, to, request };
         let answer = self.env.transport.call(to, call.request.lane(), call.encode());
         Box::pin(
             answer

@@ -1,7 +1,10 @@
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cairn_map::{Change, DiskId};
-use tokio::time::sleep;
+use futures::future::try_join_all;
+use tokio::time::{sleep, timeout};
 
 use super::stage::{Stage, body};
 use super::world::{Fate, HOP};
@@ -91,4 +94,36 @@ async fn a_node_that_missed_a_buckets_replacement_does_not_answer_from_the_old_o
     stage.nodes[0].create_bucket("b", 0, Default::default()).await.unwrap();
     assert_eq!(stage.get("k").await, Err(Error::Unavailable));
     assert_ne!(stage.client.bucket("b").await.unwrap().id, stage.bucket.id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disks_change_does_not_wait_behind_a_clients_that_keeps_losing() {
+    let stage = Stage::new().await;
+    stage.world.longest_delta_bytes.store(32 << 10, Relaxed);
+    let (client, bucket) = (stage.client.clone(), stage.bucket.id);
+    let long = tokio::spawn(async move { client.set_cors(bucket, body(1, 60_000)).await });
+    sleep(Duration::from_secs(1)).await;
+    let behind = Change::MarkBehind { disk: DiskId(3), partition: cairn_map::PartitionId(0) };
+    timeout(Duration::from_secs(60), stage.client.node.propose(behind)).await.unwrap().unwrap();
+    assert!(!long.is_finished());
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_changes_of_clients_do_not_pile_up_in_one_delta() {
+    let stage = Stage::new().await;
+    stage.world.longest_delta_bytes.store(100_000, Relaxed);
+    let changes = (0..8).map(|seed| stage.client.set_cors(stage.bucket.id, body(seed, 60_000)));
+    timeout(Duration::from_secs(60), try_join_all(changes)).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_at_the_addresses_of_others_is_not_counted_as_them() {
+    let stage = Stage::new().await;
+    stage.down(&[2, 3, 4, 5]);
+    let alone = stage.nodes[0].create_bucket("alone", 0, Default::default()).await;
+    assert_eq!(alone, Err(Error::Unavailable));
+    stage.down(&[]);
+    stage.world.nodes.lock().fill(Arc::downgrade(&stage.nodes[0].node));
+    let everywhere = stage.nodes[0].create_bucket("everywhere", 0, Default::default()).await;
+    assert_eq!(everywhere, Err(Error::Unavailable));
 }

@@ -1,6 +1,6 @@
 //! A node's environment, made of tokio's paused clock and things in memory.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct World {
     pub log: Arc<Mutex<Vec<Exchange>>>,
     pub registry: Mutex<registry::State>,
     pub registry_down: AtomicBool,
+    /// A longer delta loses every race.
+    pub longest_delta_bytes: AtomicUsize,
 }
 
 impl World {
@@ -53,6 +55,7 @@ impl World {
             log: Arc::default(),
             registry: Mutex::default(),
             registry_down: AtomicBool::new(false),
+            longest_delta_bytes: usize::MAX.into(),
         })
     }
 }
@@ -119,6 +122,10 @@ impl Service for World {
             sleep(HOP).await;
             if self.registry_down.load(Relaxed) {
                 return Err(registry::Error::Unavailable("the test stopped it".into()));
+            }
+            if matches!(&call, Call::Append { delta, .. } if delta.len() > self.longest_delta_bytes.load(Relaxed))
+            {
+                return Err(registry::Error::Conflict);
             }
             self.registry.lock().execute(call, self.began.elapsed())
         })

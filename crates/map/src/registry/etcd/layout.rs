@@ -18,8 +18,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::registry::{Error, Position};
+use crate::{Epoch, NodeId};
 
 /// A snapshot or a delta.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +34,11 @@ pub(super) enum Body {
     /// Named by its hash, so rivals for one epoch cannot mix their pieces.
     Blob {
         hash: u128,
+    },
+    /// One that lies under a later epoch than its record's, so that it could serve several tries.
+    KeptBlob {
+        hash: u128,
+        until: Epoch,
     },
 }
 
@@ -88,6 +93,11 @@ impl Layout {
 
     pub fn blob(&self, position: Position, hash: u128) -> Range<String> {
         self.under(&format!("blob/{}/{hash:032x}", place(position)))
+    }
+
+    /// An empty piece, which is written last and shows that a blob is whole.
+    pub fn seal(&self, position: Position, hash: u128) -> String {
+        self.blob(position, hash).start + "whole"
     }
 
     /// The deltas and blobs of `position`'s lineage, up to and including its own.

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::Etcd;
 use super::layout::{Body, Record, decode, encode, unreadable};
 use super::messages::{Compare, KeyValue, Operation, Range};
+use crate::Epoch;
 use crate::registry::{Entry, Error, Position, Snapshot, Tail};
 
 /// Longer records go in blobs. Every watcher is sent every record, wanted or not.
@@ -14,6 +15,17 @@ const INLINE_BYTES: usize = 32 << 10;
 /// and share etcd's network.
 const PIECE_BYTES: usize = 64 << 10;
 const DELTAS_PER_PAGE: i64 = 64;
+/// The blob of a delta that is tried again is put so far ahead of the log, out of reach of trimming.
+const KEPT_EPOCHS: u64 = 1024;
+const LOSSES_REMEMBERED: usize = 4;
+
+/// A long delta that has lost a race, and so will be tried again.
+#[derive(Clone, Copy)]
+pub(super) struct LostDelta {
+    hash: u128,
+    /// Where its blob lies, once it has one that serves for any epoch up to that.
+    kept_until: Option<Position>,
+}
 
 /// The ends of the log at one revision of etcd.
 pub(super) struct Bounds {
@@ -33,7 +45,7 @@ impl Etcd {
         let Self { client, layout, .. } = self;
         let position = snapshot.position;
         let mut operations = vec![
-            Operation::put(layout.snapshot(), self.store(position, snapshot.map, 0).await?),
+            Operation::put(layout.snapshot(), self.store_snapshot(&snapshot).await?),
             Operation::put(layout.base(), encode(&position)),
             Operation::put(layout.head(), encode(&position)),
             Operation::delete(layout.deltas()),
@@ -49,12 +61,66 @@ impl Etcd {
         delta: Bytes,
     ) -> Result<Position, Error> {
         let head = after.after(&delta);
+        if delta.len() <= INLINE_BYTES {
+            return self.swap(after, head, Body::Inline(delta), None).await;
+        }
+        let hash = xxh3_128(&delta);
+        let lost = self.lost.lock().iter().find(|lost| lost.hash == hash).copied();
+        let Some(LostDelta { kept_until, .. }) = lost else {
+            let outcome = self.swap(after, head, self.store(head, &delta).await?, None).await;
+            self.note_loss(hash, &outcome, None);
+            return outcome;
+        };
+        // To write the pieces takes so long that a short delta would win every race.
+        let is_ahead = |it: &Position| it.lineage == head.lineage && it.epoch >= head.epoch;
+        let place = match kept_until.filter(is_ahead) {
+            Some(place) => place,
+            None => {
+                let place = Position { epoch: Epoch(head.epoch.0 + KEPT_EPOCHS), ..head };
+                self.store(place, &delta).await?;
+                let seal = Operation::put(self.layout.seal(place, hash), Bytes::new());
+                self.client.transact(Vec::new(), vec![seal]).await?;
+                place
+            }
+        };
+        // A restored etcd may have lost the pieces, and still have the same head.
+        let seal = self.layout.seal(place, hash);
+        let body = Body::KeptBlob { hash, until: place.epoch };
+        let outcome =
+            self.swap(after, head, body, Some(Compare::is(seal.clone(), Some(Bytes::new())))).await;
+        let is_kept = outcome == Err(Error::Conflict)
+            && !self.client.range(Range { key: seal, ..Range::default() }).await?.pairs.is_empty();
+        self.note_loss(hash, &outcome, is_kept.then_some(place));
+        outcome
+    }
+
+    fn note_loss(
+        &self,
+        hash: u128,
+        outcome: &Result<Position, Error>,
+        kept_until: Option<Position>,
+    ) {
+        let mut lost = self.lost.lock();
+        lost.retain(|lost| lost.hash != hash);
+        if *outcome == Err(Error::Conflict) {
+            lost.truncate(LOSSES_REMEMBERED - 1);
+            lost.insert(0, LostDelta { hash, kept_until });
+        }
+    }
+
+    async fn swap(
+        &self,
+        after: Position,
+        head: Position,
+        body: Body,
+        condition: Option<Compare>,
+    ) -> Result<Position, Error> {
         let operations = vec![
-            Operation::put(self.layout.delta(head), self.store(head, delta, INLINE_BYTES).await?),
+            Operation::put(self.layout.delta(head), encode(&Record { position: head, body })),
             Operation::put(self.layout.head(), encode(&head)),
         ];
-        self.client.transact(vec![self.head_is(Some(after))], operations).await?;
-        Ok(head)
+        let conditions = [self.head_is(Some(after))].into_iter().chain(condition).collect();
+        self.client.transact(conditions, operations).await.map(|()| head)
     }
 
     pub(super) async fn compact_log(&self, snapshot: Snapshot) -> Result<(), Error> {
@@ -68,10 +134,7 @@ impl Etcd {
                 return Ok(());
             }
             let mut operations = vec![
-                Operation::put(
-                    layout.snapshot(),
-                    self.store(position, snapshot.map.clone(), 0).await?,
-                ),
+                Operation::put(layout.snapshot(), self.store_snapshot(&snapshot).await?),
                 Operation::put(layout.base(), encode(&previous)),
             ];
             operations.extend(layout.up_to(previous).map(Operation::delete));
@@ -152,27 +215,28 @@ impl Etcd {
         Compare::is(self.layout.head(), head.as_ref().map(encode))
     }
 
-    /// Gives the record for `bytes`, having first written them as a blob if they are over the
-    /// limit. A blob whose record never follows is swept up when the log is trimmed past it.
-    async fn store(&self, position: Position, bytes: Bytes, limit: usize) -> Result<Bytes, Error> {
-        if bytes.len() <= limit {
-            return Ok(encode(&Record { position, body: Body::Inline(bytes) }));
-        }
-        let hash = xxh3_128(&bytes);
+    async fn store_snapshot(&self, Snapshot { position, map }: &Snapshot) -> Result<Bytes, Error> {
+        Ok(encode(&Record { position: *position, body: self.store(*position, map).await? }))
+    }
+
+    /// Writes a blob. If its record never follows, it is swept up when the log is trimmed past it.
+    async fn store(&self, position: Position, bytes: &Bytes) -> Result<Body, Error> {
+        let hash = xxh3_128(bytes);
         let folder = self.layout.blob(position, hash).start;
         for (index, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
             let put = Operation::put(format!("{folder}{index:08x}"), bytes.slice_ref(piece));
             self.client.transact(Vec::new(), vec![put]).await?;
         }
-        Ok(encode(&Record { position, body: Body::Blob { hash } }))
+        Ok(Body::Blob { hash })
     }
 
     async fn load(&self, record: &Record, revision: i64) -> Result<Bytes, Error> {
-        let hash = match &record.body {
-            Body::Inline(bytes) => return Ok(bytes.clone()),
-            Body::Blob { hash } => *hash,
+        let (hash, epoch) = match record.body {
+            Body::Inline(ref bytes) => return Ok(bytes.clone()),
+            Body::Blob { hash } => (hash, record.position.epoch),
+            Body::KeptBlob { hash, until } => (hash, until),
         };
-        let keys = self.layout.blob(record.position, hash);
+        let keys = self.layout.blob(Position { epoch, ..record.position }, hash);
         let pieces = self.client.scan(keys.clone(), revision, 1).await?;
         let bytes = pieces.iter().map(|piece| &piece.value[..]).collect::<Vec<_>>().concat();
         if xxh3_128(&bytes) == hash { Ok(bytes.into()) } else { Err(unreadable(&keys.start)) }

@@ -55,6 +55,8 @@ pub struct Etcd {
     keep_history: Option<Duration>,
     subscription: Mutex<Option<watch::Subscription>>,
     sighting: Mutex<Option<lease::Sighting>>,
+    /// The latest first.
+    lost: Mutex<Vec<log::LostDelta>>,
 }
 
 impl Etcd {
@@ -66,6 +68,7 @@ impl Etcd {
             keep_history: config.keep_history,
             subscription: Mutex::default(),
             sighting: Mutex::default(),
+            lost: Mutex::default(),
         })
     }
 }
