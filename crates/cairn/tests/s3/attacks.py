@@ -230,7 +230,7 @@ class Attacks(BucketTest):
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(lambda number: self.put(long_name(number), b""), range(1000)))
         self.leave_unread(Signed("GET", f"/{self.bucket}").head(), CROWD)
-        self.assert_logged("short of memory for bodies, and could not make room")
+        self.assert_logged("short of memory for bodies, and closed")
 
     def test_the_answers_to_batches_of_deletes_are_never_read(self):
         # Each is refused for its version, which spares the disks. Its key is repeated all the same.

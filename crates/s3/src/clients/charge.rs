@@ -84,7 +84,8 @@ impl Charge {
 
     /// The work is done, and the charge is from now on for its `answer`.
     pub fn pass_to(mut self, answer: Bytes) -> Bytes {
-        self.resize(answer.len() as u64);
+        // It was written into a buffer that doubled as it grew.
+        self.resize(answer.len().next_power_of_two() as u64);
         Arc::new(self).attach(answer)
     }
 
@@ -173,16 +174,16 @@ impl Charge {
         let _turn = clients.queues[queue % clients.queues.len()].lock().await;
         // It is charged before there is room, so that newcomers cannot take what is freed for it.
         self.resize(bytes);
-        // Uploads that each hold a part and wait for the rest would be deadlocked.
-        if queued.resize(connection.body_bytes.load(Relaxed)) > limit_bytes {
-            return None;
-        }
-        loop {
+        queued.resize(connection.body_bytes.load(Relaxed));
+        // Requests that each hold a part and wait for the rest would be deadlocked. More of them
+        // may join the queues at any time.
+        while clients.queued_bytes.used() <= limit_bytes {
             if let Some(victims) = clients.make_room(Resource::Bodies, &connection, limit_bytes) {
                 return Some(victims);
             }
             sleep(FULL_PAUSE).await;
         }
+        None
     }
 
     fn limit_bytes(&self, may_use_reserve: bool) -> u64 {

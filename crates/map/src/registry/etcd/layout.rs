@@ -95,9 +95,8 @@ impl Layout {
         self.under(&format!("blob/{}/{hash:032x}", place(position)))
     }
 
-    /// An empty piece, which is written last and shows that a blob is whole.
-    pub fn seal(&self, position: Position, hash: u128) -> String {
-        self.blob(position, hash).start + "whole"
+    pub fn piece(&self, position: Position, hash: u128, index: usize) -> String {
+        format!("{}{index:08x}", self.blob(position, hash).start)
     }
 
     /// The deltas and blobs of `position`'s lineage, up to and including its own.

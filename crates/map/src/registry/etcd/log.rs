@@ -78,18 +78,16 @@ impl Etcd {
             None => {
                 let place = Position { epoch: Epoch(head.epoch.0 + KEPT_EPOCHS), ..head };
                 self.store(place, &delta).await?;
-                let seal = Operation::put(self.layout.seal(place, hash), Bytes::new());
-                self.client.transact(Vec::new(), vec![seal]).await?;
                 place
             }
         };
         // A restored etcd may have lost the pieces, and still have the same head.
-        let seal = self.layout.seal(place, hash);
+        let last_piece = self.layout.piece(place, hash, (delta.len() - 1) / PIECE_BYTES);
+        let is_whole = Compare::exists(last_piece);
         let body = Body::KeptBlob { hash, until: place.epoch };
-        let outcome =
-            self.swap(after, head, body, Some(Compare::is(seal.clone(), Some(Bytes::new())))).await;
+        let outcome = self.swap(after, head, body, Some(is_whole.clone())).await;
         let is_kept = outcome == Err(Error::Conflict)
-            && !self.client.range(Range { key: seal, ..Range::default() }).await?.pairs.is_empty();
+            && self.client.transact(vec![is_whole], Vec::new()).await.is_ok();
         self.note_loss(hash, &outcome, is_kept.then_some(place));
         outcome
     }
@@ -222,9 +220,9 @@ impl Etcd {
     /// Writes a blob. If its record never follows, it is swept up when the log is trimmed past it.
     async fn store(&self, position: Position, bytes: &Bytes) -> Result<Body, Error> {
         let hash = xxh3_128(bytes);
-        let folder = self.layout.blob(position, hash).start;
         for (index, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
-            let put = Operation::put(format!("{folder}{index:08x}"), bytes.slice_ref(piece));
+            let put =
+                Operation::put(self.layout.piece(position, hash, index), bytes.slice_ref(piece));
             self.client.transact(Vec::new(), vec![put]).await?;
         }
         Ok(Body::Blob { hash })

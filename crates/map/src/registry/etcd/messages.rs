@@ -88,9 +88,11 @@ impl Operation {
     }
 }
 
-/// Always a comparison for equality, which is etcd's default.
 #[derive(Clone, PartialEq, Message)]
 pub struct Compare {
+    /// Equality, unless it is set.
+    #[prost(int32, tag = "1")]
+    result: i32,
     #[prost(int32, tag = "2")]
     target: i32,
     #[prost(string, tag = "3")]
@@ -104,6 +106,7 @@ pub struct Compare {
 }
 
 impl Compare {
+    const GREATER: i32 = 1;
     const CREATE_REVISION: i32 = 1;
     const MOD_REVISION: i32 = 2;
     const VALUE: i32 = 3;
@@ -119,6 +122,11 @@ impl Compare {
                 ..Self::default()
             },
         }
+    }
+
+    /// Holds if `key` has any value.
+    pub fn exists(key: String) -> Self {
+        Self { result: Self::GREATER, ..Self::is(key, None) }
     }
 
     /// Holds if `key` was last written at `revision`, or for zero if it does not exist.
