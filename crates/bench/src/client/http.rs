@@ -52,7 +52,7 @@ pub struct Head {
     pub status: u16,
     pub content_length: Option<u64>,
     pub content_range: Option<String>,
-    /// Kept only for uploaded parts, to spare the others an allocation.
+    /// Kept only where it is wanted, to spare the others an allocation.
     pub etag: Option<String>,
 }
 

@@ -48,6 +48,9 @@ pub struct Client {
     last_used: Instant,
     path: String,
     head: Vec<u8>,
+    /// Whether it notes `etag`, which costs each read an allocation.
+    keeps_etags: bool,
+    etag: Option<String>,
 }
 
 struct Request<'a> {
@@ -76,7 +79,21 @@ impl Client {
             last_used: Instant::now(),
             path: String::new(),
             head: Vec::new(),
+            keeps_etags: false,
+            etag: None,
         }
+    }
+
+    /// The same, for those who ask for [`Self::etag`].
+    pub fn keeping_etags(setup: &Arc<Setup>, node: usize) -> Self {
+        Self { keeps_etags: true, ..Self::new(setup, node) }
+    }
+
+    /// The ETag that the last answer gave its object, without quotation marks.
+    pub fn etag(&self) -> Option<&str> {
+        let marks = ["\"", "&quot;", "&#34;"];
+        let etag = self.etag.as_deref()?;
+        Some(marks.iter().fold(etag, |it, mark| it.trim_start_matches(mark).trim_end_matches(mark)))
     }
 
     pub fn node(&self) -> usize {
@@ -109,8 +126,9 @@ impl Client {
             Err(cause) => return Err(Failure::unsent(cause)),
         };
         let fail = |cause| Failure { cause, sent };
-        let keep_etag = request.method == "PUT" && !request.query.is_empty();
+        let keep_etag = self.keeps_etags || request.method == "PUT" && !request.query.is_empty();
         let head = connection.receive(request.method, keep_etag).await.map_err(fail)?;
+        self.etag.clone_from(&head.etag);
         if !(200..300).contains(&head.status) {
             let body = connection.collect().await.unwrap_or_default();
             return Err(fail(refusal(head.status, &String::from_utf8_lossy(&body))));
@@ -138,7 +156,7 @@ impl Client {
             Payload::Text("") => EMPTY_PAYLOAD,
             Payload::Object(..) if !sign_payloads => UNSIGNED_PAYLOAD,
             payload => {
-                hash = sha256(payload);
+                hash = hex::encode(digest::<Sha256>(payload));
                 &hash
             }
         };
@@ -158,13 +176,13 @@ impl Client {
     }
 }
 
-fn sha256(payload: &Payload) -> String {
-    let (mut hasher, mut piece) = (Sha256::new(), [0; 4096]);
+fn digest<D: Digest>(payload: &Payload) -> Vec<u8> {
+    let (mut hasher, mut piece) = (D::new(), [0; 4096]);
     for offset in (0..payload.size_bytes()).step_by(piece.len()) {
         let length = payload.read_at(offset, &mut piece);
         hasher.update(&piece[..length]);
     }
-    hex::encode(hasher.finalize())
+    hasher.finalize().to_vec()
 }
 
 fn refusal(status: u16, document: &str) -> Cause {

@@ -101,6 +101,7 @@ impl Client {
         let name = self.setup.namespace.name(key);
         let query = &format!("list-type=2&prefix={}", escape(&name));
         let (_, listing) = self.call(Request { query, ..Request::new("GET", None) }).await?;
+        self.etag = element(&listing, "ETag").map(Into::into);
         Ok(match element(&listing, "Key") {
             None if element(&listing, "IsTruncated") == Some("false") => Seen::Absent,
             None => return Err(Cause::Malformed("an empty listing that goes on").into()),

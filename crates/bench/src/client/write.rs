@@ -3,17 +3,31 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use md5::{Digest, Md5};
 use parking_lot::Mutex;
 
 use super::sign::escape;
-use super::{Cause, Client, Failure, Payload, Request, element, refusal};
-use crate::object::Value;
+use super::{Cause, Client, Failure, Payload, Request, digest, element, refusal};
+use crate::object::{Body, Value};
 
 /// How a value is sent.
 #[derive(Clone, Copy, Debug)]
 pub enum Upload {
     Whole,
     InParts { part_bytes: u64, at_once: usize },
+}
+
+impl Upload {
+    /// The ETag of `size_bytes` of `body`, if they are sent in this way.
+    pub fn etag(self, body: Body, size_bytes: u64) -> String {
+        let Self::InParts { part_bytes, .. } = self else {
+            return hex::encode(digest::<Md5>(&Payload::Object(body, 0..size_bytes)));
+        };
+        let starts = (0..size_bytes).step_by(part_bytes as usize);
+        let parts = starts.map(|at| Payload::Object(body, at..size_bytes.min(at + part_bytes)));
+        let digests: Vec<_> = parts.map(|part| digest::<Md5>(&part)).collect();
+        format!("{}-{}", hex::encode(Md5::digest(digests.concat())), digests.len())
+    }
 }
 
 impl Client {

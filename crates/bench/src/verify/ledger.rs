@@ -3,12 +3,16 @@
 //! A write is entered as unknown before it is sent, and corrected when it ends. So the ledger is a
 //! true history at every instant, and a wrong answer is caught as it arrives.
 
+use std::collections::BTreeMap;
+
 use crate::history::{self, Action, Operation, Outcome, Violation};
 use crate::object::Value;
 
 #[derive(Default)]
 pub struct Ledger {
     operations: Vec<Operation>,
+    /// Those of the values, by generation.
+    pub etags: BTreeMap<u32, String>,
     /// Once a key has failed the check it would go on failing it, with nothing new to say.
     violated: bool,
 }
@@ -73,6 +77,14 @@ impl Ledger {
         let violation = history::check(&self.operations).err();
         self.violated = violation.is_some();
         violation
+    }
+
+    /// Whether the key may have held a value of at most `size_bytes` during `read`.
+    pub fn may_have_held_short(&self, size_bytes: u64, read: Operation) -> bool {
+        self.values().filter(|value| value.size_bytes <= size_bytes).any(|value| {
+            let read = Operation { action: Action::Get(Some(value.id())), ..read };
+            self.check_listing(read).is_none()
+        })
     }
 
     /// A listing must show every write that was acknowledged, but need not agree with gets about

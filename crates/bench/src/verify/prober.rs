@@ -91,8 +91,6 @@ impl Prober {
         match &result {
             Ok(()) => self.findings.lock().count_success(client.node(), probe, began),
             Err(failure) => match failure.code() {
-                // A shorter value has replaced the one that the range was meant for.
-                Some("InvalidRange") if probe == Probe::RangedGet => return true,
                 Some("NoSuchBucket") => self.report(client, key, probe, failure),
                 _ => self.findings.lock().count_failure(failure),
             },
@@ -114,7 +112,17 @@ impl Prober {
                 let likely_bytes = key.ledger.lock().latest_value().map_or(1, |v| v.size_bytes);
                 let from = random.random_range(0..likely_bytes);
                 let range = from..from + random.random_range(1..=likely_bytes);
-                client.get_range(key.id, range, by_size).await?
+                match client.get_range(key.id, range, by_size).await {
+                    Err(failure) if failure.code() == Some("InvalidRange") => {
+                        // A shorter value may have replaced the one that the range was meant for.
+                        let read = self.operation(client, key, start, Action::Get(None));
+                        if key.ledger.lock().may_have_held_short(from, read) {
+                            return Ok(());
+                        }
+                        Seen::Corrupt(format!("416, though no value then ended before byte {from}"))
+                    }
+                    seen => seen?,
+                }
             }
             Probe::Head => client.head(key.id, by_size).await?,
             Probe::List => client.list(key.id, by_size).await?,
@@ -122,7 +130,15 @@ impl Prober {
         };
         let value = match seen {
             Seen::Absent => None,
-            Seen::Intact(value) => Some(value.id()),
+            Seen::Intact(value) => {
+                let right = key.ledger.lock().etags.get(&value.generation).cloned();
+                // A value that was never put is for the history to report.
+                if let Some(right) = right.filter(|right| client.etag() != Some(right)) {
+                    let what = format!("the ETag of {value:?} is {right}, not {:?}", client.etag());
+                    self.report(client, key, probe, what);
+                }
+                Some(value.id())
+            }
             Seen::Corrupt(what) => {
                 self.report(client, key, probe, what);
                 return Ok(());
@@ -155,14 +171,16 @@ impl Prober {
             };
             (value, ledger.begin_write(self.operation(client, key, self.now(), action)))
         };
-        let result = match probe {
-            Probe::Delete => client.delete(key.id).await,
-            Probe::Multipart => {
-                client
-                    .put(key.id, value, Upload::InParts { part_bytes: PART_BYTES, at_once: 1 })
-                    .await
-            }
-            _ => client.put(key.id, value, Upload::Whole).await,
+        let result = if probe == Probe::Delete {
+            client.delete(key.id).await
+        } else {
+            let upload = match probe {
+                Probe::Multipart => Upload::InParts { part_bytes: PART_BYTES, at_once: 1 },
+                _ => Upload::Whole,
+            };
+            let etag = upload.etag(self.setup.namespace.body(key.id, value), value.size_bytes);
+            key.ledger.lock().etags.insert(value.generation, etag);
+            client.put(key.id, value, upload).await
         };
         let write = key.ledger.lock().end_write(pending, self.now(), outcome(&result));
         self.record(&write);

@@ -87,7 +87,7 @@ impl Verifier {
         let count = nodes * plan.clients_per_node;
         let clients = (0..count).map(|i| {
             let visitor = Visitor {
-                client: Client::new(&prober.setup, i % nodes),
+                client: Client::keeping_etags(&prober.setup, i % nodes),
                 prober: Arc::clone(&prober),
                 random: Xoshiro256PlusPlus::seed_from_u64(scramble(plan.seed) ^ i as u64),
                 mean_gap: Duration::from_secs_f64(count as f64 / plan.rate),
@@ -122,7 +122,8 @@ impl Verifier {
     fn sweep_keys(&self, node: usize, probe: Probe, keys: Vec<Arc<Key>>) -> Vec<Arc<Key>> {
         let (sweep, next) = (self.sweeps.fetch_add(1, Relaxed) as u64, AtomicUsize::new(0));
         let client = async |_| {
-            let (mut client, mut failed) = (Client::new(&self.prober.setup, node), Vec::new());
+            let (mut client, mut failed) =
+                (Client::keeping_etags(&self.prober.setup, node), Vec::new());
             loop {
                 let at = next.fetch_add(1, Relaxed);
                 let Some(key) = keys.get(at) else { break failed };

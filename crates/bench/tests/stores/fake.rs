@@ -10,6 +10,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
+use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -31,6 +32,8 @@ pub enum Flaw {
     LosesPuts,
     IgnoresDeletes,
     ListsNothing,
+    RefusesRanges,
+    ServesWrongEtag,
 }
 
 #[derive(Default)]
@@ -38,7 +41,9 @@ struct State {
     requests: u64,
     objects: BTreeMap<String, Bytes>,
     first_values: BTreeMap<String, Bytes>,
-    uploads: BTreeMap<String, Vec<u8>>,
+    uploads: BTreeMap<String, Vec<Bytes>>,
+    /// By value, so that a flaw in the bytes brings no other with it.
+    etags: BTreeMap<(String, usize), String>,
 }
 
 pub struct FakeStore {
@@ -118,14 +123,14 @@ impl State {
                 return reply(200, format!("<UploadId>{}</UploadId>", self.requests));
             }
             ("PUT", _, Some(id)) => {
-                self.uploads.entry(id.into()).or_default().extend(request.body())
+                self.uploads.entry(id.into()).or_default().push(request.body().clone())
             }
             ("POST", Some(key), Some(id)) => {
                 let parts = self.uploads.remove(id).unwrap();
-                self.put(flaw, key, parts.into());
+                self.put(flaw, key, parts.concat().into(), &parts);
                 return reply(200, "<CompleteMultipartUploadResult/>");
             }
-            ("PUT", Some(key), None) => self.put(flaw, key, request.body().clone()),
+            ("PUT", Some(key), None) => self.put(flaw, key, request.body().clone(), &[]),
             ("DELETE", Some(key), None) if flaw != Flaw::IgnoresDeletes => {
                 self.objects.remove(key);
                 self.first_values.remove(key);
@@ -135,7 +140,13 @@ impl State {
         reply(200, "")
     }
 
-    fn put(&mut self, flaw: Flaw, key: &str, value: Bytes) {
+    fn put(&mut self, flaw: Flaw, key: &str, value: Bytes, parts: &[Bytes]) {
+        let digests: Vec<_> = parts.iter().flat_map(Md5::digest).collect();
+        let etag = match parts.len() {
+            0 => hex::encode(Md5::digest(&value)),
+            count => format!("{}-{count}", hex::encode(Md5::digest(digests))),
+        };
+        self.etags.insert((key.into(), value.len()), etag);
         if flaw != Flaw::LosesPuts {
             self.first_values.entry(key.into()).or_insert(value.clone());
             self.objects.insert(key.into(), value);
@@ -151,6 +162,13 @@ impl State {
             Flaw::ServesAnotherKey => self.objects.values().next().unwrap().to_vec(),
             _ => value.to_vec(),
         };
+        let etag =
+            self.etags.get(&(key.into(), value.len())).filter(|_| flaw != Flaw::ServesWrongEtag);
+        let reply = |status, body: Vec<u8>| {
+            let (mut response, etag) = (reply(status, body), etag.map_or("0", String::as_str));
+            response.headers_mut().insert("etag", format!("\"{etag}\"").parse().unwrap());
+            response
+        };
         match flaw {
             Flaw::FlipsLastBit => *value.last_mut().unwrap() ^= 1,
             Flaw::DropsLastByte => drop(value.pop()),
@@ -159,8 +177,8 @@ impl State {
         let Some(range) = request.headers().get("range") else { return reply(200, value) };
         let (first, last) = range.to_str().unwrap()["bytes=".len()..].split_once('-').unwrap();
         let (first, last) = (first.parse().unwrap(), (value.len() - 1).min(last.parse().unwrap()));
-        if first > last {
-            return reply(416, "<Error><Code>InvalidRange</Code></Error>");
+        if first > last || flaw == Flaw::RefusesRanges {
+            return reply(416, "<Error><Code>InvalidRange</Code></Error>".into());
         }
         let mut response = reply(206, value[first..=last].to_vec());
         let range = format!("bytes {first}-{last}/{}", value.len());
@@ -171,7 +189,10 @@ impl State {
     fn list(&self, flaw: Flaw, query: &str) -> Response<Full<Bytes>> {
         let key = query.split_once("prefix=").unwrap().1.replace("%2F", "/");
         let found = self.objects.get(&key).filter(|_| flaw != Flaw::ListsNothing);
-        let entry = found.map(|value| format!("<Key>{key}</Key><Size>{}</Size>", value.len()));
+        let entry = found.map(|value| {
+            let (size, etag) = (value.len(), &self.etags[&(key.clone(), value.len())]);
+            format!("<Key>{key}</Key><Size>{size}</Size><ETag>&quot;{etag}&quot;</ETag>")
+        });
         let mut response =
             reply(200, format!("<IsTruncated>false</IsTruncated>{}", entry.unwrap_or_default()));
         response.headers_mut().insert("transfer-encoding", "chunked".parse().unwrap());

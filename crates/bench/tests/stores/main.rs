@@ -86,7 +86,9 @@ fn bench_finds_each_kind_of_wrong_get_without_a_history() {
 
 #[test]
 fn verify_finds_each_flaw() {
-    for flaw in WRONG_GETS.into_iter().chain([Flaw::IgnoresDeletes, Flaw::ListsNothing]) {
+    let others =
+        [Flaw::IgnoresDeletes, Flaw::ListsNothing, Flaw::RefusesRanges, Flaw::ServesWrongEtag];
+    for flaw in WRONG_GETS.into_iter().chain(others) {
         let code =
             against(&FakeStore::start(flaw), &format!("{FAST_VERIFY} --fail-fast --duration 2m"));
         assert_eq!(code, ExitCode::FAILURE, "{flaw:?}");
