@@ -139,7 +139,15 @@ fn a_command_for_a_dead_node_is_not_carried_out_by_the_node_that_has_its_address
     cluster.spawn(0, &[]);
     let third = cluster.config_path(2);
     let admin = |words: &[&str]| {
-        succeeded(cairn().arg("admin").args(words).arg("--config").arg(&third).output().unwrap())
+        succeeded(
+            cairn()
+                .arg("admin")
+                .args(words)
+                .args(["--yes", "--config"])
+                .arg(&third)
+                .output()
+                .unwrap(),
+        )
     };
     cluster.wait_for_status("the move", |status| identity(status).0.starts_with("127.0.0.12"));
     eventually("the moved node to answer", || {

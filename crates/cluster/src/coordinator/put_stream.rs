@@ -124,6 +124,8 @@ impl PutStream {
     /// Sends until no member lacks more than `lead` windows.
     async fn pump(&mut self, lead: u64) -> Result<(), Error> {
         let node = self.calls.node.clone();
+        // While it waits for a quorum, a window is as much in others' way as a commit is.
+        let mut slot = None;
         loop {
             self.send();
             if let Some(answer) = self.calls.ready().await {
@@ -135,12 +137,18 @@ impl PutStream {
             if !route.is_write_quorum(|seat| taken[seat].is_some()) {
                 return Err(self.verdict.refusal().into());
             }
+            let (needed, since) = (!route.is_write_quorum(abreast), node.now());
+            if needed {
+                let join = || node.admission.commits.join_with(node.config.window_bytes, since);
+                slot.get_or_insert_with(join);
+            } else if let Some(slot) = slot.take() {
+                slot.served(since);
+            }
             let Some(straggler) =
                 route.seats().find(|&seat| taken[seat].is_some() && !abreast(seat))
             else {
                 return Ok(());
             };
-            let (needed, since) = (!route.is_write_quorum(abreast), node.now());
             let limit = if needed {
                 node.config.quorum_timeout
             } else {

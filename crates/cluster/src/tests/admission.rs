@@ -126,3 +126,23 @@ async fn a_commit_in_a_long_queue_outlasts_the_timeout_of_a_lone_one() {
     let outcomes = join_all((0..100).map(put)).await;
     assert_eq!((outcomes[0], outcomes[99]), (Err(Error::Unavailable), Ok(())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn fewer_slow_writes_are_an_overload_if_each_carries_a_window() {
+    for (size_bytes, slow, sheds) in
+        [(10, "Commit", false), (WINDOW, "Commit", true), (WINDOW + 1, "Append", true)]
+    {
+        let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+        stage.obstruct(&[1, 2, 3].map(|node| (node, slow, Fate::Delayed(RUN / 4))));
+        let (end, refused) = (Instant::now() + RUN, Cell::new(false));
+        let client = async |nth: u64| {
+            sleep(Duration::from_millis(30 * nth)).await;
+            while Instant::now() < end && !refused.get() {
+                stage.put("k", &body(nth, size_bytes)).await.unwrap();
+                refused.set(refused.get() || !stage.client.node.admits_write());
+            }
+        };
+        join_all((0..100).map(client)).await;
+        assert_eq!(refused.get(), sheds, "with {size_bytes} bytes each");
+    }
+}

@@ -7,12 +7,13 @@ use parking_lot::Mutex;
 
 use super::detector::{OverloadDetector, Phase, Tick};
 use crate::policy::StallClock;
-use crate::policy::tuning::{BACKLOG_LENGTH, TICK};
+use crate::policy::tuning::{BACKLOG_LENGTH, REQUESTS_PER_WINDOW, TICK};
 use crate::{Config, Instant};
 
 /// The requests that are at one phase. The counts only steer, so races between them do no harm.
 #[derive(Default)]
 pub(crate) struct RequestQueue {
+    window_bytes: u64,
     length: AtomicU64,
     limit: AtomicU64,
     shedding_until_us: AtomicU64,
@@ -33,6 +34,7 @@ pub(crate) struct RequestQueue {
 pub(crate) struct Slot<'a> {
     queue: &'a RequestQueue,
     joined: Instant,
+    weight: u64,
 }
 
 impl RequestQueue {
@@ -40,6 +42,7 @@ impl RequestQueue {
         let limits = config.latency_limits;
         let latency_limit = if phase == Phase::Read { limits.get } else { limits.put };
         Self {
+            window_bytes: config.window_bytes,
             stall: StallClock::new(config),
             detector: Mutex::new(OverloadDetector::new(phase, latency_limit)),
             ..Self::default()
@@ -48,8 +51,15 @@ impl RequestQueue {
 
     /// Join for one attempt at a time: a request that pauses between two is in nobody's way.
     pub fn join(&self, now: Instant) -> Slot<'_> {
-        self.length.fetch_add(1, Relaxed);
-        Slot { queue: self, joined: now }
+        self.join_with(0, now)
+    }
+
+    /// The same for a request that moves `bytes`, and so may count as several.
+    pub fn join_with(&self, bytes: u64, now: Instant) -> Slot<'_> {
+        let weight =
+            1 + REQUESTS_PER_WINDOW * bytes.min(self.window_bytes) / self.window_bytes.max(1);
+        self.length.fetch_add(weight, Relaxed);
+        Slot { queue: self, joined: now, weight }
     }
 
     pub(super) fn has_room(&self, now: impl FnOnce() -> Instant) -> bool {
@@ -122,8 +132,9 @@ impl RequestQueue {
 impl Slot<'_> {
     /// The phase has succeeded. One that fails says nothing about how fast the rest are.
     pub fn served(self, now: Instant) {
-        self.queue.served.fetch_add(1, Relaxed);
-        self.queue.waited_us.fetch_add((now - self.joined).as_micros() as u64, Relaxed);
+        self.queue.served.fetch_add(self.weight, Relaxed);
+        let waited_us = (now - self.joined).as_micros() as u64;
+        self.queue.waited_us.fetch_add(waited_us * self.weight, Relaxed);
         self.queue.end_tick_if_due(now);
     }
 
@@ -138,7 +149,7 @@ impl Slot<'_> {
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.queue.length.fetch_sub(1, Relaxed);
+        self.queue.length.fetch_sub(self.weight, Relaxed);
     }
 }
 
