@@ -275,7 +275,7 @@ class Attacks(BucketTest):
             finally:
                 ended.set()
             list(floods)
-        allowed_bytes = MIB + 256 * KIB / 3 * (time.monotonic() - began + 2)
+        allowed_bytes = MIB + 64 * KIB + 256 * KIB / 3 * (time.monotonic() - began + 2)
         self.assertLess(made.count((200, None)) * 60 * KIB, allowed_bytes)
         self.assertIn((503, "SlowDown"), made)
         self.assert_logged("changes buckets too fast")

@@ -3,7 +3,6 @@
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use super::map_changes::CHANGE_BYTES;
 use super::{Answer, Operations, owner, permit};
 use crate::error::OrS3Error;
 
@@ -47,7 +46,7 @@ impl Operations {
             _ => return Err(s3_error!(InvalidRequest, "send either x-amz-acl or a body")),
         };
         let permit = permit(&request.extensions);
-        self.admit_change(permit, CHANGE_BYTES, 0).await?;
+        self.admit_change(permit, 0, 0).await?;
         self.coordinator.set_public_read(permit.bucket().id, public_read).await.or_s3_error()?;
         Ok(S3Response::new(PutBucketAclOutput::default()))
     }

@@ -5,7 +5,7 @@ use cairn_map::{BucketAccess, Right};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use super::map_changes::{BUCKET_BYTES, CHANGE_BYTES};
+use super::map_changes::BUCKET_BYTES;
 use super::{Answer, Operations, acl, owner, permit};
 use crate::error::OrS3Error;
 use crate::guard::key_in;
@@ -50,7 +50,7 @@ impl Operations {
         };
         // Some clients try to create their bucket before each upload, which changes nothing.
         if self.coordinator.node().peek_map().bucket_named(&bucket).is_none() {
-            self.admit_change(permit(&request.extensions), CHANGE_BYTES, BUCKET_BYTES).await?;
+            self.admit_change(permit(&request.extensions), 0, BUCKET_BYTES).await?;
         }
         let created = self.coordinator.create_bucket(&bucket, grouping_depth, access).await;
         let map = self.coordinator.node().map();
@@ -137,7 +137,9 @@ impl Operations {
     ) -> Answer<DeleteBucketOutput> {
         let permit = permit(&request.extensions);
         // It is closed, and then removed or opened again.
-        self.admit_change(permit, 2 * CHANGE_BYTES, 0).await?;
+        for _ in 0..2 {
+            self.admit_change(permit, 0, 0).await?;
+        }
         self.coordinator.delete_bucket(permit.bucket().id).await.or_s3_error()?;
         Ok(S3Response::new(DeleteBucketOutput::default()))
     }

@@ -4,7 +4,6 @@ use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, s3_error};
 
-use super::map_changes::CHANGE_BYTES;
 use super::{Answer, Operations, permit};
 use crate::cors::Rules;
 use crate::error::OrS3Error;
@@ -40,7 +39,7 @@ impl Operations {
     async fn set_cors<T: Default>(&self, extensions: &Extensions, rules: Rules) -> Answer<T> {
         let (permit, rules) = (permit(extensions), rules.encode());
         let added_bytes = rules.len().saturating_sub(permit.bucket().cors.len());
-        self.admit_change(permit, CHANGE_BYTES + rules.len(), added_bytes).await?;
+        self.admit_change(permit, rules.len(), added_bytes).await?;
         self.coordinator.set_cors(permit.bucket().id, rules).await.or_s3_error()?;
         Ok(S3Response::new(T::default()))
     }

@@ -5,6 +5,7 @@
 //! changes are paced, and each key's buckets may take only so much of the map.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_map::{Bucket, Map, Right};
@@ -19,15 +20,18 @@ use crate::guard::Permit;
 
 /// For all clients of all nodes together. Two minutes of it are a sixtieth of etcd's default quota.
 const BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
-/// What each key may change at once, through all nodes together; and through one at least, which
-/// must be more than the longest change.
+/// What each key may change at once, through all nodes together; and through one at least.
 const BURST_BYTES: f64 = 3.0 * 1024.0 * 1024.0;
 const LEAST_BURST_BYTES: f64 = 96.0 * 1024.0;
 /// A change that would have to wait for longer is refused.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
 /// What any change costs the registry, beside the rules that it carries.
-pub const CHANGE_BYTES: usize = 1024;
+const CHANGE_BYTES: usize = 1024;
+/// The whole map is written again after about so many changes, so each pays for its part of that.
+const CHANGES_PER_SNAPSHOT: usize = 256;
+/// The map keeps the id of each bucket that was removed.
+const REMOVED_BYTES: usize = 10;
 /// What a bucket takes of the map beside its rules, and what those of one key may take.
 pub const BUCKET_BYTES: usize = 256;
 const OWNED_BYTES: usize = 16 << 20;
@@ -52,7 +56,7 @@ impl Pacer {
     }
 
     /// Books `bytes` for `key`, and says how long it must wait. `None` if that is too long.
-    fn book(&self, key: &str, bytes: usize, nodes: usize) -> Option<Duration> {
+    fn book(&self, key: &str, bytes: impl FnOnce() -> usize, nodes: usize) -> Option<Duration> {
         let rate = BYTES_PER_SECOND / nodes as f64;
         let burst_bytes = (BURST_BYTES / nodes as f64).max(LEAST_BURST_BYTES);
         let Debts { bytes_by_key, as_of } = &mut *self.debts.lock();
@@ -63,20 +67,21 @@ impl Pacer {
             *debt -= paid_bytes;
             *debt > 0.0
         });
-        let debt = *bytes_by_key.entry(key.into()).or_default() + bytes as f64;
+        let debt = *bytes_by_key.entry(key.into()).or_default();
         let wait_s = (debt - burst_bytes).max(0.0) * bytes_by_key.len() as f64 / rate;
         let wait = Some(Duration::from_secs_f64(wait_s)).filter(|&wait| wait <= MAX_WAIT)?;
-        bytes_by_key.insert(key.into(), debt);
+        bytes_by_key.insert(key.into(), debt + bytes() as f64);
         Some(wait)
     }
 }
 
 impl Operations {
-    /// Returns when a request may send the registry `bytes`, of which `added_bytes` stay in the map.
+    /// Returns when a request may make a change that carries `rules_bytes`, and grows the map by
+    /// `added_bytes`.
     pub(super) async fn admit_change(
         &self,
         permit: &Permit,
-        bytes: usize,
+        rules_bytes: usize,
         added_bytes: usize,
     ) -> S3Result<()> {
         let (node, key) = (self.coordinator.node(), &permit.key().id);
@@ -85,12 +90,12 @@ impl Operations {
             Err(error)
         };
         let nodes = node.peek_map().node_count().max(1);
-        match self.pacer.book(key, bytes, nodes) {
+        match self.pacer.book(key, || rules_bytes + change_bytes(&node.map()), nodes) {
             None => return refuse(s3_error!(SlowDown, "this key changes buckets too fast")),
             Some(Duration::ZERO) => {}
             Some(wait) => sleep(wait).await,
         }
-        if added_bytes > 0 && owned_bytes(&node.map(), key) + added_bytes > OWNED_BYTES {
+        if !has_room(&node.map(), key, added_bytes) {
             return refuse(s3_error!(
                 TooManyBuckets,
                 "this key's buckets and their CORS rules would take over 16 MiB; delete some"
@@ -100,14 +105,50 @@ impl Operations {
     }
 }
 
-fn owned_bytes(map: &Map, key: &str) -> usize {
-    let is_owned = |bucket: &Bucket| bucket.access.grants.get(key) == Some(&Right::Owner);
-    map.buckets().filter(|it| is_owned(it)).map(|bucket| BUCKET_BYTES + bucket.cors.len()).sum()
+fn bucket_bytes(bucket: &Arc<Bucket>) -> usize {
+    BUCKET_BYTES + bucket.cors.len()
+}
+
+fn change_bytes(map: &Map) -> usize {
+    let removed_bytes = map.removed_buckets().len() * REMOVED_BYTES;
+    let map_bytes = map.buckets().map(bucket_bytes).sum::<usize>() + removed_bytes;
+    CHANGE_BYTES + map_bytes / CHANGES_PER_SNAPSHOT
+}
+
+fn has_room(map: &Map, key: &str, added_bytes: usize) -> bool {
+    let owned = map.buckets().filter(|it| it.access.grants.get(key) == Some(&Right::Owner));
+    added_bytes == 0 || owned.map(bucket_bytes).sum::<usize>() + added_bytes <= OWNED_BYTES
 }
 
 #[cfg(test)]
 mod tests {
+    use cairn_map::{BucketAccess, Change, ClusterId};
+
     use super::*;
+
+    #[test]
+    fn a_key_can_take_only_so_much_of_the_map_and_changes_of_a_large_map_cost_more() {
+        let (mut map, cors) =
+            (Map::new(ClusterId(1), (2, 3)), bytes::Bytes::from(vec![0; 1 << 16]));
+        assert_eq!(change_bytes(&map), CHANGE_BYTES);
+        let access =
+            BucketAccess { public_read: false, grants: [("greedy".into(), Right::Owner)].into() };
+        for number in 0..256 {
+            assert_eq!(has_room(&map, "greedy", cors.len()), number < 255);
+            let (name, access) = (number.to_string(), access.clone());
+            map.apply(&[Change::CreateBucket {
+                name: name.clone(),
+                created_ms: 0,
+                grouping_depth: 0,
+                access,
+            }])
+            .unwrap();
+            let bucket = map.bucket_named(&name).unwrap().id;
+            map.apply(&[Change::SetCors { bucket, cors: cors.clone() }]).unwrap();
+        }
+        assert!(has_room(&map, "greedy", 0) && has_room(&map, "honest", cors.len()));
+        assert!(change_bytes(&map) > cors.len());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn greedy_keys_share_the_rate_of_the_cluster_and_delay_no_other() {
@@ -116,12 +157,12 @@ mod tests {
             let (pacer, mut booked_bytes) = (Pacer::new(Counter::default()), [0; 4]);
             for second in 0..2000 {
                 for (key, booked) in booked_bytes.iter_mut().enumerate() {
-                    while pacer.book(&key.to_string(), LONG_BYTES, nodes).is_some() {
+                    while pacer.book(&key.to_string(), || LONG_BYTES, nodes).is_some() {
                         *booked += LONG_BYTES * nodes;
                     }
                 }
                 if second % 10 == 0 {
-                    assert_eq!(pacer.book("honest", CHANGE_BYTES, nodes), Some(Duration::ZERO));
+                    assert_eq!(pacer.book("honest", || CHANGE_BYTES, nodes), Some(Duration::ZERO));
                 }
                 sleep(Duration::from_secs(1)).await;
             }
