@@ -1,0 +1,23 @@
+# Anybody can fill the log at 100 MiB a second
+
+Kind: security. Status: fixed.
+
+## How it showed
+
+200 TLS greetings with a bad server name of 60 KB wrote 57 MiB in half a second, through any port that speaks TLS.
+
+## Cause
+
+`rustls` logs such a name as a warning. From reading, each `500` was a warning too, and anybody can repeat the get of a damaged public object.
+
+## Fix
+
+`rustls` and `s3s` are silent underneath whatever `CAIRN_LOG` says, unless it names them (`cairn/src/system.rs`). One failed request in ten seconds is a warning, with the total so far.
+
+## Test
+
+`bad_greetings_do_not_fill_the_log_whatever_its_level`. The limit on failed requests has no test of its own.
+
+## Cost
+
+To find every `500` by its request id, set `CAIRN_LOG=info,cairn_s3=debug`.
