@@ -376,7 +376,6 @@ class Requests(WithEarlierValue):
             (400, unsigned(twice, X_Amz_Checksum_Crc32=crc32(b"other"))),
             (400, Signed("PUT", f"/{self.bucket}-2?x-cairn-grouping-depth=999")),
             (400, get("?x-cairn-read=nonsense")),
-            (400, Signed("PUT", f"{self.path}?x-amz-meta-a=b", b"new", {"x-amz-meta-a": "c"})),
             (501, copy("x-amz-sdk-checksum-algorithm", "NONSENSE")),
             (501, complete({"x-amz-checksum-algorithm": "NONSENSE"})),
             (501, complete({"x-amz-checksum-type": "NONSENSE"})),

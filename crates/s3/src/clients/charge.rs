@@ -219,3 +219,50 @@ impl AsRef<[u8]> for Charged {
         &self.bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::{Clients, Config, Limits};
+
+    const MIB: u64 = 1 << 20;
+
+    /// Two connections that the node is working for, and so does not evict.
+    fn connections() -> [Arc<Connection>; 2] {
+        let limits = Limits { body_bytes: 16 * MIB, ..Config::default().limits(u64::MAX) };
+        let clients = Clients::new("test", limits, &mut Default::default());
+        [(); 2].map(|()| {
+            let connection = clients.enter([10, 0, 0, 1].into()).ok().unwrap();
+            connection.stop_waiting();
+            connection
+        })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_for_which_there_is_no_room_is_not_made() {
+        let ([holder, asker], made) = (connections(), Cell::new(0));
+        let mut held = Charge::new(&holder);
+        held.resize(15 * MIB);
+        let make = || async { Ok((made.set(made.get() + 1), MIB)) };
+        assert!(Charge::for_answer(&asker, || async { Ok(MIB) }, make).await.is_err());
+        assert_eq!(made.get(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_wait_for_each_others_memory_are_not_deadlocked() {
+        let (connections, began) = (connections(), Instant::now());
+        let request = async |connection, pause| {
+            let _body = Charge::for_work(connection, 6 * MIB).await?;
+            sleep(pause).await;
+            Charge::for_work(connection, 6 * MIB).await.map(drop)
+        };
+        let [first, second] = &connections;
+        let outcomes = tokio::join!(request(first, FULL_PAUSE), request(second, 2 * FULL_PAUSE));
+        assert_ne!(outcomes.0.is_ok(), outcomes.1.is_ok());
+        assert!(began.elapsed() < first.clients.limits.memory_wait);
+    }
+}

@@ -1,7 +1,7 @@
 //! A request's query.
 
 use hyper::HeaderMap;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 
 use super::operation::is_extension;
@@ -60,10 +60,6 @@ impl Query {
             else {
                 return Err(s3_error!(InvalidArgument, "a header in the query is malformed"));
             };
-            // Browsers send a content type unasked.
-            if name != CONTENT_TYPE && headers.get_all(&name).iter().any(|sent| *sent != value) {
-                return Err(s3_error!(InvalidArgument, "{name} has two values"));
-            }
             headers.insert(name, value);
             self.changed = true;
         }
