@@ -96,9 +96,12 @@ impl Put {
         key: Result<Key, Error>,
         size_bytes: u64,
     ) -> Self {
+        // As of a get, the first window is for admission to judge. Otherwise gets of two windows would
+        // keep all puts of their size out.
+        let later_bytes = size_bytes.saturating_sub(coordinator.node.config.window_bytes);
         Self {
             coordinator: coordinator.clone(),
-            key: coordinator.node.admit_body(size_bytes).and(key),
+            key: coordinator.node.admit_body(later_bytes).and(key),
             size_bytes,
             cut_bytes: 0,
             partial: BytesMut::new(),

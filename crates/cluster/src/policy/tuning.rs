@@ -23,8 +23,9 @@ pub const BACKLOG_LENGTH: u64 = 64;
 /// clients that wait for their answers slow down by themselves.
 pub const MIN_LIMIT: u64 = 256;
 /// A write that carries a whole window counts as so many more requests. With fewer, a disk's queue
-/// would be full before `MIN_LIMIT` is reached, and nothing would be shed in time.
-pub const REQUESTS_PER_WINDOW: u64 = 4;
+/// would be full before `MIN_LIMIT` is reached, and nothing would be shed in time. With more, a few
+/// dozen uploads would be.
+pub const REQUESTS_PER_WINDOW: u64 = 2;
 /// A queue this long is congested at the latency limit, and a shorter one only at twice that.
 pub const LONG_QUEUE: u64 = 1024;
 /// How long congestion is borne if demand has risen. Less would shed bursts that drain unaided.

@@ -85,6 +85,7 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
         assert!(!stage.client.node.admits_read());
         assert_eq!(stage.put("long", &long).await, Err(Error::Overloaded));
         stage.put("short", &short).await.unwrap();
+        stage.put("two windows", &long.slice(..2 * WINDOW)).await.unwrap();
     };
     join(join_all((0..400).map(client)), puts).await;
     sleep(Duration::from_secs(1)).await;
