@@ -53,7 +53,7 @@ members, one asked the other, was told that it lacked the put, and then waited 3
 old answer counted as proof that the put had failed. The end of a round begins no epoch, so the check that all answers are of one epoch did not notice. When the survivor was destroyed too, the value before was restored.
 
 The marks have to be read after the answers, to see every record that a member is behind. They must now also have been the same before the question was sent; if not, the census starts again. The replay is identical up to that
-census, and then passes. Only the seed guards this: no scene acts it out yet.
+census, and then passes. [A scene guards it](bugs/three-fixes-had-no-test.md).
 
 ## What lay beneath it
 

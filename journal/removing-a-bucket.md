@@ -26,4 +26,4 @@ A put fails after reaching A. The remover hears from B and C, and finds the buck
 | **A read that finds an object reopens the bucket first** | Chosen. Reopening and removal name the same closing, so the map lets only one of them happen. |
 
 That last sentence is true of one history of the map. After a restore from a backup, a paused remover could make its removal in a second history, and have that ratified. So a reopening
-is now a change of shape, and the bucket takes requests again only once it is ratified. This was reasoned only, and has no scene.
+is now a change of shape, and the bucket takes requests again only once it is ratified. This was reasoned, and [a scene checks the wait](bugs/three-fixes-had-no-test.md).

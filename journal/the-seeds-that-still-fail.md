@@ -26,7 +26,7 @@ These are the last seven, and only the first is mended.
 
 | Seed | Cause |
 |---|---|
-| 9704015353 (c8b53e9) | Cairn's. A completion reached one disk and rotted, and a round gave a second disk the record of that loss. The proposer found its version on two disks, and acknowledged it. It now fails. The seed passes with that change, but **there is no scene yet**, and `oracle/flushed.rs` still counts such a record as a flush. |
+| 9704015353 (c8b53e9) | Cairn's. A completion reached one disk and rotted, and a round gave a second disk the record of that loss. The proposer found its version on two disks, and acknowledged it. It now fails. The seed passes with that change, and [a scene guards it](bugs/three-fixes-had-no-test.md). |
 | 9712041286 (c8b53e9) | Cairn's. A failed put was on one disk, which was rolled back, so the search for failed puts found nothing and two conditional writes took lower versions. A second restore brought the put back, and rounds spread it. |
 | 9741017460 (c8b53e9) | All three members were rolled back. One dropped the last tombstone 18 ms before the floor fell, and an old claim was finished. The value showed only after the operator accepted the survivor. That may be the second limit, or a lost copy. |
 | 9700013747 (c8b53e9) | A lost disk whose index had partly rotted (inferred) handed nothing over, and survivors were accepted while a look-up could still find the write on it. |

@@ -71,7 +71,8 @@ impl Verdict {
             Refusal::Full => (4, None),
             Refusal::TooLarge => (5, None),
             Refusal::Sealed => (6, None),
-            Refusal::Stale(epoch) => (7, Some(epoch)),
+            Refusal::Replaced => (7, None),
+            Refusal::Stale(epoch) => (8, Some(epoch)),
         };
         self.0 = self.0.into_iter().chain([refusal]).max_by_key(rank);
     }
@@ -88,6 +89,7 @@ impl From<Refusal> for Error {
             Refusal::Full => Self::Full,
             Refusal::TooLarge => Self::TooLarge,
             Refusal::Damaged => Self::Damaged,
+            Refusal::Replaced => Self::Conflict,
             Refusal::Stale(_) | Refusal::Unreachable | Refusal::Sealed | Refusal::Missing => {
                 Self::Unavailable
             }

@@ -61,6 +61,8 @@ pub enum Rule {
     ClaimsExpire,
     /// Before such a claim is dropped, every member is asked whether it has committed it.
     ExpiredClaimsSought,
+    /// An expired claim steps from the new floor only if that has not passed its first ballot.
+    OnlyYoungClaimsAreLifted,
     /// A conditional write first brings to light, or fences off, the plain writes that have failed.
     FailedPutsFirst,
     /// A commit that is sent again in a new epoch is first reserved again.
@@ -77,7 +79,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 34] = [
+    pub const ALL: [Self; 35] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -106,6 +108,7 @@ impl Rule {
         Self::StepFromFloor,
         Self::ClaimsExpire,
         Self::ExpiredClaimsSought,
+        Self::OnlyYoungClaimsAreLifted,
         Self::FailedPutsFirst,
         Self::RenewedReservations,
         Self::ClaimedVoids,

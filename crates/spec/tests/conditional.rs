@@ -51,6 +51,7 @@ fn every_rule_is_needed() {
         (Rule::StepFromFloor, Bounds::new(&[Delete, Create], &[Seal])),
         (Rule::ClaimsExpire, Bounds::new(&[Replace, Delete, Sweep], &[Seal])),
         (Rule::ExpiredClaimsSought, Bounds::absent(&[Create, Create, Get], &[Seal])),
+        (Rule::OnlyYoungClaimsAreLifted, Bounds::absent(&[Create, Delete, Get], &[Seal])),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
         (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),

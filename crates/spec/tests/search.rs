@@ -52,6 +52,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::StepFromFloor
         | Rule::ClaimsExpire
         | Rule::ExpiredClaimsSought
+        | Rule::OnlyYoungClaimsAreLifted
         | Rule::FailedPutsFirst
         | Rule::RenewedReservations
         | Rule::RestoredWritesAreVetted

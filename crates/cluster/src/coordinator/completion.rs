@@ -26,7 +26,7 @@ impl Coordinator {
         id: UploadId,
         parts: &Listed,
         etag: [u8; 16],
-        metadata: impl FnOnce(Vec<u64>) -> Bytes,
+        metadata: impl Fn(Vec<u64>) -> Bytes,
     ) -> Result<ObjectInfo, Error> {
         let key = key::object(bucket, name)?;
         self.complete(key, id, parts, etag, metadata, None).await.map_err(unconditional)
@@ -41,7 +41,7 @@ impl Coordinator {
         id: UploadId,
         parts: &Listed,
         etag: [u8; 16],
-        metadata: impl FnOnce(Vec<u64>) -> Bytes,
+        metadata: impl Fn(Vec<u64>) -> Bytes,
         condition: &Condition<'_>,
     ) -> Result<ObjectInfo, Error> {
         self.complete(key::object(bucket, name)?, id, parts, etag, metadata, Some(condition)).await
@@ -58,7 +58,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn abort(self: &Arc<Self>, key: Key, id: UploadId) -> Result<(), Error> {
-        let proposer = Proposer::prepare(self, &key).await?;
+        let mut proposer = Proposer::prepare(self, &key).await?;
         self.stat(&key::upload_for(&key, id), false).await?.ok_or(Error::NoSuchUpload)?;
         let claim = Claim { write: None, ends: Some(id), body: Source::Nothing, size_bytes: 0 };
         proposer.propose(claim).await.map(drop)
@@ -70,32 +70,41 @@ impl Coordinator {
         id: UploadId,
         parts: &Listed,
         etag: [u8; 16],
-        metadata: impl FnOnce(Vec<u64>) -> Bytes,
+        metadata: impl Fn(Vec<u64>) -> Bytes,
         condition: Option<&Condition<'_>>,
     ) -> Result<ObjectInfo, Error> {
         if parts.is_empty() || !parts.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(Error::InvalidPartOrder);
         }
         let count = u16::try_from(parts.len()).map_err(|_| Error::TooLarge)?;
-        let proposer = match condition {
+        let mut proposer = match condition {
             Some(_) => Proposer::prepare_to_check(self, &key).await?,
             None => Proposer::prepare(self, &key).await?,
         };
         let upload = key::upload_for(&key, id);
-        // The record is read last, as the parts of an upload that has ended are missing too.
-        let found = self.find_parts(&upload, parts).await;
-        self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
-        let (versions, sizes) = found?;
-        let version = match condition {
-            Some(condition) => self.version_if(&proposer, condition).await?,
-            None => self.choose_version(&key, Author::Claim).await?,
-        };
-        let (size_bytes, attributes) = (sizes.iter().sum(), self.attributes_of_claim(etag, count));
-        let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
-        let claim =
-            Claim { write, ends: Some(id), body: Source::Parts(upload, versions), size_bytes };
-        let version = proposer.propose(claim).await?.unwrap_or(version);
-        Ok(ObjectInfo { version, size_bytes, attributes })
+        loop {
+            // The record is read last, as the parts of an upload that has ended are missing too.
+            let found = self.find_parts(&upload, parts).await;
+            self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
+            let (versions, sizes) = found?;
+            let (version, dating) = match condition {
+                Some(condition) => self.version_if(&mut proposer, condition).await?,
+                None => self.choose_version(&key, Author::Claim).await?,
+            };
+            let attributes =
+                self.attributes_of_claim(etag, count, dating.date_ms(&self.node).await);
+            let size_bytes = sizes.iter().sum();
+            let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
+            let body = Source::Parts(upload.clone(), versions);
+            match proposer.propose(Claim { write, ends: Some(id), body, size_bytes }).await {
+                // A part has been sent again, perhaps with the same bytes.
+                Err(Error::Conflict) => proposer.prepare_again().await?,
+                written => {
+                    let version = written?.unwrap_or(version);
+                    return Ok(ObjectInfo { version, size_bytes, attributes });
+                }
+            }
+        }
     }
 
     /// The version and the size of each listed part.

@@ -110,7 +110,8 @@ impl Coordinator {
             self.node.cache.remove(&key, |version| version == *outdated);
         }
         let info = finding.certain(read.possibly_stale)?;
-        let (Some(info), Finding { route, holding: Some(stat), source }) = (info, finding) else {
+        let (Some(info), Finding { route, holding: Some(stat), source, .. }) = (info, finding)
+        else {
             return Err(Error::NoSuchKey);
         };
         let mut body = Body::new(&self.node, key, stat, read.range, Priority::Foreground);

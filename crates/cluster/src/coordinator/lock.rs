@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cairn_map::REPLICAS;
 use cairn_store::Key;
 use tokio::sync::oneshot;
 
@@ -9,40 +10,59 @@ use super::attempts::{Access, Attempts};
 use crate::message::{LeaseId, Op, Refusal, Reply};
 use crate::policy::Cost;
 use crate::route::{Route, Seat, home_seat};
-use crate::{Coordinator, Error};
+use crate::{Coordinator, Error, Instant};
 
-/// A place in one member's queue, which is given up when this is dropped.
+/// Places at the head of members' queues, which are given up when this is dropped.
 pub(super) struct Lock {
-    _held: oneshot::Sender<()>,
+    _held: Vec<oneshot::Sender<()>>,
 }
 
 impl Coordinator {
-    /// Waits for a turn at the first member that answers. If none does, there is no queue to join.
-    pub(super) async fn lock(self: &Arc<Self>, key: &Key) -> Result<Option<Lock>, Error> {
+    /// Waits for a turn at two members, or at as many as answer.
+    ///
+    /// Coordinators differ on which member is best avoided, but any two pairs have one in common.
+    /// All go through the members in the same order, so none waits for another that waits for it.
+    pub(super) async fn lock(self: &Arc<Self>, key: &Key) -> Result<Lock, Error> {
         let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
         let route = attempts.route(key, Access::Write).await?;
-        let lease = LeaseId(self.node.env.runtime.random());
-        for seat in self.node.by_health(&route, home_seat(key) as u64, Cost::Memory) {
-            let (_held, dropped) = oneshot::channel();
-            self.node.spawn(self.clone().keep_place(
-                route.clone(),
-                seat,
-                key.clone(),
-                lease,
-                dropped,
-            ));
-            loop {
-                let answer = self.node.ask(&route, seat, Op::Lock { key: key.clone(), lease });
-                let timeout = self.node.config.lock_poll() + self.node.config.behind_after;
-                match self.node.env.runtime.within(timeout, answer).await {
-                    Some(Ok(Reply::Done)) => return Ok(Some(Lock { _held })),
-                    Some(Ok(_)) if self.node.now() < attempts.retries.deadline => {}
-                    Some(Ok(_) | Err(Refusal::Busy)) => return Err(Error::Conflict),
-                    Some(Err(_)) | None => break,
+        let home = home_seat(key);
+        let mut by_health = self.node.by_health(&route, home as u64, Cost::Memory);
+        by_health.retain(|seat| *seat < REPLICAS);
+        let mut spare = by_health.get(REPLICAS - 1).copied();
+        let mut held = Vec::new();
+        for seat in (0..REPLICAS).map(|nth| (home + nth) % REPLICAS) {
+            if Some(seat) != spare && by_health.contains(&seat) {
+                match self.await_turn(&route, seat, key, attempts.retries.deadline).await? {
+                    Some(place) => held.push(place),
+                    None => spare = None,
                 }
             }
-            self.node.health.breaker(route.disks[seat].disk, Cost::Memory).trip(self.node.now());
         }
+        Ok(Lock { _held: held })
+    }
+
+    /// `None` if the member does not answer.
+    async fn await_turn(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        key: &Key,
+        deadline: Instant,
+    ) -> Result<Option<oneshot::Sender<()>>, Error> {
+        let lease = LeaseId(self.node.env.runtime.random());
+        let (place, dropped) = oneshot::channel();
+        self.node.spawn(self.clone().keep_place(route.clone(), seat, key.clone(), lease, dropped));
+        loop {
+            let answer = self.node.ask(route, seat, Op::Lock { key: key.clone(), lease });
+            let timeout = self.node.config.lock_poll() + self.node.config.behind_after;
+            match self.node.env.runtime.within(timeout, answer).await {
+                Some(Ok(Reply::Done)) => return Ok(Some(place)),
+                Some(Ok(_)) if self.node.now() < deadline => {}
+                Some(Ok(_) | Err(Refusal::Busy)) => return Err(Error::Conflict),
+                Some(Err(_)) | None => break,
+            }
+        }
+        self.node.health.breaker(route.disks[seat].disk, Cost::Memory).trip(self.node.now());
         Ok(None)
     }
 

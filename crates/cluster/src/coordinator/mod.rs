@@ -13,6 +13,7 @@ mod committed;
 mod completion;
 mod conditional;
 mod confirm;
+mod dating;
 mod failed_writes;
 mod get;
 mod list;

@@ -10,6 +10,7 @@ use cairn_map::Bucket;
 use cairn_store::{Attributes, BLOCK_BYTES, Block, Key, Version};
 
 use super::Description;
+use super::claim::{Claim, Write};
 use super::put_stream::PutStream;
 use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, Source};
@@ -49,23 +50,23 @@ impl Coordinator {
     /// Writes a tombstone, whether or not the key has a value: replicas that agree that it has
     /// none may be about to be lost, and the third may still hold one. Gives its version.
     pub async fn delete(self: &Arc<Self>, bucket: &Bucket, name: &str) -> Result<Version, Error> {
-        self.write(&key::object(bucket, name)?, Content::Tombstone, 0).await
+        Ok(self.write(&key::object(bucket, name)?, Content::Tombstone, 0).await?.0)
     }
 
     pub(crate) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
         self.write(key, Content::Tombstone, 0).await.map(drop)
     }
 
-    /// Those of an object that is written now.
-    fn attributes(&self, etag: [u8; 16], parts: u16) -> Attributes {
-        Attributes { etag, parts, modified_ms: self.node.env.runtime.wall_ms(), tags_id: None }
-    }
-
-    /// The same for one that may be a step above the object that it replaces. It must not be given
+    /// Those of an object that may be a step above the one that it replaces. It must not be given
     /// that one's tags, even if both have the same time.
-    pub(super) fn attributes_of_claim(&self, etag: [u8; 16], parts: u16) -> Attributes {
+    pub(super) fn attributes_of_claim(
+        &self,
+        etag: [u8; 16],
+        parts: u16,
+        modified_ms: u64,
+    ) -> Attributes {
         let tags_id = Some(Tagged::id_from(self.node.env.runtime.random()));
-        Attributes { tags_id, ..self.attributes(etag, parts) }
+        Attributes { etag, parts, modified_ms, tags_id }
     }
 
     /// Makes `body` the key's value.
@@ -80,13 +81,10 @@ impl Coordinator {
         if metadata.len() > BLOCK_BYTES {
             return Err(Error::TooLarge);
         }
-        let attributes = self.attributes(etag, 0);
+        let attributes = Attributes { etag, ..Attributes::default() };
         let content = Content::Object { attributes, metadata, body };
-        Ok(ObjectInfo {
-            version: self.write(key, content, size_bytes).await?,
-            size_bytes,
-            attributes,
-        })
+        let (version, modified_ms) = self.write(key, content, size_bytes).await?;
+        Ok(ObjectInfo { version, size_bytes, attributes: Attributes { modified_ms, ..attributes } })
     }
 }
 
@@ -224,10 +222,13 @@ impl Put {
     ) -> Result<ObjectInfo, Error> {
         let (key, body) = self.finish().await?;
         let Self { coordinator, size_bytes, .. } = &self;
-        let attributes = coordinator.attributes_of_claim(etag, 0);
-        let write =
-            coordinator.write_if(&key, Some((attributes, metadata)), body, *size_bytes, condition);
-        Ok(ObjectInfo { version: write.await?, size_bytes: *size_bytes, attributes })
+        let (mut proposer, version, dating) = coordinator.prepare_if(&key, condition).await?;
+        let attributes =
+            coordinator.attributes_of_claim(etag, 0, dating.date_ms(&coordinator.node).await);
+        let write = Some(Write { version, object: Some((attributes, metadata)) });
+        let claim = Claim { write, ends: None, body, size_bytes: *size_bytes };
+        let version = proposer.propose(claim).await?.unwrap_or(version);
+        Ok(ObjectInfo { version, size_bytes: *size_bytes, attributes })
     }
 
     /// Makes the object visible. Done once two replicas have flushed it, and the third has too or

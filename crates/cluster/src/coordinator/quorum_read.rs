@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::behind::{Lacking, StragglerWait};
 use super::calls::{CallEvent, Calls, Purpose};
 use super::confirm::{confirm, witnesses};
+use super::dating::Dating;
 use super::tally::{Holding, Tally, version};
 use crate::counters::Event;
 use crate::message::{Contents, Op, Opener, Refusal, Reply, Reservation, Response};
@@ -43,6 +44,8 @@ pub(super) struct Finding {
     pub holding: Holding,
     /// Who supplied the contents, if they were wanted and are not the cached ones.
     pub source: Option<(Seat, Contents)>,
+    /// From those who made a reservation.
+    pub dating: Dating,
 }
 
 /// What has been asked of one seat.
@@ -67,6 +70,7 @@ pub(super) struct QuorumRead<'a> {
     asked: [Asked; MAX_SEATS],
     tally: Tally,
     verdict: Verdict,
+    dating: Dating,
     /// The newest contents that have come.
     opened: Option<(Stat, Seat, Contents)>,
     /// Whether to ask every member, and take nothing newer than the votes demand. That costs more
@@ -103,6 +107,7 @@ impl<'a> QuorumRead<'a> {
             asked: Default::default(),
             tally: Tally::default(),
             verdict: Verdict::default(),
+            dating: Dating::default(),
             opened: None,
             avoids_read_repair: false,
             // To go higher costs a writer nothing.
@@ -135,7 +140,8 @@ impl<'a> QuorumRead<'a> {
                     self.await_the_rest(stat).await?;
                 }
                 let source = opened.map(|(_, seat, contents)| (seat, contents));
-                return Ok(Finding { route: self.calls.route.clone(), holding, source });
+                let (route, dating) = (self.calls.route.clone(), self.dating);
+                return Ok(Finding { route, holding, source, dating });
             }
             if self.calls.is_idle() {
                 return Err(self.verdict.refusal());
@@ -463,8 +469,10 @@ impl<'a> QuorumRead<'a> {
     fn record(&mut self, seat: Seat, response: Response) {
         match response {
             Ok(Reply::Stat(holding)) => self.tally.record(seat, holding),
-            Ok(Reply::Reserved(version)) => {
-                self.tally.record(seat, Some(Stat { version, object: None }));
+            Ok(Reply::Reserved { highest, wall_ms, modified_ms }) => {
+                self.tally.record(seat, Some(Stat { version: highest, object: None }));
+                self.dating.note_clock(&self.calls, seat, wall_ms);
+                self.dating.note_replaced(modified_ms);
             }
             Ok(Reply::Opened(holding, contents)) => {
                 self.tally.record(seat, holding);

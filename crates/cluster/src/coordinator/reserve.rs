@@ -9,6 +9,7 @@ use std::sync::Arc;
 use cairn_map::Epoch;
 use cairn_store::{Key, Version};
 
+use super::dating::Dating;
 use super::quorum_read::Goal;
 use super::tally::version;
 use crate::counters::Event;
@@ -20,6 +21,7 @@ pub(super) struct Reserved {
     pub epoch: Epoch,
     /// No higher counter had been reserved or written in that epoch.
     pub highest: u64,
+    pub dating: Dating,
 }
 
 impl Reserved {
@@ -51,7 +53,7 @@ impl Coordinator {
         self: &Arc<Self>,
         key: &Key,
         author: Author,
-    ) -> Result<Version, Error> {
+    ) -> Result<(Version, Dating), Error> {
         let writer = self.node.env.runtime.random();
         let reservation = |counter| match author {
             Author::Plain => Reservation::Write { counter, writer },
@@ -64,7 +66,7 @@ impl Coordinator {
             counter = reserved.next()?;
             reserved = self.reserve_at_quorum(key, reservation(counter)).await?;
         }
-        Ok(reserved.version(counter, writer))
+        Ok((reserved.version(counter, writer), reserved.dating))
     }
 
     /// One round trip to a quorum of voters, in an epoch no earlier than that of the key's version.
@@ -78,7 +80,7 @@ impl Coordinator {
             let (epoch, highest) = (bound.route.epoch, version(&bound.holding).unwrap_or_default());
             let written = Epoch(highest.epoch);
             if written <= epoch {
-                return Ok(Reserved { epoch, highest: highest.counter });
+                return Ok(Reserved { epoch, highest: highest.counter, dating: bound.dating });
             }
             // A member looks at its index after it has checked the epoch, and in between a write
             // of the next may come. Failing that, the registry has gone back in time.

@@ -241,8 +241,14 @@ pub(crate) enum Reply {
     DoneNearlyFull,
     Room(Room),
     Stat(Option<Stat>),
-    /// The highest version that had been written or reserved before the call.
-    Reserved(Version),
+    Reserved {
+        /// The highest version that had been written or reserved before the call.
+        highest: Version,
+        /// What the voter's wall clock shows.
+        wall_ms: u64,
+        /// The date of the object that it has, or 0.
+        modified_ms: u64,
+    },
     Unfinished(Box<Unfinished>),
     Queued,
     /// Without contents if the key has no object, or the bytes asked for are damaged.
@@ -312,6 +318,8 @@ pub(crate) enum Refusal {
     Sealed,
     #[error("the lease, the parts or the source's copy are gone")]
     Missing,
+    #[error("a part or an object that a claim was to link has been replaced")]
+    Replaced,
 }
 
 impl From<cairn_store::Error> for Refusal {

@@ -97,13 +97,18 @@ impl Handler<'_> {
             self.replica.reservations.reserve(&key, counter)
         };
         let counter = self.admit(&key, reserve).await?;
-        let written = self.vote(&key).await?.map(|stat| stat.version).unwrap_or_default();
+        let held = self.vote(&key).await?;
+        let written = held.map(|stat| stat.version).unwrap_or_default();
         // A call that the quorum did not need may come after its commit.
         if write.is_some_and(|version| version <= written) {
             self.replica.unfinished.finish(&key, written);
         }
         let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
-        Ok(Reply::Reserved(written.max(Version { epoch, counter, ..Version::default() })))
+        Ok(Reply::Reserved {
+            highest: written.max(Version { epoch, counter, ..Version::default() }),
+            wall_ms: self.node.env.runtime.wall_ms(),
+            modified_ms: held.and_then(|it| it.object).map_or(0, |it| it.attributes.modified_ms),
+        })
     }
 }
 

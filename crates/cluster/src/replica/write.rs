@@ -255,18 +255,29 @@ impl Handler<'_> {
             response => return response,
         }
         let mut fetches = futures::stream::iter(parts.clone())
-            .map(|(key, version)| async move {
-                if !holds(self.replica.store.stat(key.clone()).await?, version) {
-                    self.node.counters.note(Event::PartFetch);
-                    self.replica.fetch(&key, version, Priority::Foreground).await?;
-                }
-                Ok::<_, Refusal>(())
-            })
+            .map(|(key, version)| self.fetch_part(key, version))
             .buffer_unordered(PARTS_AT_ONCE);
         while let Some(fetched) = fetches.next().await {
-            fetched.map_err(|_| Refusal::Missing)?;
+            fetched?;
         }
         self.write(&header.key, header.version, link).await
+    }
+
+    async fn fetch_part(&self, key: Key, version: Version) -> Result<(), Refusal> {
+        let stat = async || self.replica.store.stat(key.clone()).await.or(Err(Refusal::Missing));
+        let mut held = stat().await?;
+        if !holds(held, version) {
+            self.node.counters.note(Event::PartFetch);
+            self.replica
+                .fetch(&key, version, Priority::Foreground)
+                .await
+                .or(Err(Refusal::Missing))?;
+            held = stat().await?;
+        }
+        // Whoever has replaced a claim finishes its write, so that is worth waiting for.
+        let is_claim = key::Parsed::of(&key).is_some_and(|it| it.kind == key::Kind::Claim);
+        let is_replaced = held.is_some_and(|held| held.version > version) && !is_claim;
+        if is_replaced { Err(Refusal::Replaced) } else { Ok(()) }
     }
 }
 

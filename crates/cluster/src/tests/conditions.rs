@@ -1,11 +1,14 @@
 //! Conditional writes.
 
 use bytes::Bytes;
-use cairn_store::Version;
+use cairn_disk::Priority;
+use cairn_map::{Change, DiskId, NodeId};
+use cairn_store::{Header, Span, Stat, Version};
 use futures::future::join_all;
 
 use super::stage::{Stage, WINDOW, body};
 use super::world::{Fate, HOP};
+use crate::policy::Cost;
 use crate::{Condition, Error, ObjectInfo, key};
 
 const ABSENT: &Condition<'_> = &|found| found.is_none();
@@ -184,4 +187,47 @@ async fn a_slow_writer_keeps_its_turn() {
     });
     assert_eq!((first.err(), second.err()), (None, Some(Error::ConditionFailed { exists: true })));
     assert_eq!(stage.count("adopted_claims"), 0);
+}
+
+/// A member that was slow to vote is avoided by some coordinators and not by others.
+#[tokio::test(start_paused = true)]
+async fn writers_that_avoid_different_members_still_take_turns() {
+    for gap in (0..20).map(|hops| hops * HOP) {
+        let stage = Stage::new().await;
+        stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(20 * HOP))));
+        let write = async |nth: u32| {
+            tokio::time::sleep(nth * gap).await;
+            let node = &stage.nodes[nth as usize].node;
+            let upload = stage.client.create_upload(&stage.bucket, "k", Bytes::new()).await?;
+            node.health.breaker(DiskId(nth % 3 + 1), Cost::Memory).trip(node.now());
+            stage.nodes[nth as usize].abort_upload(&stage.bucket, "k", upload).await
+        };
+        assert_eq!(join_all((0..5).map(write)).await, [Ok(()); 5], "{gap:?} apart");
+        assert_eq!(stage.count("outbid_claims"), 0);
+    }
+}
+
+/// Its commit reached one disk and rotted there, and another disk has been told of that loss.
+#[tokio::test(start_paused = true)]
+async fn a_conditional_write_is_not_acknowledged_on_a_rotten_copy_and_a_record_of_its_loss() {
+    let (stage, value) = (Stage::new().await, body(2, 1000));
+    let key = key::object(&stage.bucket, "k").unwrap();
+    let of_the_object: &str = format!("Commit {{ key: {key:?}").leak();
+    let lost = [2, 3].map(|node| (NodeId(node), of_the_object, Fate::Refused));
+    stage.world.obstacles.lock().extend(lost);
+    let (written, ()) = tokio::join!(stage.put_if(4, &value, ABSENT), async {
+        tokio::time::sleep(100 * HOP).await;
+        let Stat { version, object } = stage.stat(1, "k").await.unwrap();
+        stage.rot(1, &value[100..116]);
+        let span = Span { range: 0..1000, metadata: false, priority: Priority::Foreground };
+        stage.store(1).open(key.clone()).await.unwrap().unwrap().read(span).await.unwrap_err();
+        let (attributes, metadata) = (object.unwrap().attributes, Bytes::new());
+        let header = Header { key: key.clone(), version, attributes, metadata };
+        stage.store(2).put_lost(header, 1000).await.unwrap();
+        // In a new epoch the writer takes a new ballot, and looks at what has become of its write.
+        let route = stage.client.node.route(&key).unwrap();
+        stage.change(Change::Fence { partition: route.partition, epoch: route.epoch }).await;
+        stage.client.node.refresh().await.unwrap();
+    });
+    assert_eq!((written.err(), stage.count("outbid_claims")), (Some(Error::Unavailable), 1));
 }

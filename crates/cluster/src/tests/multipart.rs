@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use tokio::time::sleep;
 
-use super::stage::{Stage, WINDOW, body};
+use super::stage::{Stage, WINDOW, body, timed};
 use super::world::{Fate, HOP};
 use crate::{ByteRange, Config, Error, ListQuery, ObjectInfo, UploadId};
 
@@ -20,7 +20,9 @@ impl Stage {
     async fn complete(&self, id: UploadId, numbers: &[u16]) -> Result<ObjectInfo, Error> {
         let parts: Vec<_> = numbers.iter().map(|&number| (number, [number as u8; 16])).collect();
         let metadata = self.client.upload_metadata(&self.bucket, "k", id).await?;
-        self.client.complete_upload(&self.bucket, "k", id, &parts, [0; 16], |_| metadata).await
+        self.client
+            .complete_upload(&self.bucket, "k", id, &parts, [0; 16], |_| metadata.clone())
+            .await
     }
 }
 
@@ -206,4 +208,45 @@ async fn many_parts_at_once_do_not_each_wait_for_a_turn_and_a_flush() {
     let parts = (1..=100).map(|number| stage.put_part(id, number, body(number.into(), 100)));
     let parts = futures::future::join_all(parts).await;
     assert_eq!(parts.iter().filter(|part| part.is_err()).count(), 0);
+}
+
+/// The part is replaced at each moment of the completion in turn, and one member may link the old.
+#[tokio::test(start_paused = true)]
+async fn a_completion_goes_on_with_a_repeated_part_and_is_refused_for_a_changed_one() {
+    for (etag, are_all_slow) in [(1, false), (1, true), (7, false), (7, true)] {
+        let mut outcomes = Vec::new();
+        for hops in 0..40 {
+            let (stage, old, new) = (Stage::new().await, body(1, 100), body(etag.into(), 100));
+            let id = stage.begin("k").await;
+            stage.put_part(id, 1, old.clone()).await.unwrap();
+            let mut part = stage.nodes[3].put_part(&stage.bucket, "k", id, 1, 100).await.unwrap();
+            part.write(new.clone()).await.unwrap();
+            let slow = [2, 3, 1].map(|node| (node, "Commit", Fate::Delayed(20 * HOP)));
+            stage.obstruct(&slow[..if are_all_slow { 3 } else { 2 }]);
+            let replace = async {
+                sleep(hops * HOP).await;
+                part.commit([etag; 16], Bytes::new()).await
+            };
+            let complete = async {
+                sleep(20 * HOP).await;
+                timed(stage.complete(id, &[1])).await
+            };
+            let ((completed, took), _) = tokio::join!(complete, replace);
+            assert!(took < Stage::config().quorum_timeout / 5, "{hops}: {completed:?} in {took:?}");
+            if completed.is_ok() {
+                assert_eq!(stage.get("k").await, Ok(old));
+            } else {
+                assert_eq!((etag, completed), (7, Err(Error::InvalidPart(1))));
+                // The claim that was withdrawn is not found again, whoever is asked.
+                stage.down(&[3]);
+                let (parts, metadata) = ([(1, [etag; 16])], |_| "metadata".into());
+                let again =
+                    stage.client.complete_upload(&stage.bucket, "k", id, &parts, [0; 16], metadata);
+                again.await.unwrap();
+                assert_eq!(stage.get("k").await, Ok(new));
+            }
+            outcomes.push(completed.is_ok());
+        }
+        assert!(outcomes.contains(&true) && outcomes.contains(&false) == (etag == 7));
+    }
 }

@@ -87,7 +87,8 @@ impl Operations {
         let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(upload.id.0) };
         let parts: Vec<_> = manifest.parts.iter().map(|part| (part.number, part.etag)).collect();
         let metadata = |sizes| {
-            record.encode_with_annex(&Annex { tags, layout: Layout::new(sizes, checksums) })
+            let layout = Layout::new(sizes, checksums.clone());
+            record.encode_with_annex(&Annex { tags: tags.clone(), layout })
         };
         let (Upload { bucket, key, id, .. }, etag) = (upload, manifest.etag());
         let info = match precondition.condition() {

@@ -4,10 +4,10 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_cluster::{ByteRange, Coordinator, Error, ListQuery, Operation, key};
-use cairn_map::NodeId;
+use cairn_cluster::{ByteRange, Coordinator, Error, Host, ListQuery, Operation, key};
 use cairn_map::registry::State;
-use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_map::{Change, NodeId};
+use cairn_sim::cluster::machinery::executor::{sleep, timeout};
 use cairn_sim::cluster::{Crash, ms, until, until_nothing};
 use futures::future::select;
 
@@ -156,4 +156,30 @@ fn a_bucket_is_not_removed_as_empty_once_a_read_has_shown_an_object_in_it() {
             Ok(())
         });
     }
+}
+
+/// Until then a restored registry could still take the removal, in a second history.
+#[test]
+fn a_read_shows_no_object_in_a_closed_bucket_until_the_reopening_is_ratified() {
+    holds(async |stage| {
+        assert_eq!(ask(&stage, WRITER, Request::Create).await, Ok(()));
+        assert_eq!(ask(&stage, WRITER, Request::Put).await, Ok(()));
+        let bucket = stage.map().bucket_named(BUCKET).expect("it was made").id;
+        let close = async move |host: Arc<Host>| {
+            host.node().propose(Change::CloseBucket { bucket }).await.is_ok()
+        };
+        assert_eq!(stage.machine(READER).perform(close).await, Some(true));
+        let all = [A, B, C, WRITER, READER];
+        let unvowed = all.map(|it| stage.hold(it, all, "Vow"));
+        let mut get = pin!(ask(&stage, READER, Request::Get));
+        let early = timeout(ms(2000), &mut get).await;
+        assert_eq!(early, None, "the get did not wait");
+        assert_eq!(stage.map().bucket(bucket).map(|it| it.closing), Some(None));
+        unvowed.into_iter().for_each(|it| it.release());
+        assert_eq!(get.await, Ok(()));
+        for request in [Request::Delete, Request::Remove] {
+            assert_eq!(ask(&stage, READER, request).await, Ok(()));
+        }
+        Ok(())
+    });
 }

@@ -4,8 +4,8 @@ use cairn_bench::history::Condition;
 use cairn_cluster::{Error, Operation};
 use cairn_map::{Change, Epoch, NodeId, Rule};
 use cairn_sim::Violation;
-use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{Hold, Message, trace};
+use cairn_sim::cluster::machinery::executor::{Scheduling, sleep};
+use cairn_sim::cluster::machinery::{Hold, Message, Timing, trace};
 use cairn_sim::cluster::{Crash, Layout, Upload, ms, until};
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
@@ -459,5 +459,76 @@ fn a_rolled_back_member_does_not_bring_back_a_conditional_write_that_overtook_it
 fn a_former_member_does_not_bring_back_a_conditional_write_that_overtook_its_delete() {
     holds_with(with_rare_seals, async |stage| {
         overtake_a_delete_and_raise_the_floor(&stage, true).await
+    });
+}
+
+#[test]
+fn a_write_on_an_absent_key_succeeds_though_the_floor_rises_under_it() {
+    holds(async |stage| {
+        stage.client(READER).delete(KEY).await.expect("all are well");
+        stage.raise_floor().await?;
+        let (partition, epoch) = (PARTITION, stage.map().epoch());
+        let fence = Change::Fence { partition, epoch };
+        let fence = stage
+            .machine(READER)
+            .perform(async move |host| host.node().propose(fence).await.ok())
+            .await;
+        fence.expect("the reader runs");
+        let commits = stage.hold_commits([A, B, C], false);
+        let put = stage.client(WRITER).put_if(KEY, 200, Condition::Absent);
+        stage.until_caught(&commits, 3).await?;
+        stage.raise_floor_to(stage.map().members(PARTITION).expect("it is placed").epoch).await?;
+        commits.release();
+        let value = put.await.map_err(|error| Violation(format!("the put failed: {error}")))?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}
+
+/// Five busy nodes share one key and each has another, while seals end one epoch after another and
+/// the floor follows them.
+#[test]
+fn no_write_that_reads_first_fails_in_a_whole_cluster() {
+    let busy = |layout: &mut Layout| {
+        on_physical_machines(layout);
+        layout.upkeep.seal_every = ms(300);
+        layout.config.behind_after = ms(200);
+        layout.timing = Timing::Random(ms(10));
+        layout.scheduling =
+            Scheduling { shuffled: true, stall_chance: 0.05, longest_stall: ms(30) };
+    };
+    holds_with(busy, async |stage| {
+        let write = async |node| {
+            let client = stage.client(node);
+            for round in 0..12 {
+                let outcome = match (round + node.0) % 4 {
+                    0 => client.put_if(KEY, 100, Condition::Absent).await.map(drop),
+                    1 => client.delete_if(KEY, Condition::Present).await,
+                    kind => {
+                        let mut upload = client.create_upload(KEY, 10).await?;
+                        client.put_part(&mut upload, 10).await?;
+                        match kind {
+                            2 => client.abort(&upload).await,
+                            _ => client.complete(upload).await.map(drop),
+                        }
+                    }
+                };
+                if !matches!(outcome, Err(Error::ConditionFailed { .. })) {
+                    outcome?;
+                }
+            }
+            Ok::<(), Error>(())
+        };
+        let flicker = async |node: NodeId| {
+            let (client, name) = (stage.client(node), format!("of {node}"));
+            for _ in 0..20 {
+                client.put_if(&name, 100, Condition::Absent).await?;
+                client.delete_if(&name, Condition::Present).await?;
+            }
+            Ok(())
+        };
+        let both = async |node| futures::try_join!(write(node), flicker(node));
+        let written = futures::future::try_join_all([A, B, C, WRITER, READER].map(both)).await;
+        written.map(drop).map_err(|error| Violation(format!("a write failed: {error}")))
     });
 }

@@ -3,6 +3,7 @@
 use cairn_cluster::Operation;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Message, REGISTRY};
 use cairn_sim::cluster::{ms, until};
 use futures::future::join;
 
@@ -101,5 +102,32 @@ fn a_failed_put_that_rots_before_a_power_cut_does_not_cost_the_acknowledged_valu
         stage.order(Operation::Scrub).await?;
         sleep(ms(10_000)).await;
         expect_the_acknowledged_put(&stage).await
+    });
+}
+
+/// Only A is left, and its copy of an acknowledged put has rotted. Both new members lack it. C is
+/// told of the loss and ends its round after it has answered B, and before B has read the marks.
+#[test]
+fn a_member_that_has_caught_up_since_it_answered_is_no_proof_that_a_put_failed() {
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        stage.let_reports_pass().await;
+        rot_at_a(&stage).await;
+        let (round_of_c, question) =
+            (stage.hold(C, [A, B], "Open"), stage.hold(B, [A, C], "Attest"));
+        [B, C].into_iter().for_each(|node| stage.wipe(node));
+        stage.until_caught(&question, 1).await?;
+        let marks = stage.network.hold(|it: &Message| it.from == B && it.to == REGISTRY);
+        question.release();
+        sleep(ms(50)).await;
+        round_of_c.release();
+        until("C has caught up", || stage.disk(C).is_unmarked(PARTITION)).await?;
+        marks.release();
+        until("B has caught up", || stage.disk(B).is_unmarked(PARTITION)).await?;
+        let held = stage.machine(B).drives()[0].contents().autopsy().stat(&stage.store_key(KEY));
+        if !held.is_some_and(|stat| stat.is_damaged()) {
+            return Err(Violation(format!("B took the put for one that failed, and has {held:?}")));
+        }
+        stage.put().await
     });
 }

@@ -245,8 +245,14 @@ impl World {
             claim.write.value != Value::Absent && self.obeys(Rule::ExpiredClaimsSought);
         let is_undone = found
             .is_some_and(|found| is_done && found.step == 0 && found.order.0 < claim.write.born);
+        let may_lift = self.clients[at].request == Request::Create
+            && (claim.write.born >= self.floor || !self.obeys(Rule::OnlyYoungClaimsAreLifted));
         match claim.proposer == at {
             _ if is_expired && may_be_read && !asked_all => Phase::AskAll(claim),
+            true if is_expired && may_lift => {
+                let write = Record { order: (self.floor, 0), step: 1, ..claim.write };
+                Phase::Accept(Claim { write, ..claim })
+            }
             true if is_expired || is_undone => self.give_up(at),
             false if is_done => Phase::ReadKey,
             false if is_expired => {

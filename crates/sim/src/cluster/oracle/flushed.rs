@@ -5,7 +5,7 @@ use cairn_map::Map;
 use cairn_store::{Key, Version};
 
 use crate::cluster::World;
-use crate::cluster::machinery::{Drive, executor, trace};
+use crate::cluster::machinery::{Autopsy, Drive, executor, trace};
 
 /// Called at the very instant at which `version` of `key` is acknowledged.
 pub fn check_acknowledgement(world: &World, key: &Key, version: Version) {
@@ -15,11 +15,14 @@ pub fn check_acknowledgement(world: &World, key: &Key, version: Version) {
         return;
     }
     let seats = world.disks_for(&map, key);
-    let has_it = |drive: &Drive| drive.contents().autopsy().shows(key, version);
+    // The record of a loss has the version and none of the bytes.
+    let shows_it = |autopsy: &Autopsy| {
+        autopsy.stat(key).is_some_and(|stat| stat.version >= version && !stat.is_damaged())
+    };
+    let has_it = |drive: &Drive| shows_it(&drive.contents().autopsy());
     // A coordinator may be paused between its quorum and its answer, for long enough that the
     // members change, or lose the write, or that the key is deleted and its tombstone dropped.
-    let had_it =
-        |drive: &Drive| drive.past().iter().rev().any(|it| it.autopsy().shows(key, version));
+    let had_it = |drive: &Drive| drive.past().iter().rev().any(|it| shows_it(&it.autopsy()));
     let mut members = seats.iter().map(|&disk| world.drive(disk));
     let mut drives = world.drives().map(|(_, drive)| drive);
     if members.by_ref().filter(has_it).nth(1).is_some()

@@ -1,0 +1,80 @@
+//! Choosing an object's date.
+//!
+//! Clients take an object whose date is no later than that of their copy to be unchanged. So no one
+//! clock decides it: voters tell theirs when they reserve a version or a ballot.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::calls::Calls;
+use crate::Node;
+use crate::route::{MAX_SEATS, Seat};
+
+/// Clients see dates in whole seconds.
+const SECOND_MS: u64 = 1000;
+/// How far ahead of the clocks a key's writes may push its date. S3 allows clocks this much skew.
+const MAX_LEAD_MS: u64 = 15 * 60 * SECOND_MS;
+
+/// What is known for dating a write.
+#[derive(Debug, Default, Clone, Copy)]
+pub(super) struct Dating {
+    /// The wall clocks of other nodes.
+    clocks_ms: [Option<u64>; MAX_SEATS],
+    replaced_ms: u64,
+}
+
+impl Dating {
+    pub fn note_clock(&mut self, calls: &Calls, seat: Seat, wall_ms: u64) {
+        if calls.route.disks[seat].node != calls.node.id {
+            self.clocks_ms[seat] = Some(wall_ms);
+        }
+    }
+
+    /// The write replaces an object of this date.
+    pub fn note_replaced(&mut self, modified_ms: u64) {
+        self.replaced_ms = self.replaced_ms.max(modified_ms);
+    }
+
+    /// The median of the clocks, or later if the object that is replaced is.
+    pub async fn date_ms(self, node: &Arc<Node>) -> u64 {
+        let own_ms = node.env.runtime.wall_ms();
+        let mut clocks_ms: SmallVec<[u64; MAX_SEATS + 1]> =
+            self.clocks_ms.into_iter().flatten().chain([own_ms]).collect();
+        clocks_ms.sort_unstable();
+        let mut now_ms = clocks_ms[clocks_ms.len() / 2];
+        // Two that differ do not show which is wrong.
+        if let [early_ms, late_ms] = clocks_ms[..]
+            && late_ms - early_ms > SECOND_MS
+            && let Ok(time) = Box::pin(node.cluster_time()).await
+        {
+            now_ms = time.latest_ms;
+        }
+        date_after(self.replaced_ms, now_ms)
+    }
+}
+
+/// An object that a wrong clock has dated in the future must be replaced by one of a later second.
+fn date_after(replaced_ms: u64, now_ms: u64) -> u64 {
+    if replaced_ms <= now_ms.saturating_add(SECOND_MS) {
+        return now_ms.max(replaced_ms);
+    }
+    // A key that is written many times a second would otherwise run ahead without end.
+    let limit_ms = now_ms.saturating_add(MAX_LEAD_MS);
+    replaced_ms.saturating_add(SECOND_MS).min(limit_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_in_the_future_is_passed_and_a_busy_key_does_not_run_away_with_it() {
+        assert_eq!(date_after(5_000, 9_000), 9_000);
+        assert_eq!(date_after(9_010, 9_000), 9_010);
+        assert_eq!(date_after(17_000, 9_000), 18_000);
+        let last = (9_000..20_000).fold(17_000, date_after);
+        assert_eq!(last, 19_999 + MAX_LEAD_MS);
+        assert_eq!(date_after(last, 21_999), last + SECOND_MS);
+    }
+}
