@@ -36,8 +36,8 @@ pub struct Upkeep {
     pub seal_every: Duration,
     /// The least time from the start of one scrub of a disk to the next.
     pub scrub_every: Duration,
-    /// How fast a disk is scrubbed.
-    pub scrub_bytes_per_second: u64,
+    /// How fast a disk is scrubbed at most. Without it, as fast as `scrub_every` needs.
+    pub scrub_bytes_per_second: Option<u64>,
     /// How many of a disk's last writes a round lists at first. It goes further back if it must.
     pub first_listing_writes: u64,
     /// How many deltas the registry gathers between snapshots; more if the map is large.
@@ -58,7 +58,7 @@ impl Default for Upkeep {
             peer_timeout: Duration::from_secs(1),
             seal_every: Duration::from_secs(600),
             scrub_every: Duration::from_secs(7 * 24 * 3600),
-            scrub_bytes_per_second: 8 << 20,
+            scrub_bytes_per_second: None,
             first_listing_writes: 4096,
             compact_every: 512,
         }

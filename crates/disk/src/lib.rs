@@ -20,5 +20,7 @@ pub use faults::Faults;
 pub use hdd::{DiskTime, Hdd, Usage, Work, WritePolicy};
 pub use image::Image;
 pub use io::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
-pub use real::{Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open};
+pub use real::{
+    Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open, open_read_only,
+};
 pub use sim::{Counters, Harm, SimDisk};

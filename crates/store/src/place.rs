@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 /// An extent's number, from the start of the disk.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct ExtentId(pub u32);
 
 /// A byte of an extent.

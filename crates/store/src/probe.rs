@@ -25,8 +25,8 @@ pub struct Probe<'a> {
     completions: mpsc::UnboundedReceiver<Completion>,
     next_io: u64,
     bad_sectors: BTreeSet<u64>,
-    /// Where the last read that succeeded began.
-    readable: u64,
+    /// Where a superblock was read. Any other sector may be a hole in a file, whose read cannot fail.
+    pub control_offset: u64,
 }
 
 impl<'a> Probe<'a> {
@@ -34,7 +34,14 @@ impl<'a> Probe<'a> {
         let (sender, completions) = mpsc::unbounded();
         // Nobody listens if the opening was given up.
         let sink = Arc::new(move |completion| drop(sender.unbounded_send(completion)));
-        Self { device, sink, completions, next_io: 0, bad_sectors: BTreeSet::new(), readable: 0 }
+        Self {
+            device,
+            sink,
+            completions,
+            next_io: 0,
+            bad_sectors: BTreeSet::new(),
+            control_offset: 0,
+        }
     }
 
     pub fn device_bytes(&self) -> u64 {
@@ -53,9 +60,7 @@ impl<'a> Probe<'a> {
         };
         self.device.submit(io, &self.sink);
         let completion = self.completions.next().await;
-        let bytes = completion.expect("the sink lives as long as the probe").result?;
-        self.readable = offset;
-        Ok(bytes)
+        completion.expect("the sink lives as long as the probe").result
     }
 
     /// Appends `len` bytes to `into`, with zeros for the sectors that cannot be read.
@@ -80,7 +85,7 @@ impl<'a> Probe<'a> {
                 }
                 Err(_) => {
                     // A sector is bad only if others can be read meanwhile.
-                    self.read(self.readable, sector_bytes).await.map_err(OpenError::Io)?;
+                    self.read(self.control_offset, sector_bytes).await.map_err(OpenError::Io)?;
                     self.bad_sectors.insert(offset);
                     into.resize(into.len() + len, 0);
                 }

@@ -8,6 +8,9 @@
 //! ```text
 //! magic (8) | format (4) | Superblock | zeros | checksum (8)        4,096 bytes, twice
 //! ```
+//!
+//! The first area says where the second is. In case it is lost on a device that has grown, so do
+//! *signposts*: one before the first extent, and one at the device's present end.
 
 use bytes::Bytes;
 use cairn_disk::Buffer;
@@ -16,14 +19,17 @@ use serde::{Deserialize, Serialize};
 use crate::block::checksum;
 use crate::entry::Tally;
 use crate::extent::Usage;
-use crate::geometry::{AREA_BYTES, COPY_BYTES};
+use crate::geometry::{AREA_BYTES, COPY_BYTES, SIGNPOST_OFFSET};
 use crate::index::Mirrored;
 use crate::log::Position;
-use crate::place::Place;
+use crate::place::{ExtentId, Place};
 use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// The same, but for the last field of the manifest.
+const EARLIER_FORMAT: u32 = 2;
+const SIGNPOST: [u8; 8] = *b"CairnEnd";
 /// Stands in for the superblock while a disk is being formatted, and says that nothing on it
 /// matters.
 pub const FORMATTING: [u8; 8] = *b"CairnNew";
@@ -31,6 +37,37 @@ pub const FORMATTING: [u8; 8] = *b"CairnNew";
 /// Where the two superblock areas of a disk of this size lie.
 pub fn area_offsets(disk_bytes: u64) -> [u64; 2] {
     [0, disk_bytes - disk_bytes % COPY_BYTES as u64 - AREA_BYTES as u64]
+}
+
+/// Where the four copies lie.
+pub fn copy_offsets(disk_bytes: u64) -> [u64; 4] {
+    let [first, second] = area_offsets(disk_bytes);
+    [first, second, first + COPY_BYTES as u64, second + COPY_BYTES as u64]
+}
+
+/// Whether `sector` is the first of some superblock.
+pub fn is_start(sector: &[u8]) -> bool {
+    sector.starts_with(&MAGIC)
+}
+
+/// Where the signposts of a disk lie on a device. The last is there only if it is beyond the disk.
+pub fn signpost_offsets(disk_bytes: u64, device_bytes: u64) -> impl Iterator<Item = u64> {
+    let last = copy_offsets(device_bytes)[3];
+    [SIGNPOST_OFFSET].into_iter().chain((last >= disk_bytes).then_some(last))
+}
+
+/// The signpost of a disk of this size.
+pub fn signpost(disk_bytes: u64) -> Bytes {
+    let mut sector = [SIGNPOST, disk_bytes.to_le_bytes()].concat();
+    sector.extend(checksum(&sector).to_le_bytes());
+    sector.resize(COPY_BYTES, 0);
+    sector.into()
+}
+
+/// The size of the disk, if `sector` is an intact signpost.
+pub fn read_signpost(sector: &[u8]) -> Option<u64> {
+    let disk_bytes = u64::from_le_bytes(*sector.strip_prefix(&SIGNPOST)?.first_chunk()?);
+    (signpost(disk_bytes) == sector).then_some(disk_bytes)
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +99,7 @@ impl Superblock {
             return Err(damaged());
         }
         match u32::from_le_bytes(*format) {
-            FORMAT => codec::take(&mut contents).ok_or_else(damaged),
+            FORMAT | EARLIER_FORMAT => codec::take(&mut contents).ok_or_else(damaged),
             format => Err(OpenError::OtherFormat(format)),
         }
     }
@@ -101,9 +138,16 @@ pub struct Manifest {
     pub usages: Vec<Usage>,
     /// The pieces of each run's directory, newest run first.
     pub runs: Vec<Vec<Mirrored>>,
+    /// The scrub's present pass has verified the extents before this one.
+    pub scrubbed_to: ExtentId,
 }
 
 impl Manifest {
+    /// One of the earlier format lacks the last field, which is then zero.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        codec::decode(bytes).or_else(|| codec::decode(&[bytes, &[0]].concat()))
+    }
+
     /// Whether a manifest that was read from disk can be used. No honest counter comes near the
     /// bound on them, which keeps later sums from overflowing.
     pub fn is_plausible(&self, geometry: &Geometry) -> bool {

@@ -49,6 +49,10 @@ pub const PADDING_BYTES: u64 = 256 << 20;
 pub const PADDED_MOVES_PER_TICK: usize = 1024;
 pub const PADDED_MOVES_PER_PUT: usize = 2;
 
+/// A scrub takes a checkpoint when it has read so many times what the log may grow by between two.
+/// A crash costs it that much, and each checkpoint adds a run to the index.
+pub const SCRUBBED_PER_LOGGED: u64 = 16;
+
 // The index.
 
 /// Fewer runs than this are not compacted. A higher number writes less, and makes lookups longer.

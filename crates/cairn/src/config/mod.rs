@@ -180,7 +180,7 @@ impl Config {
         set(&mut upkeep.rebuild_after, self.cluster.rebuild_after);
         set(&mut upkeep.seal_every, self.cluster.seal_every);
         set(&mut upkeep.scrub_every, self.cluster.scrub_every);
-        set(&mut upkeep.scrub_bytes_per_second, self.cluster.scrub_rate.map(|rate| rate.0));
+        upkeep.scrub_bytes_per_second = self.cluster.scrub_rate.map(|rate| rate.0);
         upkeep
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use cairn_cluster::key::{Kind, Parsed};
-use cairn_disk::{Options, Priority};
+use cairn_disk::Priority;
 use cairn_store::{Config, Error, Handle, Key, ObjectStat, Span, Start, Tail};
 use futures::executor::block_on;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -40,9 +40,9 @@ struct Report {
     stopped_cleanly: bool,
     intact_objects: u64,
     intact_bytes: u64,
-    /// Their keys.
+    /// The keys of objects, and a few words for whatever else is stored.
     damaged: Vec<String>,
-    /// Where the disk's own books do not agree.
+    /// Where the disk's own books are lost, or do not agree.
     problems: Vec<String>,
 }
 
@@ -66,7 +66,7 @@ pub fn run(args: &CheckArgs) -> Result<ExitCode> {
 }
 
 async fn check(args: &CheckArgs) -> Result<Report> {
-    let device = Arc::new(Overlay::over(cairn_disk::open(&args.disk, &Options::default())?));
+    let device = Arc::new(Overlay::over(cairn_disk::open_read_only(&args.disk)?));
     let (store, opened) =
         Handle::start(device, Start::Existing, Config::default(), rand::random(), drop).await?;
     let mut export = args.export.as_deref().map(Export::to).transpose()?;
@@ -78,6 +78,10 @@ async fn check(args: &CheckArgs) -> Result<Report> {
     while next.is_some() {
         for (key, object) in next_batch(&store, &mut next).await? {
             let Some(parsed) = Parsed::of(&key).filter(|parsed| parsed.kind == Kind::Object) else {
+                if !copy(&store, &key, &mut io::sink()).await? {
+                    report.damaged.push(describe(&key));
+                }
+                bar.inc(object.size_bytes);
                 continue;
             };
             let mut file = export.as_mut().map(|export| export.create(&parsed)).transpose()?;
@@ -96,20 +100,39 @@ async fn check(args: &CheckArgs) -> Result<Report> {
                 report.intact_objects += 1;
                 report.intact_bytes += object.size_bytes;
             } else {
-                report.damaged.push(String::from_utf8_lossy(parsed.name).into());
+                report.damaged.push(describe(&key));
             }
             bar.inc(object.size_bytes);
         }
     }
     bar.finish_and_clear();
-    report.problems = store.audit().await?;
+    report.problems = match store.audit().await {
+        Err(Error::Unknown) => vec![format!(
+            "Leaves of the index that are lost: {}. Their objects can be neither named nor read.",
+            store.lost_leaves()?
+        )],
+        problems => problems?,
+    };
     Ok(report)
+}
+
+fn describe(key: &Key) -> String {
+    let Some(parsed) = Parsed::of(key) else { return "one of the disk's own records".into() };
+    let what = match parsed.kind {
+        Kind::Object => "",
+        Kind::Upload => "an open upload of ",
+        Kind::Part => "a part of an open upload of ",
+        Kind::Salvage => "the salvaged value of ",
+        Kind::Tags => "the tags of ",
+        Kind::Claim => "an unfinished conditional write of ",
+    };
+    format!("{what}{}", String::from_utf8_lossy(parsed.name))
 }
 
 async fn next_batch(store: &Handle, next: &mut Option<Key>) -> Result<Vec<(Key, ObjectStat)>> {
     let mut batch = Vec::new();
     while let Some(start) = next.take_if(|_| batch.len() < BATCH_OBJECTS) {
-        let page = store.scan(start, None, BATCH_OBJECTS).await?;
+        let page = store.scan_readable(start, None, BATCH_OBJECTS).await?;
         batch.extend(page.entries.into_iter().filter_map(|(key, stat)| Some((key, stat.object?))));
         *next = page.next;
     }
@@ -119,7 +142,10 @@ async fn next_batch(store: &Handle, next: &mut Option<Key>) -> Result<Vec<(Key, 
 
 /// Returns whether the object is intact.
 async fn copy(store: &Handle, key: &Key, to: &mut impl Write) -> Result<bool> {
-    let reader = store.open(key.clone()).await?.context("an object has gone")?;
+    let reader = match store.open(key.clone()).await {
+        Err(Error::Unknown) => return Ok(false),
+        reader => reader?.context("an object has gone")?,
+    };
     let mut offset = 0;
     loop {
         let span =

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 
 use crate::{Buffer, Command, IoError};
 
@@ -42,7 +42,17 @@ pub enum OpenError {
     },
 }
 
-/// A file or block device that this process has to itself.
+/// What a disk is opened for.
+#[derive(Clone, Copy)]
+pub(super) enum Access {
+    Read,
+    /// With a size, a file that is missing or empty is made.
+    Write {
+        create_bytes: Option<u64>,
+    },
+}
+
+/// A file or block device that no other process writes to.
 #[derive(Debug)]
 pub(super) struct DiskFile {
     file: File,
@@ -52,8 +62,12 @@ pub(super) struct DiskFile {
 }
 
 impl DiskFile {
-    pub fn open(path: &Path, create_bytes: Option<u64>) -> Result<Self, OpenError> {
-        Self::claim(path, create_bytes).map_err(|source| match source.kind() {
+    pub fn open(path: &Path, access: Access) -> Result<Self, OpenError> {
+        let (writes, create_bytes) = match access {
+            Access::Read => (false, None),
+            Access::Write { create_bytes } => (true, create_bytes),
+        };
+        Self::claim(path, writes, create_bytes).map_err(|source| match source.kind() {
             ErrorKind::NotFound if create_bytes.is_none() => OpenError::Missing(path.into()),
             ErrorKind::ResourceBusy => OpenError::InUse(path.into()),
             ErrorKind::NotSeekable => OpenError::NotADisk(path.into()),
@@ -61,9 +75,9 @@ impl DiskFile {
         })
     }
 
-    fn claim(path: &Path, create_bytes: Option<u64>) -> io::Result<Self> {
+    fn claim(path: &Path, writes: bool, create_bytes: Option<u64>) -> io::Result<Self> {
         let mut options = File::options();
-        options.read(true).write(true).mode(0o600);
+        options.read(true).write(writes).mode(0o600);
         match path.metadata().map(|metadata| metadata.file_type()) {
             // On a block device this flag makes the kernel refuse one that is mounted.
             Ok(kind) if kind.is_block_device() => options.custom_flags(OFlags::EXCL.bits() as i32),
@@ -72,7 +86,7 @@ impl DiskFile {
         };
         let deadline = Instant::now() + LOCK_TIMEOUT;
         let mut file = loop {
-            match options.open(path).and_then(lock) {
+            match options.open(path).and_then(|file| lock(file, writes)) {
                 Err(busy)
                     if busy.kind() == ErrorKind::ResourceBusy && Instant::now() < deadline =>
                 {
@@ -132,8 +146,16 @@ impl DiskFile {
     pub fn read(&self, offset: u64, len: usize) -> io::Result<Buffer> {
         let mut buffer = Buffer::with_capacity(len);
         buffer.resize(len);
-        self.file.read_exact_at(&mut buffer, offset)?;
+        self.file.read_exact_at(&mut buffer, offset).inspect_err(|_| self.drop_cached_pages())?;
         Ok(buffer)
+    }
+
+    /// For when a read has failed. Other reads then tell a bad sector from a drive that fails, and
+    /// they tell nothing if the page cache answers them.
+    pub fn drop_cached_pages(&self) {
+        if !self.direct {
+            fadvise(&self.file, 0, None, Advice::DontNeed).ok();
+        }
     }
 
     pub fn write(&self, offset: u64, data: &Bytes) -> io::Result<()> {
@@ -151,8 +173,8 @@ impl AsRawFd for DiskFile {
     }
 }
 
-fn lock(file: File) -> io::Result<File> {
-    match file.try_lock() {
+fn lock(file: File, is_exclusive: bool) -> io::Result<File> {
+    match if is_exclusive { file.try_lock() } else { file.try_lock_shared() } {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(ErrorKind::ResourceBusy.into()),
         Err(TryLockError::Error(error)) => Err(error),

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use self::control::Control;
 use self::control::ControlFile;
 use self::faulty::FaultyFile;
-use self::file::DiskFile;
+use self::file::{Access, DiskFile};
 pub use self::file::{OpenError, SECTOR_BYTES};
 use self::paced::Paced;
 use self::ring::Ring;
@@ -99,8 +99,17 @@ trait Driver: Send + Sync {
 
 /// Opens the disk at `path` for this process alone. Blocks, for seconds if it is in use.
 pub fn open(path: &Path, options: &Options) -> Result<Arc<Disk>, OpenError> {
+    open_for(Access::Write { create_bytes: options.create_bytes }, path, options)
+}
+
+/// The same, but every write fails, and the file or the device need not allow any.
+pub fn open_read_only(path: &Path) -> Result<Arc<Disk>, OpenError> {
+    open_for(Access::Read, path, &Options::default())
+}
+
+fn open_for(access: Access, path: &Path, options: &Options) -> Result<Arc<Disk>, OpenError> {
     let failed = |source| OpenError::Io { path: path.into(), source };
-    let file = Arc::new(DiskFile::open(path, options.create_bytes)?);
+    let file = Arc::new(DiskFile::open(path, access)?);
     let size_bytes = file.size_bytes();
     let caching = if file.is_direct() { "direct" } else { "buffered" };
     let control = options.faults.then(|| Arc::new(ControlFile::beside(path)));

@@ -194,6 +194,9 @@ impl Reactor {
             // SAFETY: this is the kernel's result for this step's entry.
             match unsafe { step.advance(entry.result()) } {
                 Step::Answer(result) => {
+                    if result.is_err() {
+                        self.file.drop_cached_pages();
+                    }
                     finished.extend(self.submitters[slot].take().zip(Some(result)));
                     self.free_slots.push(slot);
                 }

@@ -120,7 +120,9 @@ fn a_superblock_area_that_missed_its_writes_is_outranked_and_is_mended_first() {
         assert_eq!(writes_and_flushes_of_opening(&disk)[..3], [None, Some(areas[nth]), None]);
         let undamaged = writes_and_flushes_of_opening(&disk);
         let superblock_writes = undamaged.iter().flatten().filter(|offset| areas.contains(offset));
-        assert_eq!((undamaged[0], superblock_writes.count()), (None, 2));
+        // The area that was written last may be only in a cache, so it is mended all the same.
+        assert_eq!(undamaged[..3], [None, Some(areas[1]), None]);
+        assert!(superblock_writes.eq(&[areas[1], areas[0], areas[1]]));
         disk.restart(Crash::Power).unwrap();
         assert_eq!(disk.get("k"), Ok(Some(body(39, 30_000))));
     }

@@ -147,6 +147,7 @@ impl Store {
             tally: self.index.tally,
             usages: self.medium.extents.iter().map(|(_, extent)| extent.usage).collect(),
             runs: Vec::new(),
+            scrubbed_to: self.scrub.save_place(),
         };
         self.index.frozen = Some(std::mem::take(&mut self.index.memtable));
         let run = Run::new(self.index.next_run_id(), self.medium.extents.clock);

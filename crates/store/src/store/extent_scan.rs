@@ -49,8 +49,7 @@ impl Scanned {
 enum InFlight {
     /// These chunks of the stretch.
     Chunks(Range<usize>),
-    /// The start of this one of the log's extents. Any would do, but no one sector can be relied
-    /// on.
+    /// This copy of the superblock.
     Control(usize),
 }
 

@@ -29,6 +29,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cairn_disk::{Activity, Completion, Io, IoError, Priority};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -53,20 +54,24 @@ use crate::index::{Index, IndexStream, Load, Loaded};
 use crate::last_writes::LastWrites;
 use crate::log::{Log, Position};
 use crate::medium::{Answer, ReadTag};
+use crate::place::{ExtentId, Place};
 use crate::policy::{CompactionReserve, Headroom, PaddingBudget};
 use crate::recovery::Recovered;
-use crate::scheduler::{Dependency, Notice, Scheduler};
-use crate::{Config, Control, Controls, Edge, Error, Event, Stats};
+use crate::scheduler::{Dependency, Notice, Read, Scheduler};
+use crate::{Config, Control, Controls, Edge, Error, Event, Stats, superblock};
 
 type Medium = crate::medium::Medium<Reading>;
+
+/// Stands for the place of a control read, which is in no extent.
+const CONTROL: Place = Place { extent: ExtentId(u32::MAX), offset: 0 };
 
 /// Whom a read is for.
 pub enum Reading {
     Object(ObjectRead),
-    /// After the last try at an object has failed, the start of this one of the log's extents.
+    /// After the last try at an object has failed, this copy of the superblock.
     ObjectControl(ObjectRead, usize),
     Leaves(Load, Loader),
-    /// After a read of leaves has failed, the start of this one of the log's extents.
+    /// After a read of leaves has failed, this copy of the superblock.
     Control(Load, Loader, usize),
     ExtentScan(Purpose),
     IndexScrub,
@@ -152,13 +157,15 @@ impl Store {
         // What recovery read may be only in a cache that the last process left behind.
         let inherited = scheduler.inherited();
         let mut settled = scheduler.edge(Edge::RecoveryBeforeWrite, inherited);
-        for (offset, area) in recovered.superblock_repairs {
-            settled = scheduler.write(offset, area, Priority::Foreground, Activity::Index, settled);
+        for (offset, bytes) in recovered.repairs {
+            settled =
+                scheduler.write(offset, bytes, Priority::Foreground, Activity::Index, settled);
         }
         scheduler.want(settled);
 
         let mut nonces = Xoshiro256PlusPlus::seed_from_u64(seed ^ opened.openings.rotate_right(16));
         let position = Position { salt: nonces.random(), ..recovered.log };
+        let scrub = Scrub::resuming(recovered.scrubbed_to, &extents);
         let mut store = Self {
             phase: Phase::Running,
             medium: Medium::new(geometry, extents, scheduler),
@@ -177,7 +184,7 @@ impl Store {
             gc: Gc::new(recovered.gc_head),
             victims: Victims::default(),
             gc_loan: None,
-            scrub: Scrub::default(),
+            scrub,
             confirm_due: false,
             last_resort: false,
             nonces,
@@ -304,13 +311,14 @@ impl Store {
         progressed
     }
 
-    fn handle_notice(&mut self, notice: Notice<Answer, (crate::place::Place, Reading)>) {
+    fn handle_notice(&mut self, notice: Notice<Answer, (Place, Reading)>) {
         match notice {
             Notice::Answer(answer) => self.outputs.push_back(Output::Answer(answer)),
             Notice::Reset(extent) => self.medium.extents.end_reset(extent),
             Notice::Resumed => self.step_walks(),
             Notice::Read((start, reading), result) => {
-                let sectors = result.ok().map(|bytes| Sectors { start, bytes });
+                let counts = |bytes: &Bytes| start != CONTROL || superblock::is_start(bytes);
+                let sectors = result.ok().filter(counts).map(|bytes| Sectors { start, bytes });
                 match reading {
                     Reading::Object(read) if sectors.is_none() && read.is_last_try() => {
                         self.read_control(0, Priority::Foreground, Reading::ObjectControl(read, 0));
@@ -348,12 +356,17 @@ impl Store {
         self.outputs.push_back(Output::Stopped(Error::Failed(error)));
     }
 
-    /// A failed read says something about its sectors only if others can be read meanwhile. Any
-    /// would do, but no one sector can be relied on, so the log's extents are tried in turn.
+    /// A failed read says something about its sectors only if others can be read meanwhile. Those
+    /// must have been written, since a read of a hole in a file cannot fail. No one sector can be
+    /// relied on, so the copies of the superblock are tried in turn.
     fn read_control(&mut self, nth: usize, priority: Priority, reading: Reading) {
-        match self.log.extents().get(nth).copied().map(crate::place::Place::start_of) {
-            Some(start) => {
-                self.medium.read((start, start.plus(1)), priority, Dependency::NONE, reading)
+        let geometry = self.medium.geometry;
+        match superblock::copy_offsets(geometry.disk_bytes).get(nth) {
+            Some(&offset) => {
+                let (extent, len) = (CONTROL.extent, geometry.sector_bytes as usize);
+                let (activity, reader) = (reading.activity(priority), (CONTROL, reading));
+                let read = Read { extent, offset, len, priority, activity, reader };
+                self.medium.scheduler.read(read, Dependency::NONE);
             }
             None => self.fail(IoError("reads fail all over the disk".into())),
         }
@@ -407,6 +420,6 @@ impl Store {
     fn stop_background_work(&mut self) {
         self.walks.clear();
         self.compactions.clear();
-        self.scrub = Scrub::default();
+        self.scrub = Scrub::resuming(self.scrub.verified_to, &self.medium.extents);
     }
 }

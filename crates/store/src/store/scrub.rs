@@ -2,7 +2,8 @@
 //!
 //! The caller sets the pace, by asking for so many bytes at a time. A pass goes through the chunks
 //! in disk order and then through both copies of the index. It ends with a checkpoint, which
-//! rewrites the manifest and the superblocks.
+//! rewrites the manifest and the superblocks. Every checkpoint saves its place, so a pass goes on
+//! after a restart.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,15 +13,21 @@ use super::extent_scan::{ExtentScanner, Purpose};
 use super::operation::Reply;
 use super::{Outcome, Reading, Store};
 use crate::chunk::Sectors;
+use crate::extent::Extents;
 use crate::index::{Mirrored, RunId, Side};
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
+use crate::tuning::SCRUBBED_PER_LOGGED;
 
 #[derive(Default)]
 pub struct Scrub {
     pub scanner: ExtentScanner,
     /// Extents before this one have been taken on in this pass.
     next_extent: u32,
+    /// And those before this one are done.
+    pub verified_to: ExtentId,
+    /// What has been verified since a checkpoint last saved that.
+    unsaved_bytes: u64,
     /// What is left of the index, once the chunks are done.
     index: Option<VecDeque<(RunId, Side, Mirrored)>>,
     /// What the read of the index that is in flight covers.
@@ -32,6 +39,17 @@ pub struct Scrub {
 }
 
 impl Scrub {
+    pub fn resuming(verified_to: ExtentId, extents: &Extents) -> Self {
+        let done = extents.iter().take(verified_to.0 as usize);
+        let done_bytes = done.map(|(_, extent)| extent.usage.live_bytes).sum();
+        Self { next_extent: verified_to.0, verified_to, done_bytes, ..Self::default() }
+    }
+
+    pub fn save_place(&mut self) -> ExtentId {
+        self.unsaved_bytes = 0;
+        self.verified_to
+    }
+
     pub fn percent(&self, live_bytes: u64) -> Option<u8> {
         (self.done_bytes > 0).then(|| (self.done_bytes * 100 / live_bytes.max(1)).min(99) as u8)
     }
@@ -44,6 +62,12 @@ impl Store {
             store.scrub.allowance_bytes = store.scrub.allowance_bytes.saturating_add(bytes);
             store.scrub.replies.push(reply);
         })
+    }
+
+    /// Has the present pass start again, so that its end vouches for the whole disk as it is now.
+    pub fn rewind_scrub(&mut self) {
+        let Scrub { next_extent, verified_to, done_bytes, index, .. } = &mut self.scrub;
+        (*next_extent, *verified_to, *done_bytes, *index) = Default::default();
     }
 
     pub(super) fn advance_scrub(&mut self) {
@@ -59,6 +83,7 @@ impl Store {
             } else if scanner.at.is_some() {
                 self.continue_scan(Purpose::Scrub);
             } else if let Some(&extent) = scanner.unscanned.first() {
+                self.scrub_up_to(extent);
                 self.begin_scan(Purpose::Scrub, extent);
             } else if index.is_none() {
                 self.index_next_extents();
@@ -67,6 +92,14 @@ impl Store {
                 self.scrub = Scrub::default();
                 self.checkpoints.request();
             }
+        }
+    }
+
+    /// A disk that takes no writes would otherwise never save the scrub's place.
+    fn scrub_up_to(&mut self, extent: ExtentId) {
+        self.scrub.verified_to = extent;
+        if self.scrub.unsaved_bytes >= SCRUBBED_PER_LOGGED * self.config.checkpoint_bytes {
+            self.checkpoints.request();
         }
     }
 
@@ -79,6 +112,7 @@ impl Store {
     fn spend(&mut self, bytes: u32) {
         self.scrub.allowance_bytes = self.scrub.allowance_bytes.saturating_sub(bytes.into());
         self.scrub.done_bytes += u64::from(bytes);
+        self.scrub.unsaved_bytes += u64::from(bytes);
     }
 
     fn record_damage_in_stretch(&mut self) {
@@ -107,6 +141,7 @@ impl Store {
                 [Side::First, Side::Second].into_iter().flat_map(copies)
             });
             self.scrub.index = Some(copies.collect());
+            self.scrub.verified_to = ExtentId(self.medium.geometry.extents());
             self.scrub.scanner = ExtentScanner::default();
         } else {
             let taken = self.begin_indexing(Purpose::Scrub, live, &[]);

@@ -139,7 +139,12 @@ impl Setting {
             options += &format!(" --extent-size {extent_bytes}");
         }
         // One pass follows another, as on a disk that is too large to finish one in a week.
-        options + if self.no_scrub { "" } else { " --set cluster.scrub_every=1s" }
+        options
+            + if self.no_scrub {
+                ""
+            } else {
+                " --set cluster.scrub_every=1s --set cluster.scrub_rate=8MiB"
+            }
     }
 
     /// With the same seed, each load finds what the one before has left.

@@ -6,35 +6,91 @@ use super::ServingDisk;
 use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::upkeep::Host;
+use crate::{Instant, Upkeep};
 
 /// Small enough that a hard disk's clients do not notice one.
 const STEP_BYTES: u64 = 1 << 20;
 /// The first scrub waits this long, to keep out of the way of catching up.
 const GRACE: Duration = Duration::from_secs(3600);
+/// Unless a rate is set, a pass is planned to take at most this share of `scrub_every`, and a disk
+/// with little on it is read at the least rate.
+const PLANNED_SHARE: f64 = 0.9;
+const LEAST_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+
+/// When the steps of one pass are due.
+struct Pace<'a> {
+    upkeep: &'a Upkeep,
+    next_step: Instant,
+}
+
+impl Pace<'_> {
+    /// How long to wait after a step. Time that was lost to clients is made up when the disk has
+    /// some to spare, unless the rate is set, and so is a limit.
+    fn pause(&mut self, used_bytes: u64, now: Instant) -> Duration {
+        let Upkeep { scrub_every, scrub_bytes_per_second: limit, .. } = *self.upkeep;
+        let needed = used_bytes as f64 / (PLANNED_SHARE * scrub_every.as_secs_f64());
+        let rate = limit.map_or(needed.max(LEAST_BYTES_PER_SECOND), |limit| limit as f64);
+        let due = self.next_step + Duration::from_secs_f64(STEP_BYTES as f64 / rate);
+        self.next_step = if limit.is_some() { due.max(now) } else { due };
+        due.max(now) - now
+    }
+}
 
 impl Host {
     /// What it finds comes as the store's events, and is repaired like damage that a get ran into.
     pub(super) async fn keep_scrubbing(&self, disk: &ServingDisk) {
         let (upkeep, runtime) = (&self.upkeep, &self.node.env.runtime);
-        let step =
-            Duration::from_secs_f64(STEP_BYTES as f64 / upkeep.scrub_bytes_per_second as f64);
+        let store = &disk.replica.store;
         let mut due = runtime.now() + GRACE.min(upkeep.scrub_every);
         let job = self.node.disk_job("scrub", disk.id(), "passes");
         loop {
-            runtime.within(due - runtime.now(), disk.scrub_now.notified()).await;
+            if runtime.within(due - runtime.now(), disk.scrub_now.notified()).await.is_some() {
+                store.rewind_scrub();
+            }
             due = runtime.now() + upkeep.scrub_every;
             job.set_left(1);
-            let store = &disk.replica.store;
+            let mut pace = Pace { upkeep, next_step: runtime.now() };
             while let Ok(finished) = store.scrub(STEP_BYTES).await.inspect_err(|it| job.fail(it)) {
                 if finished {
                     self.node.counters.note(Event::Scrub);
                     break;
                 }
                 job.add_bytes(STEP_BYTES);
-                job.wait(Blocker::ScrubRate, self.sleep(step)).await;
+                let pause = pace.pause(store.capacity_bytes() - store.free_bytes(), runtime.now());
+                job.wait(Blocker::ScrubRate, self.sleep(pause)).await;
             }
             self.gather_partial_writes(&job, disk, |_| true).await;
             job.advance(1);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+
+    /// How long a pass takes if each step takes 10 ms, and clients leave the disk no time on one day.
+    fn pass_over(used_bytes: u64, upkeep: &Upkeep) -> Duration {
+        let start = Instant(Duration::ZERO);
+        let (mut pace, mut now) = (Pace { upkeep, next_step: start }, start + DAY);
+        for _ in 0..used_bytes / STEP_BYTES {
+            now = now + Duration::from_millis(10);
+            now = now + pace.pause(used_bytes, now);
+        }
+        now - start
+    }
+
+    #[test]
+    fn a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster() {
+        let took = pass_over(15_000_000_000_000, &Upkeep::default());
+        assert!((6 * DAY..7 * DAY).contains(&took), "{took:?}");
+    }
+
+    #[test]
+    fn a_rate_that_is_set_is_never_exceeded() {
+        let upkeep = Upkeep { scrub_bytes_per_second: Some(STEP_BYTES), ..Upkeep::default() };
+        assert!(pass_over(1000 * STEP_BYTES, &upkeep) >= DAY + Duration::from_secs(999));
     }
 }

@@ -19,8 +19,11 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let geometry = Geometry::tiny(256);
-        let (mut store, _) =
-            Store::new(recovery::format(Label([0; 32]), geometry), Config::default(), 0);
+        let (mut store, _) = Store::new(
+            recovery::format(Label([0; 32]), geometry, geometry.disk_bytes),
+            Config::default(),
+            0,
+        );
         let extents = &mut store.medium.extents;
         let [old, young] = [2, 4].map(|share| {
             extents.clock += 1000;

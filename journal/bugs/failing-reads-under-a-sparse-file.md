@@ -1,0 +1,26 @@
+# On a sparse file, a spell of failing reads makes garbage collection destroy good objects
+
+Kind: lost data. Status: fixed.
+
+## How it showed
+
+In simulation: eight reads fail while an extent is collected. The object is moved as zeros, and its extent reset.
+
+## Cause
+
+A failed read counts against its sectors if a control read succeeds. That read was of an extent in line for the log, which may be a hole, and a read of a hole cannot fail.
+Recovery had the same flaw: its control was the last read that had succeeded, so it could cut the log.
+
+## Fix
+
+Control reads are of the copies of the superblock, which are always written, and the store checks that it got one.
+With buffered I/O the page cache could answer them, so a file drops its cached pages when a read fails.
+
+## Test
+
+`a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` and `recovery_does_not_take_a_spell_of_failing_reads_under_a_sparse_file_for_the_end_of_the_log`
+(`sim/tests/store/file_system.rs`). The dropping of cached pages has no test, as nothing here makes a real file's reads fail.
+
+## Cost
+
+With buffered I/O, a bad sector empties the file's page cache.
