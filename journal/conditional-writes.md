@@ -53,7 +53,7 @@ of writes, but not the returning disk. In scenes, a rolled-back member broke a p
 
 An acknowledged delete is thus born no earlier than the epoch in which a quorum had it, and a conditional write of a later epoch reads it. A delete that *fails* is not covered. We staged one that
 began after the conditional write had looked for failed puts, reached one member, and was spread by a round: the value came back on 24 seeds of 24, with this change and without. That is a known fault, which the
-second or third option should mend.
+second or third option should mend. The second has since [been built](bugs/value-returns-after-a-failed-delete.md), and deletes are no longer born again.
 
 We then looked for a smaller cure. None of these was built or run: each fell to a case that we found by reading the code.
 

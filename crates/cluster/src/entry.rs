@@ -3,9 +3,9 @@
 use cairn_map::Epoch;
 use cairn_store::{Stat, Version};
 
-/// A tombstone below the floor is as good as gone, and other replicas may have dropped it.
-pub(crate) fn counts(stat: &Stat, floor: Epoch) -> bool {
-    stat.object.is_some() || stat.version.born >= floor.0
+/// A tombstone below the horizon is as good as gone, and other replicas may have dropped it.
+pub(crate) fn counts(stat: &Stat, horizon: Epoch) -> bool {
+    stat.object.is_some() || stat.version.born >= horizon.0
 }
 
 /// Whether `stat` is that of `version` or a higher one, with nothing lost.

@@ -31,8 +31,8 @@ pub struct Upkeep {
     pub max_backoff: Duration,
     /// How long a peer may take to show that it is there. Real work may take ten times as long.
     pub peer_timeout: Duration,
-    /// How often tombstones are sealed. One is dropped within about three such periods, and a put
-    /// that takes longer than one period to commit may be refused.
+    /// How often tombstones are sealed. One is dropped within about four such periods, and a put
+    /// that takes longer than half a period to commit may be refused.
     pub seal_every: Duration,
     /// The least time from the start of one scrub of a disk to the next.
     pub scrub_every: Duration,

@@ -44,8 +44,10 @@ pub struct Members {
     pub seated_at: Epoch,
     /// Client commits with versions from epochs before this one are refused.
     pub seal: Epoch,
-    /// Tombstones with versions from epochs before this one equal absence.
+    /// The members that settled it have all that was born before this epoch, or a later write.
     pub floor: Epoch,
+    /// Tombstones that were born before this epoch equal absence.
+    pub horizon: Epoch,
     /// If set, absence and versions from epochs before this one may be stale.
     pub doubt: Option<Epoch>,
     /// Three, and during a move the joining disk after them.
@@ -118,6 +120,7 @@ impl Map {
             seated_at: partition.seated_at,
             seal: if self.obeys(Rule::Seal) { partition.seal } else { Epoch(0) },
             floor: partition.floor,
+            horizon: partition.horizon,
             doubt: partition.doubt,
             disks,
         })

@@ -25,8 +25,14 @@ pub struct Partition {
     pub moving: Option<Move>,
     /// Client commits with versions from epochs before this one are refused.
     pub seal: Epoch,
-    /// Tombstones with versions from epochs before this one equal absence.
+    /// The members that settled it have all that was born before this epoch, or a later write. What
+    /// they lack there has been deleted.
     pub floor: Epoch,
+    /// When the floor last rose.
+    pub floor_rose_at: Epoch,
+    /// Tombstones that were born before this epoch equal absence. It is an earlier floor, and every
+    /// value that such a tombstone replaced is below the present one.
+    pub horizon: Epoch,
     /// For each seat, the seal as of its last round with both peers: below that, it has all that
     /// they have. The floor is the least of the three.
     pub settled: [Epoch; REPLICAS],
@@ -54,6 +60,8 @@ impl Partition {
             moving: None,
             seal: Epoch(0),
             floor: Epoch(0),
+            floor_rose_at: Epoch(0),
+            horizon: Epoch(0),
             settled: [Epoch(0); REPLICAS],
             newcomers: [false; REPLICAS],
             former_joiners: Vec::new(),
@@ -91,6 +99,15 @@ impl Partition {
         // While there is doubt, a tombstone says more than absence does.
         let steady = self.moving.is_none() && self.doubt.is_none();
         steady && self.seat_of(disk).is_some_and(|seat| self.settled[seat] < self.seal)
+    }
+
+    /// A conditional write can be born after the tombstone that replaces it, but not once all
+    /// members have that tombstone. So the horizon follows a floor when the next has passed its rise.
+    pub(crate) fn raise_floor(&mut self, floor: Epoch, now: Epoch) {
+        if floor >= self.floor_rose_at {
+            self.horizon = self.floor;
+        }
+        (self.floor, self.floor_rose_at) = (floor, now);
     }
 
     /// Starts a new epoch for a change of members. What the old ones had settled among themselves

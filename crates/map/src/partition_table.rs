@@ -25,6 +25,8 @@ struct Row {
     seats: [DiskId; REPLICAS],
     seal: u32,
     floor: u32,
+    floor_rose_at: u32,
+    horizon: u32,
     seated_at: u32,
     fenced_at: u32,
     /// A bit for each seat that has settled the seal. The others are at the floor.
@@ -37,6 +39,8 @@ impl Row {
         seats: [DiskId(0); REPLICAS],
         seal: 0,
         floor: 0,
+        floor_rose_at: 0,
+        horizon: 0,
         seated_at: 0,
         fenced_at: 0,
         settled: 0,
@@ -49,6 +53,8 @@ impl Row {
             seats: partition.seats,
             seal: partition.seal.0 as u32,
             floor: partition.floor.0 as u32,
+            floor_rose_at: partition.floor_rose_at.0 as u32,
+            horizon: partition.horizon.0 as u32,
             seated_at: partition.seated_at.0 as u32,
             fenced_at: partition.fenced_at.0 as u32,
             settled: (0..REPLICAS).filter(has_settled).map(|seat| 1 << seat).sum(),
@@ -61,6 +67,8 @@ impl Row {
         Partition {
             seal,
             floor,
+            floor_rose_at: Epoch(self.floor_rose_at.into()),
+            horizon: Epoch(self.horizon.into()),
             settled: std::array::from_fn(
                 |seat| if self.settled >> seat & 1 == 1 { seal } else { floor },
             ),

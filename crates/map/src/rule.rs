@@ -75,6 +75,8 @@ pub enum Rule {
     FailedPutsInEachEpoch,
     /// The floor passes the completion of an upload only once that has been finished.
     CompletionsBeforeFloors,
+    /// A tombstone counts until a second floor has passed whatever it may have replaced.
+    Horizon,
 }
 
 impl Rule {
@@ -115,5 +117,6 @@ impl Rule {
         Self::RestoredWritesAreVetted,
         Self::FailedPutsInEachEpoch,
         Self::CompletionsBeforeFloors,
+        Self::Horizon,
     ];
 }

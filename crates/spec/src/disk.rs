@@ -93,7 +93,8 @@ pub(crate) struct Record {
 /// What a disk has under the key. Having nothing is older than every record.
 pub(crate) type Holding = Option<Record>;
 
-/// `holding`, as a replica that knows `floor` reports it.
+/// `holding`, as a replica that knows `floor` reports it. With no conditional writes in this model,
+/// the horizon can be the floor itself, which saves a seal in every search.
 pub(crate) fn above(floor: Epoch, holding: Holding) -> Holding {
     holding.filter(|record| record.value != Value::Absent || record.epoch >= floor)
 }

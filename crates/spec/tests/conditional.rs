@@ -17,7 +17,7 @@ fn the_promises_hold_in_every_state() {
     for bounds in [
         Bounds::new(&[Replace, Remove, Get], &[Fail]),
         Bounds::new(&[Put, Replace, Get], &[Fail, Restart]),
-        Bounds::new(&[Remove, Create], &[Fail, Seal]),
+        Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
         Bounds::new(&[Replace, Replace, Sweep], &[]),
     ] {
         expect_no_fault(&bounds);
@@ -31,8 +31,8 @@ fn the_promises_hold_with_more_requests_and_faults() {
         Bounds::new(&[Replace, Replace, Remove], &[Fail]),
         Bounds::new(&[Remove, Create, Create], &[Seal]),
         Bounds::new(&[Put, Replace, Remove], &[Fail, Restart]),
-        Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
-        Bounds::new(&[Delete, Create], &[Fail, Seal, Restart]),
+        Bounds::new(&[Replace, Delete, Get], &[Seal, Seal, Leave]),
+        Bounds::new(&[Delete, Create], &[Fail, Seal, Seal, Restart]),
         Bounds::new(&[Replace, Delete, Create], &[Seal]),
         Bounds::absent(&[Create, Delete, Create], &[Seal]),
         Bounds::new(&[Put, Remove, Vet], &[Fail, RestoreTwice]),
@@ -48,10 +48,11 @@ fn every_rule_is_needed() {
         (Rule::ConfirmedClaims, Bounds::new(&[Replace, Replace], &[])),
         (Rule::FreshBallots, Bounds::new(&[Replace, Replace], &[Restart])),
         (Rule::BornEpochs, Bounds::new(&[Remove], &[Seal])),
-        (Rule::StepFromFloor, Bounds::new(&[Delete, Create], &[Seal])),
-        (Rule::ClaimsExpire, Bounds::new(&[Replace, Delete, Sweep], &[Seal])),
+        (Rule::StepFromFloor, Bounds::new(&[Delete, Create], &[Seal, Seal])),
+        (Rule::ClaimsExpire, Bounds::new(&[Replace, Delete, Sweep], &[Seal, Seal])),
         (Rule::ExpiredClaimsSought, Bounds::absent(&[Create, Create, Get], &[Seal])),
         (Rule::OnlyYoungClaimsAreLifted, Bounds::absent(&[Create, Delete, Get], &[Seal])),
+        (Rule::Horizon, Bounds::new(&[Replace, Delete, Get], &[Seal, Leave])),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
         (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),

@@ -50,6 +50,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::FreshBallots
         | Rule::BornEpochs
         | Rule::StepFromFloor
+        | Rule::Horizon
         | Rule::ClaimsExpire
         | Rule::ExpiredClaimsSought
         | Rule::OnlyYoungClaimsAreLifted

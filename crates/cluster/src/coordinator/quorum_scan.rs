@@ -115,7 +115,10 @@ impl QuorumScan {
         for seat in route.seats() {
             if let Some(Page { entries, .. }) = self.first.pages.get(&route.disks[seat].disk) {
                 let at = entries.binary_search_by(|(listed, _)| listed[..].cmp(key)).ok();
-                tally.record(seat, at.map(|at| entries[at].1).filter(|it| counts(it, route.floor)));
+                tally.record(
+                    seat,
+                    at.map(|at| entries[at].1).filter(|it| counts(it, route.horizon)),
+                );
             }
         }
         // Where a member is missing, the others have been confirmed.

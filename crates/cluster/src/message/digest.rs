@@ -32,11 +32,11 @@ impl Digest {
     }
 }
 
-/// The digest of a whole partition, without its tombstones below `floor`.
+/// The digest of a whole partition, without its tombstones below `horizon`.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Root {
     pub partition: PartitionId,
-    pub floor: Epoch,
+    pub horizon: Epoch,
     pub digest: Digest,
 }
 

@@ -355,9 +355,9 @@ impl Handler<'_> {
         stat_of: fn(&T) -> &Stat,
     ) -> Result<Option<T>, Refusal> {
         let ask = |route: &Route| {
-            (route.floor, route.map_epoch(), read(&self.replica.store, key.clone(), sight))
+            (route.horizon, route.map_epoch(), read(&self.replica.store, key.clone(), sight))
         };
-        let (floor, admitted_in, found) = self.admit(key, ask).await?;
+        let (horizon, admitted_in, found) = self.admit(key, ask).await?;
         let found = found.await?;
         self.replica.note_writes_of(key).await?;
         // A read that had to wait sees the index as it is afterwards, and no drain waits for it. By
@@ -366,7 +366,7 @@ impl Handler<'_> {
         if self.node.peek_map().epoch() > admitted_in {
             self.check(key)?;
         }
-        Ok(found.filter(|found| counts(stat_of(found), floor)))
+        Ok(found.filter(|found| counts(stat_of(found), horizon)))
     }
 }
 

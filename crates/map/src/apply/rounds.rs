@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Applied, require};
-use crate::{Disk, DiskId, Epoch, Grade, Map, PartitionId, Presence, Refusal, Synced};
+use crate::{Disk, DiskId, Epoch, Grade, Map, PartitionId, Presence, Refusal, Rule, Synced};
 
 /// A disk that is behind in more partitions than this is having an outage, and is recorded as behind
 /// in all of them. Otherwise the first write to each would have to wait for a record of its own.
@@ -74,6 +74,7 @@ impl Map {
             self.cast_doubt(partition);
         }
         let (entry, now) = (self.placed(partition), self.epoch);
+        let has_horizon = self.obeys(Rule::Horizon);
         let seat = entry.seat_of(id);
         let settles = grade == Grade::Synced
             && entry.awaits_settling(id)
@@ -96,7 +97,10 @@ impl Map {
                 entry.settled[seat] = seal.min(entry.seal);
                 let settled = entry.settled.into_iter().min().unwrap_or_default();
                 if settled > entry.floor {
-                    entry.floor = settled;
+                    entry.raise_floor(settled, now);
+                    if !has_horizon {
+                        entry.horizon = settled;
+                    }
                     // A read repair of what one of the tombstones deleted may still be on its way.
                     entry.fenced_at = now;
                 }

@@ -135,7 +135,7 @@ impl Map {
             return;
         }
         self.partitions.update(id, |partition| {
-            (partition.floor, partition.settled) = Default::default();
+            (partition.floor, partition.horizon, partition.settled) = Default::default();
             partition.fenced_at = now;
         });
         partition.disks().for_each(|disk| self.disk_mut(disk).leftover.remove(id));

@@ -110,8 +110,8 @@ fn tombstones_of_a_removed_bucket_outlast_the_floor_until_the_removal_is_ratifie
         stage.machine(C).start();
         stage.until_whole().await?;
         stage.client(WRITER).delete(KEY).await.expect("all are well");
-        let floor = || stage.map().partition(PARTITION).expect("it is placed").floor;
-        until("the floor has passed the tombstone", || floor() >= removed_at).await?;
+        let horizon = || stage.map().partition(PARTITION).expect("it is placed").horizon;
+        until("the horizon has passed the tombstone", || horizon() >= removed_at).await?;
         sleep(stage.layout.config.sweep_every * 2).await;
         assert!(stage.map().awaits_ratification());
         assert!(entry_at(A).await.is_some() && entry_at(B).await.is_some(), "dropped too soon");

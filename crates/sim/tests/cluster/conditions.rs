@@ -30,8 +30,13 @@ impl Stage {
         })
     }
 
-    /// Has the floor rise above every epoch so far.
+    /// Has the horizon rise above every epoch so far, which takes two floors.
     async fn raise_floor(&self) -> Played {
+        self.raise_floor_once().await?;
+        self.raise_floor_once().await
+    }
+
+    async fn raise_floor_once(&self) -> Played {
         let (partition, epoch) = (PARTITION, self.map().epoch());
         let reader = self.machine(READER);
         let fenced = reader.perform(async move |host| {
@@ -41,7 +46,7 @@ impl Stage {
         self.raise_floor_to(fenced.await.expect("the reader runs")).await
     }
 
-    async fn raise_floor_to(&self, seal: Epoch) -> Played {
+    pub async fn raise_floor_to(&self, seal: Epoch) -> Played {
         let reader = self.machine(READER);
         let sealed = reader.perform(async move |host| {
             host.node().propose(Change::Seal { partition: PARTITION, seal }).await.ok();

@@ -250,7 +250,7 @@ fn a_newer_map_of_another_history_does_not_undo_a_floor_whose_tombstones_are_gon
         stage.client(WRITER).delete(KEY).await.expect("all are well");
         let deleted_at = stage.map().epoch();
         let mut backup = stage.registry.backup();
-        while stage.map().partition(PARTITION).is_some_and(|it| it.floor <= deleted_at) {
+        while stage.map().partition(PARTITION).is_some_and(|it| it.horizon <= deleted_at) {
             backup = stage.registry.backup();
             stage.registry.next_change().await;
         }

@@ -176,14 +176,14 @@ impl Stage {
         }
     }
 
-    /// Deletes another key until the floor has risen past the present epoch.
+    /// Deletes another key until the floor, and the horizon behind it, have risen past the present epoch.
     pub async fn raise_the_floor(&self) -> Played {
         let epoch = self.map().epoch();
         until_nothing(async || {
             self.client(READER).delete("another").await.ok();
             sleep(ms(500)).await;
-            let floor = self.map().partition(PARTITION)?.floor;
-            (floor <= epoch).then(|| "the floor does not rise".into())
+            let horizon = self.map().partition(PARTITION)?.horizon;
+            (horizon <= epoch).then(|| "the floor does not rise".into())
         })
         .await
     }

@@ -44,6 +44,8 @@ pub enum Fault {
     Seal,
     /// A member is rolled back to before a write that it alone has, and later restored to after it.
     RestoreTwice,
+    /// What the first member holds is copied to a disk that goes away, and may hand it over later.
+    Leave,
 }
 
 /// One atomic step.
@@ -65,9 +67,13 @@ pub enum Action {
     VetAlone,
     /// These members give each other what they have.
     Copy(Members),
-    /// The floor rises to the seal.
+    /// See [`Fault::Leave`].
+    Leave,
+    /// The disk that went away hands over.
+    HandOver,
+    /// The floor rises to the seal, and the horizon to the floor before.
     RaiseFloor,
-    /// A member drops a tombstone that is below the floor.
+    /// A member drops a tombstone that is below the horizon.
     Forget(usize),
 }
 
@@ -77,9 +83,12 @@ pub struct World {
     pub(super) epoch: u8,
     pub(super) seal: u8,
     pub(super) floor: u8,
+    horizon: u8,
     /// All members have compared what they have since the seal.
     settled: bool,
     held: [Option<Record>; MEMBERS],
+    /// What a disk that has gone away holds.
+    away: Option<Record>,
     /// The highest counters that are reserved, of the key and of its claim.
     pub(super) reserved: u8,
     pub(super) promised: u8,
@@ -109,8 +118,10 @@ impl World {
             epoch: 1,
             seal: 0,
             floor: 0,
+            horizon: 0,
             settled: false,
             held: [held; MEMBERS],
+            away: None,
             reserved: 1,
             promised: 0,
             unfinished: None,
@@ -163,6 +174,7 @@ impl World {
         // The members are alike, so one will do.
         actions.extend([Action::RollBack(0), Action::Restore, Action::VetAlone]);
         actions.extend([Action::Restart, Action::Seal, Action::RaiseFloor]);
+        actions.extend([Action::Leave, Action::HandOver]);
     }
 
     pub(super) fn after(&self, action: Action) -> Option<Self> {
@@ -209,6 +221,14 @@ impl World {
             Action::RaiseFloor => {
                 self.settled.then_some(())?;
                 (next.epoch, next.floor, next.settled) = (self.epoch + 1, self.seal, false);
+                // A seal is of all epochs so far, so it has passed the last rise.
+                next.horizon = if self.obeys(Rule::Horizon) { self.floor } else { self.seal };
+            }
+            Action::Leave => next.away = next.spend(Fault::Leave).and(self.held[0]).map(Some)?,
+            Action::HandOver => {
+                // Below the floor, what the members lack has been deleted.
+                let record = next.away.take().filter(|record| record.born >= self.floor)?;
+                next.store(ALL, record);
             }
             Action::Forget(member) => next.held[member] = self.newest(1 << member),
         }
@@ -221,7 +241,7 @@ impl World {
 
     /// The highest that any of `members` reports.
     pub(super) fn newest(&self, members: Members) -> Option<Record> {
-        let counts = |record: &Record| record.value != Value::Absent || record.born >= self.floor;
+        let counts = |record: &Record| record.value != Value::Absent || record.born >= self.horizon;
         each(members).filter_map(|member| self.held[member]).filter(counts).max()
     }
 

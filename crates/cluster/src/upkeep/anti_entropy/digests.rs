@@ -3,7 +3,7 @@
 //! Each partition is cut into slices by a hash of the key, and a slice's digest is the sum of a
 //! hash of each key and version in it. Two disks need to list only the slices that differ.
 //!
-//! Tombstones below a partition's floor are left out, as each disk drops them in its own time.
+//! Tombstones below a partition's horizon are left out, as each disk drops them in its own time.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -75,7 +75,7 @@ impl Surplus {
     pub fn note(
         &mut self,
         partition: PartitionId,
-        floor: Epoch,
+        horizon: Epoch,
         key: &[u8],
         ours: &Stat,
         theirs: Option<&Stat>,
@@ -87,7 +87,7 @@ impl Surplus {
             return;
         }
         let [ours, theirs] = [Some(ours), theirs].map(|stat| {
-            let stat = stat.filter(|stat| counts(stat, floor));
+            let stat = stat.filter(|stat| counts(stat, horizon));
             stat.map(|stat| Digest::of(key_hash, stat)).unwrap_or_default()
         });
         let slices = self
@@ -143,9 +143,9 @@ impl Summary {
         })
     }
 
-    fn slices(&self, floor: Epoch) -> Vec<Digest> {
+    fn slices(&self, horizon: Epoch) -> Vec<Digest> {
         let mut slices = self.objects.to_vec();
-        for (&(_, slice), &(digest, _)) in self.tombstones.range((floor, 0)..) {
+        for (&(_, slice), &(digest, _)) in self.tombstones.range((horizon, 0)..) {
             slices[slice].add(digest);
         }
         slices
@@ -214,12 +214,12 @@ impl Table {
         self.partitioner.partition_of(parsed.bucket, parsed.group())
     }
 
-    /// Without the tombstones below `floor`.
-    pub fn slices(&self, partition: PartitionId, floor: Epoch) -> Vec<Digest> {
+    /// Without the tombstones below `horizon`.
+    pub fn slices(&self, partition: PartitionId, horizon: Epoch) -> Vec<Digest> {
         let partitions = &self.tally.lock().partitions;
         partitions
             .get(&partition)
-            .map_or_else(|| vec![Digest::default(); SLICES], |it| it.slices(floor))
+            .map_or_else(|| vec![Digest::default(); SLICES], |it| it.slices(horizon))
     }
 
     /// Writes wait while `look` runs.
@@ -274,10 +274,10 @@ mod tests {
 
     use super::*;
 
-    const FLOOR: Epoch = Epoch(2);
+    const HORIZON: Epoch = Epoch(2);
 
     /// All that one key can be, oldest first: absent, and then an object or a tombstone of each
-    /// epoch from below the floor to above it.
+    /// epoch from below the horizon to above it.
     fn states() -> Vec<Option<Stat>> {
         let attributes = Attributes::default();
         let object = ObjectStat { size_bytes: 1, attributes, damaged: false, position: 0 };
@@ -295,7 +295,7 @@ mod tests {
             states().iter().flatten().for_each(|stat| summary.count(key_hash, stat, come));
         }
         stat.inspect(|stat| summary.count(key_hash, stat, true));
-        summary.slices(FLOOR)
+        summary.slices(HORIZON)
     }
 
     #[test]
@@ -305,7 +305,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_tombstone_below_the_floor_looks_like_absence() {
+    fn only_a_tombstone_below_the_horizon_looks_like_absence() {
         let like_absence = states().into_iter().map(|stat| slices(stat) == slices(None));
         assert!(like_absence.eq([true, false, true, false, false, false, false]));
     }
@@ -316,7 +316,7 @@ mod tests {
             for (their_nth, theirs) in states().into_iter().enumerate() {
                 let (mut surplus, id) = (Surplus::default(), PartitionId(0));
                 for _listed_twice in 0..2 {
-                    surplus.note(id, FLOOR, b"key", &ours.unwrap(), theirs.as_ref());
+                    surplus.note(id, HORIZON, b"key", &ours.unwrap(), theirs.as_ref());
                 }
                 let agree = surplus.taken_from(id, slices(ours)) == slices(theirs);
                 assert_eq!(agree, our_nth >= their_nth, "{ours:?} against {theirs:?}");

@@ -70,8 +70,8 @@ pub(super) type Shortfalls = BTreeMap<PartitionId, Refusal>;
 
 impl Pull<'_> {
     pub async fn lacks(&self, key: &Key, theirs: &Stat) -> Option<bool> {
-        let floor = self.map.partition(self.table.partition_of(key)?)?.floor;
-        if !counts(theirs, floor) || key::is_in_removed_bucket(&self.host.node.map(), key) {
+        let horizon = self.map.partition(self.table.partition_of(key)?)?.horizon;
+        if !counts(theirs, horizon) || key::is_in_removed_bucket(&self.host.node.map(), key) {
             return Some(false);
         }
         let ours = self.disk.replica.store.stat(key.clone()).await.ok()?;

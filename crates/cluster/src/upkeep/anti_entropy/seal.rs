@@ -11,26 +11,30 @@ use crate::key::{self, Kind};
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
-/// A partition's epoch and seal, one period ago.
+/// A partition's epoch and seal, half a period ago.
 type Sightings = BTreeMap<PartitionId, (Epoch, Epoch)>;
 
 impl Host {
-    /// Seals each partition that has tombstones here, at the epoch that it had one period ago.
+    /// Seals each partition that has tombstones here, at the epoch that it had half a period ago.
+    /// The other half is for the members to settle the seal before.
     /// Whichever member comes first goes on doing so, and the others see that and leave it.
     pub(in crate::upkeep) async fn keep_sealing(&self, disk: &ServingDisk) {
         let job = self.node.disk_job("seal", disk.id(), "times");
         // Works out the digests before a round waits for them, and finds damage from earlier runs.
         job.attempt(Blocker::Index, self.table(disk)).await.ok();
         // Disks that started together would otherwise fence every partition at the same moment.
-        self.sleep(self.some_of(self.upkeep.seal_every)).await;
+        self.sleep(self.some_of(self.upkeep.seal_every / 2)).await;
         loop {
             let earlier = sightings(&self.node.map(), disk);
-            self.sleep(self.upkeep.seal_every).await;
+            self.sleep(self.upkeep.seal_every / 2).await;
             let Ok(table) = self.table(disk).await else { continue };
             let map = self.node.map();
             let due = |(id, (epoch, seal)): (PartitionId, (Epoch, Epoch))| {
                 let partition = map.partition(id)?;
-                let idle = partition.seal == seal && partition.floor == seal;
+                // A seal from before the floor's last rise would not move the horizon.
+                let idle = partition.seal == seal
+                    && partition.floor == seal
+                    && partition.floor_rose_at <= epoch;
                 (idle && partition.doubt.is_none() && table.has_tombstones(id))
                     .then_some(Change::Seal { partition: id, seal: epoch })
             };

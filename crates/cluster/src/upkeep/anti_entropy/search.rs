@@ -154,7 +154,7 @@ impl Pull<'_> {
                 let Answer::Stats(stats) = self.ask(look_up).await? else { return None };
                 for ((key, ours), theirs) in page.iter().zip(stats) {
                     let partition = self.table.partition_of(key)?;
-                    surplus.note(partition, self.floor(partition), key, ours, theirs.as_ref());
+                    surplus.note(partition, self.horizon(partition), key, ours, theirs.as_ref());
                 }
             }
         }
@@ -164,10 +164,10 @@ impl Pull<'_> {
     /// Drops those of the slices `left` whose digests agree with the source's, with or without
     /// `surplus`, at any of so many `tries`.
     async fn narrow(&self, left: &mut Selection, surplus: &Surplus, tries: usize) -> Option<()> {
-        let ours = |id| self.table.slices(id, self.floor(id));
+        let ours = |id| self.table.slices(id, self.horizon(id));
         let root = |&(partition, _): &(PartitionId, Slices)| Root {
             partition,
-            floor: self.floor(partition),
+            horizon: self.horizon(partition),
             digest: Digest::sum(&ours(partition)),
         };
         for _ in 0..tries {
@@ -194,8 +194,8 @@ impl Pull<'_> {
         Some(())
     }
 
-    fn floor(&self, id: PartitionId) -> Epoch {
-        self.map.partition(id).map(|partition| partition.floor).unwrap_or_default()
+    fn horizon(&self, id: PartitionId) -> Epoch {
+        self.map.partition(id).map(|partition| partition.horizon).unwrap_or_default()
     }
 
     async fn ask(&self, question: Question) -> Option<Answer> {

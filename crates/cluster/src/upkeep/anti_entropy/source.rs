@@ -34,8 +34,8 @@ impl Host {
     ) -> Result<Vec<(PartitionId, Vec<Digest>)>, Refusal> {
         disk.replica.drain().await?;
         let table = self.table_of(disk, partition_count).await?;
-        let differing = roots.into_iter().filter_map(|Root { partition, floor, digest }| {
-            let slices = table.slices(partition, floor);
+        let differing = roots.into_iter().filter_map(|Root { partition, horizon, digest }| {
+            let slices = table.slices(partition, horizon);
             (Digest::sum(&slices) != digest).then_some((partition, slices))
         });
         Ok(differing.collect())

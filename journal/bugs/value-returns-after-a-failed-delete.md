@@ -1,0 +1,25 @@
+# A value comes back after its delete, when the floor stops between two epochs
+
+Kind: wrong answer. Status: fixed.
+
+## How it showed
+
+In a scene, on 24 seeds of 24. A delete fails on one member while a conditional write is under way, which is committed in the next epoch. The delete spreads and is read. A disk that has only the value returns, and the value with it.
+
+## Cause
+
+The tombstone was [born before the value that it replaced](../conditional-writes.md#a-delete-that-is-older-than-what-it-deletes). With the floor between the two it was dropped, and the value passed for a recent write that the members lacked.
+
+## Fix
+
+A tombstone counts until the *horizon* passes it. That is an earlier floor, whose own rise the present floor has passed. No value is born under a tombstone once all members have that, which they do when the first floor rises.
+So each such value is below the second floor, and is dropped when it returns. A delete that is sent again no longer needs a new birth.
+
+## Test
+
+The two scenes of `horizon.rs`, and a search of the model of conditional writes. Each breaks a promise without `Rule::Horizon`. The simulator's check of marks has lost its excuse for such a pair of writes.
+
+## Cost
+
+The map's format changes: eight more bytes for each partition. By reasoning, a tombstone lives one period of `seal_every` longer, about four in all. To keep it to that, a seal is now of the epoch half a period before,
+and so refuses a commit that has taken five minutes, where it was ten.
