@@ -47,4 +47,4 @@ A lost disk that is handing over is no longer tried afresh. By reading, not by a
 the command waits.
 
 **Left as it is.** A lost disk that has yet to hand over, and whose reads then all fail, is waited for until it is taken out or its node restarts. The failure may pass, and an error is better than
-believing a member that has crashed.
+believing a member that has crashed. (It has since been [fixed](bugs/failing-lost-disk-is-waited-for.md).)

@@ -83,7 +83,8 @@ pub enum Change {
     StartMove { partition: PartitionId, from: DiskId, to: DiskId },
     /// Abandons a move.
     CancelMove { partition: PartitionId },
-    /// Gives away the lost seats of a partition that has two or three. The survivor keeps its own.
+    /// Gives away the lost seats of a partition that has two or three. The survivor keeps its own,
+    /// and beside it one lost member may.
     Reseat { partition: PartitionId, seats: [DiskId; REPLICAS] },
     /// An operator takes what is left of a partition that is in doubt for the truth. Its disks that
     /// are not up fall behind.

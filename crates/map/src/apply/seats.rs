@@ -14,7 +14,7 @@ impl Map {
             Refusal::BadPartitionCount,
         )?;
         let numbered = || (0..).map(PartitionId).zip(placement.iter().copied());
-        numbered().try_for_each(|(id, seats)| self.check_seats(id, seats, &[]))?;
+        numbered().try_for_each(|(id, seats)| self.check_seats(id, &seats, &[]))?;
         self.partitions = placement.iter().map(|&it| Partition::new(it, self.epoch)).collect();
         self.placed_at = self.epoch;
         let mut counts = BTreeMap::<_, usize>::new();
@@ -36,12 +36,13 @@ impl Map {
     }
 
     /// Checks that `seats` are on different nodes, and that all but the `kept` ones may join.
-    fn check_seats(&self, id: PartitionId, seats: [DiskId; REPLICAS], kept: &[DiskId]) -> Applied {
-        let [a, b, c] = seats.map(|seat| self.live_disk(seat));
-        let [a, b, c] = [a?, b?, c?];
-        let apart = a.node != b.node && b.node != c.node && c.node != a.node;
-        let willing = [a, b, c].iter().all(|disk| kept.contains(&disk.id) || disk.takes(id));
-        require(apart && willing, Refusal::BadSeats(id))
+    fn check_seats(&self, id: PartitionId, seats: &[DiskId], kept: &[DiskId]) -> Applied {
+        for (at, &seat) in seats.iter().enumerate() {
+            let disk = self.live_disk(seat)?;
+            let is_apart = seats[..at].iter().all(|&other| self.seated(other).node != disk.node);
+            require(is_apart && (kept.contains(&seat) || disk.takes(id)), Refusal::BadSeats(id))?;
+        }
+        Ok(())
     }
 
     pub(super) fn split(&mut self, count: u32) -> Applied {
@@ -155,18 +156,25 @@ impl Map {
         let lost = previous.seats.map(|seat| self.seated(seat).is_lost());
         let survivor = lost.iter().position(|&lost| !lost);
         require(survivor.is_none_or(|at| seats[at] == previous.seats[at]), Refusal::BadSeats(id))?;
-        self.check_seats(id, seats, survivor.map(|at| seats[at]).as_slice())?;
+        // Beside a survivor, one lost member may stay until a move replaces it. The disk that is to
+        // take its seat may first have to hand over, which takes two members.
+        let stays =
+            survivor.and((0..REPLICAS).find(|&at| lost[at] && seats[at] == previous.seats[at]));
+        let is_given = |at: usize| lost[at] && Some(at) != stays;
+        let live =
+            Vec::from_iter((0..REPLICAS).filter(|&at| Some(at) != stays).map(|at| seats[at]));
+        self.check_seats(id, &live, survivor.map(|at| seats[at]).as_slice())?;
 
         let now = self.epoch;
         self.partitions.update(id, |partition| {
             partition.seats = seats;
             // With no survivor the partition is in doubt already, and there is nothing to wait for.
             partition.newcomers = std::array::from_fn(|at| {
-                survivor.is_some() && (lost[at] || previous.newcomers[at])
+                survivor.is_some() && (is_given(at) || previous.newcomers[at])
             });
             partition.reseated(now);
         });
-        for at in (0..REPLICAS).filter(|&at| lost[at]) {
+        for at in (0..REPLICAS).filter(|&at| is_given(at)) {
             self.disk_mut(previous.seats[at]).leave(id);
             self.probation.insert((id, seats[at]), now);
             let disk = self.disk_mut(seats[at]);

@@ -202,17 +202,22 @@ impl<'a> Planner<'a> {
         let row = self.layout.row(id);
         let mut seats = row.map(|disk| (!self.layout.fleet.disks[disk].is_lost()).then_some(disk));
         while let Some(vacant) = seats.iter().position(Option::is_none) {
-            seats[vacant] =
-                Some(self.find_disk(id, seats.into_iter().flatten(), Reason::Reseat)?);
+            seats[vacant] = self.find_disk(id, seats.into_iter().flatten(), Reason::Reseat);
+            if seats[vacant].is_none() {
+                break;
+            }
         }
-        let seats = seats.map(|seat| seat.expect("none is vacant"));
+        // A survivor and one partner can serve, and a third disk can hand over to them.
+        let least = if self.map.losses(id) < REPLICAS { REPLICAS - 1 } else { REPLICAS };
+        let found = Some(seats.iter().flatten().count()).filter(|&found| found >= least)?;
+        let seats: [_; REPLICAS] = std::array::from_fn(|at| seats[at].unwrap_or(row[at]));
         for (from, to) in row.into_iter().zip(seats).filter(|(from, to)| from != to) {
             self.take_seat(id, from, to);
         }
         let seats = seats.map(|disk| self.layout.fleet.disks[disk].id);
         let change = Change::Reseat { partition: id, seats };
         self.plan.steps.push(Step { reason: Reason::Reseat, change });
-        Some(())
+        (found == REPLICAS).then_some(())
     }
 
     /// The disk that should sit beside `neighbours`. If there is none, notes why.

@@ -107,24 +107,26 @@ fn a_copy_that_is_found_damaged_in_the_middle_of_a_hand_over_is_replaced() {
         let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
         stage.until_whole().await?;
         stage.machine(A).crash(Crash::Process);
-        stage.machine(B).crash(Crash::Process);
-        stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
         stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
-        // The first says that C has it. The second is asked before C reads its copy.
-        let stats = AtomicU32::new(0);
-        let second = stage.network.hold(move |message: &Message| {
-            let is_stat = message.from == A && (message.text)().starts_with("Stat {");
-            is_stat && stats.fetch_add(1, Relaxed) == 1
+        // The first two say that a member has it. The third is asked before that reads its copy.
+        let third = [B, C].map(|member| {
+            let stats = AtomicU32::new(0);
+            stage.network.hold(move |message: &Message| {
+                let is_asked = (message.from, message.to) == (A, member);
+                is_asked
+                    && (message.text)().starts_with("Stat {")
+                    && stats.fetch_add(1, Relaxed) == 2
+            })
         });
         stage.machine(A).start();
-        stage.until_caught(&second, 1).await?;
+        until("A asks", || third.iter().any(|hold| hold.caught() > 0)).await?;
+        rot_at(&stage, B).await;
         rot_at(&stage, C).await;
-        stage.operate(READER, Operation::Scrub).await.expect_err("B is down");
-        let damaged = || stage.machine(C).replicas()[0].damaged_count();
-        until("C finds the damage", || damaged() > 0).await?;
-        second.release();
+        stage.order(Operation::Scrub).await?;
+        let knows = |node| stage.machine(node).replicas()[0].damaged_count() > 0;
+        until("both find the damage", || knows(B) && knows(C)).await?;
+        third.into_iter().for_each(|hold| hold.release());
         until("A is redundant", || trace::counted("lost-disk-redundant") > 0).await?;
-        stage.wipe(B);
         stage.until_whole().await?;
         assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
         Ok(())

@@ -306,6 +306,9 @@ fn a_lost_disk_is_not_erased_for_a_sole_member_whose_copy_has_rotted_unnoticed()
         sleep(ms(2000)).await;
         stage.machine(C).offer_drives();
         stage.add_newcomer().await?;
+        // That was refused, as C keeps its copy until two members have one.
+        sleep(ms(2000)).await;
+        stage.machine(C).offer_drives();
         stage.until_whole().await?;
         assert_eq!(size_of(stage.client(READER).get(KEY).await), Ok(Some(200)));
         Ok(())

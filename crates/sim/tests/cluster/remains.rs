@@ -1,12 +1,14 @@
 //! When the members have lost a write, whatever any other disk still has of it must be left to accept.
 
 use cairn_cluster::Operation;
+use cairn_disk::Faults;
 use cairn_map::NodeId;
 use cairn_sim::Violation;
-use cairn_sim::cluster::machinery::Hold;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Layout, Value, ms, until};
+use cairn_sim::cluster::machinery::{Hold, trace};
+use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
 
+use crate::answered_writes::expect_for_good;
 use crate::regressions::rot_at;
 use crate::stage::*;
 
@@ -148,4 +150,101 @@ fn a_lost_disk_hands_over_the_keys_that_come_after_a_rotten_leaf() {
         stage.add_newcomer().await?;
         expect_to_be_left(&stage, value).await
     });
+}
+
+/// A has left, and two members are dead. The third dies once A has had time to act on its word.
+#[test]
+fn a_former_member_does_not_erase_its_copy_on_the_word_of_a_single_member() {
+    holds(async |stage| {
+        let value = stage.client(READER).get(KEY).await.expect("all are well");
+        let unasked = move_off_a(&stage).await?;
+        for node in [B, C] {
+            stage.machine(node).crash(Crash::Power);
+            stage.order(Operation::DeclareLost(vec![stage.disk(node).id])).await?;
+        }
+        drop(unasked);
+        sleep(ms(10_000)).await;
+        assert_eq!(trace::counted("entry-forgotten"), 0);
+        lose(&stage, [D, B, C]).await?;
+        expect_to_be_left(&stage, value).await
+    });
+}
+
+/// A has a value from below the floor. A put that failed has replaced it on B, and the only other
+/// member is new, and copies nothing.
+#[test]
+fn a_former_member_does_not_erase_an_old_value_for_a_newer_one_that_a_single_member_has() {
+    holds(async |stage| {
+        stage.raise_the_floor().await?;
+        let unasked = move_off_a(&stage).await?;
+        let _lost = stage.hold(WRITER, [C, D], "Commit");
+        assert!(stage.client(WRITER).put(KEY, 200).await.is_err());
+        let rounds = stage.hold(C, [B], "Probe");
+        stage.machine(D).crash(Crash::Power);
+        stage.order(Operation::DeclareLost(vec![stage.disk(D).id])).await?;
+        lose(&stage, [C]).await?;
+        drop(unasked);
+        until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        let key = stage.store_key(KEY);
+        assert!(stage.machine(C).drives()[0].contents().autopsy().read(&key).is_some());
+        drop(rounds);
+        Ok(())
+    });
+}
+
+#[test]
+fn two_disks_that_are_declared_lost_are_kept_until_a_disk_is_added() {
+    holds_uncached(async |stage| {
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id, stage.disk(C).id])).await?;
+        for _ in 0..5 {
+            sleep(ms(1000)).await;
+            [B, C].into_iter().for_each(|node| stage.machine(node).offer_drives());
+        }
+        sleep(ms(1000)).await;
+        let (_, state) = stage.machine(B).host().expect("it runs").disks().remove(0);
+        assert!(state.to_string().ends_with("add a disk"), "{state}");
+        rot_at(&stage, A).await;
+        stage.add_newcomer().await?;
+        sleep(ms(3000)).await;
+        [B, C].into_iter().for_each(|node| stage.machine(node).offer_drives());
+        expect_for_good(&stage, Some(value)).await
+    });
+}
+
+/// C's disk waits for a second member, so B's new one must be seated without it.
+#[test]
+fn three_nodes_heal_when_one_disk_is_wiped_and_another_is_lost_but_can_be_read() {
+    holds(async |stage| {
+        let value = stage.client(READER).get(KEY).await.expect("all are well");
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id, stage.disk(C).id])).await?;
+        stage.wipe(B);
+        sleep(ms(2000)).await;
+        stage.machine(C).offer_drives();
+        stage.until_whole().await?;
+        expect_for_good(&stage, value).await
+    });
+}
+
+/// B is wiped and C is declared lost. C's drive dies before it has handed over, and A crashes.
+#[test]
+fn a_lost_disk_whose_reads_all_fail_is_not_waited_for_without_end() {
+    holds_with(
+        |layout| layout.upkeep.rebuild_after = ms(10_000),
+        async |stage| {
+            let value = stage.client(READER).get(KEY).await.expect("all are well");
+            stage.add_newcomer().await?;
+            stage.machine(A).crash(Crash::Power);
+            stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+            until("C is kept", || trace::counted("lost-disk-kept") > 0).await?;
+            let drive = stage.machine(C).drives().remove(0);
+            drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+            lose(&stage, [B]).await?;
+            stage.machine(A).start();
+            until("the members have caught up", || stage.map().troubles().is_empty()).await?;
+            assert_eq!(stage.client(READER).get(KEY).await, Ok(value));
+            drive.disk().set_faults(Faults::default());
+            Ok(())
+        },
+    );
 }

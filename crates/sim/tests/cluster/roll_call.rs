@@ -127,33 +127,47 @@ fn a_disk_that_no_saved_map_knows_is_waited_for_while_it_cannot_be_read() {
 }
 
 /// The saved maps seat A, which has the value, and no disk has the tombstone any more.
+async fn rebuild_without_a_floor(stage: &Stage) -> Played {
+    stage.add_newcomer().await?;
+    stage.until_whole().await?;
+    let folders = Vec::from_iter(stage.machines().iter().map(|it| it.folder().files()));
+    let replaced = stage.disk(A).id;
+    stage.machine(A).crash(Crash::Power);
+    stage.give_up(A).await?;
+    until("it is replaced", || !stage.holders(KEY).contains(&replaced)).await?;
+    delete_without_trace(stage).await?;
+
+    stage.registry.restore(State::default());
+    for (machine, files) in stage.machines().into_iter().zip(folders) {
+        machine.crash(Crash::Power);
+        machine.folder().replace(files);
+    }
+    stage.machines().iter().for_each(|machine| machine.start());
+    stage.order(REBUILD).await?;
+    until("all have answered", || stage.map().unheard().next().is_none()).await?;
+    stage.probe().await;
+    let get = async || stage.client(READER).get(KEY).await.map(drop);
+    until_nothing(async || match get().await {
+        Err(Error::PossiblyStale) => None,
+        other => Some(format!("the deleted key gives {other:?}")),
+    })
+    .await
+}
+
 #[test]
 fn a_floor_that_every_saved_map_lacks_puts_older_keys_in_doubt() {
-    holds(async |stage| {
-        stage.add_newcomer().await?;
-        stage.until_whole().await?;
-        let folders = Vec::from_iter(stage.machines().iter().map(|it| it.folder().files()));
-        let replaced = stage.disk(A).id;
-        stage.machine(A).crash(Crash::Power);
-        stage.give_up(A).await?;
-        until("it is replaced", || !stage.holders(KEY).contains(&replaced)).await?;
-        delete_without_trace(&stage).await?;
+    holds(async |stage| rebuild_without_a_floor(&stage).await);
+}
 
-        stage.registry.restore(State::default());
-        for (machine, files) in stage.machines().into_iter().zip(folders) {
-            machine.crash(Crash::Power);
-            machine.folder().replace(files);
-        }
-        stage.machines().iter().for_each(|machine| machine.start());
-        stage.order(REBUILD).await?;
-        until("all have answered", || stage.map().unheard().next().is_none()).await?;
-        stage.probe().await;
-        let get = async || stage.client(READER).get(KEY).await.map(drop);
-        until_nothing(async || match get().await {
-            Err(Error::PossiblyStale) => None,
-            other => Some(format!("the deleted key gives {other:?}")),
-        })
-        .await
+#[test]
+#[should_panic(expected = "the deleted value is back")]
+fn known_issue_accepting_survivors_after_a_forgotten_floor_brings_a_deleted_value_back() {
+    holds(async |stage| {
+        rebuild_without_a_floor(&stage).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        let found = stage.client(READER).get(KEY).await;
+        assert!(!matches!(found, Ok(Some(_))), "the deleted value is back");
+        Ok(())
     });
 }
 

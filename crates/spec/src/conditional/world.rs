@@ -44,6 +44,8 @@ pub enum Fault {
     Seal,
     /// A member is rolled back to before a write that it alone has, and later restored to after it.
     RestoreTwice,
+    /// A floor is followed by a second, with no other step in between. That saves many states.
+    Expire,
     /// What the first member holds is copied to a disk that goes away, and may hand it over later.
     Leave,
 }
@@ -67,6 +69,8 @@ pub enum Action {
     VetAlone,
     /// These members give each other what they have.
     Copy(Members),
+    /// See [`Fault::Expire`].
+    Expire,
     /// See [`Fault::Leave`].
     Leave,
     /// The disk that went away hands over.
@@ -174,7 +178,7 @@ impl World {
         // The members are alike, so one will do.
         actions.extend([Action::RollBack(0), Action::Restore, Action::VetAlone]);
         actions.extend([Action::Restart, Action::Seal, Action::RaiseFloor]);
-        actions.extend([Action::Leave, Action::HandOver]);
+        actions.extend([Action::Expire, Action::Leave, Action::HandOver]);
     }
 
     pub(super) fn after(&self, action: Action) -> Option<Self> {
@@ -223,6 +227,12 @@ impl World {
                 (next.epoch, next.floor, next.settled) = (self.epoch + 1, self.seal, false);
                 // A seal is of all epochs so far, so it has passed the last rise.
                 next.horizon = if self.obeys(Rule::Horizon) { self.floor } else { self.seal };
+            }
+            Action::Expire => {
+                next.spend(Fault::Expire).filter(|()| self.horizon < self.floor)?;
+                next.faults.push(Fault::Seal);
+                let steps = [Action::Seal, Action::Copy(ALL), Action::RaiseFloor];
+                next = steps.into_iter().try_fold(next, |world, step| world.after(step))?;
             }
             Action::Leave => next.away = next.spend(Fault::Leave).and(self.held[0]).map(Some)?,
             Action::HandOver => {

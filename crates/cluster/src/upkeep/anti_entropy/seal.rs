@@ -23,7 +23,7 @@ impl Host {
         // Works out the digests before a round waits for them, and finds damage from earlier runs.
         job.attempt(Blocker::Index, self.table(disk)).await.ok();
         // Disks that started together would otherwise fence every partition at the same moment.
-        self.sleep(self.some_of(self.upkeep.seal_every / 2)).await;
+        self.sleep(self.upkeep.seal_every / 2 + self.some_of(self.upkeep.seal_every)).await;
         loop {
             let earlier = sightings(&self.node.map(), disk);
             self.sleep(self.upkeep.seal_every / 2).await;

@@ -87,8 +87,8 @@ impl fmt::Display for DiskState {
             Self::Serving(disk) => write!(f, "serving as {disk}"),
             Self::Kept(disk) => write!(
                 f,
-                "{disk} is lost, and is kept until the members of its partitions are known to have \
-                 all that it had"
+                "{disk} is lost, and is kept until two members of each of its partitions are known to \
+                 have all that it had; if fewer are left, add a disk"
             ),
             Self::Unused(reason) => f.write_str(reason),
         }
@@ -100,8 +100,10 @@ pub(super) struct Slot {
     state: DiskState,
     /// Whether its label has been looked for yet.
     examined: bool,
-    /// Whether the device failed when it was last looked for, and so may hold anything.
+    /// Whether the device failed when it was last looked for or handed over, and so may hold anything.
     is_failing: bool,
+    /// Whether it had then been failing for as long as a silent disk is waited for.
+    has_long_failed: bool,
     /// The disk whose label was found there.
     label: Option<DiskId>,
     /// What it has yet to hand over, if that disk is lost and can be read.
@@ -148,6 +150,11 @@ impl Slot {
         self.has_task && self.is_failing
     }
 
+    /// Whether it counts as out of reach, whatever it had yet to hand over.
+    fn is_given_up(&self) -> bool {
+        self.is_failing() && self.has_long_failed
+    }
+
     /// Whether it serves as `disk`, or is being opened and may turn out to.
     pub fn may_soon_serve(&self, disk: DiskId) -> bool {
         !self.state.is_problem() && self.label.is_none_or(|label| label == disk)
@@ -170,8 +177,10 @@ impl Slot {
             DiskState::Opening => true,
             DiskState::Serving(disk) => !map.shows(id, disk),
             _ => match &self.handing_over {
-                Some(pending) => self.is_in_use() && pending.includes(map, id),
-                None => self.has_task && (self.retry_wanted || self.is_held_up),
+                Some(pending) if !self.is_given_up() => {
+                    self.is_in_use() && pending.includes(map, id)
+                }
+                _ => self.has_task && (self.retry_wanted || self.is_held_up),
             },
         }
     }
@@ -212,12 +221,14 @@ impl Host {
 
     /// Has each device that has failed to open be tried afresh. An attempt that is under way does
     /// not count, as it may have met a fault that has passed since. A lost disk that is handing over
-    /// is left to it: a pass can take hours, and it is known which partitions must wait for it.
+    /// and is not given up is left to it: a pass can take hours, and it is known which partitions must wait for it.
     /// So is a device that has been read and holds no disk. Finding that out again can take longer
     /// than a command waits, and then each command would begin an attempt that held it up.
     pub(super) fn retry_disks(&self) {
         self.slots.update(|slots| {
-            let may_open = |it: &&mut Slot| it.handing_over.is_none() && !it.holds_no_disk();
+            let may_open = |it: &&mut Slot| {
+                it.is_given_up() || (it.handing_over.is_none() && !it.holds_no_disk())
+            };
             for slot in slots.values_mut().filter(may_open) {
                 slot.retry_wanted = !slot.is_serving();
             }
@@ -232,6 +243,7 @@ impl Host {
                     state: DiskState::Opening,
                     examined: false,
                     is_failing: false,
+                    has_long_failed: false,
                     label: None,
                     handing_over: None,
                     spare: None,
@@ -261,7 +273,7 @@ impl Host {
     async fn keep(self: Arc<Self>, spec: DiskSpec, leave: Format) {
         self.phase.until(|phase| *phase >= Phase::Running).await;
         let mut opener = DiskOpener::new(&self, &spec, leave);
-        let mut backoff = self.upkeep.backoff();
+        let (mut backoff, mut failing_since) = (self.upkeep.backoff(), None);
         let job = self.node.job("open", Some(&spec.path), "times");
         job.set_left(1);
         while let Some(ready) = self.unless_stopping(opener.attempt()).await {
@@ -308,7 +320,11 @@ impl Host {
             let awaits_registry = matches!(failure, OpenFailure::NoRegistry(_));
             let is_held_up = awaits_registry || matches!(failure, OpenFailure::Passing(_));
             self.update_slot(&spec.path, |slot| {
-                (slot.is_held_up, slot.awaits_registry) = (is_held_up, awaits_registry)
+                (slot.is_held_up, slot.awaits_registry) = (is_held_up, awaits_registry);
+                let now = self.node.now();
+                failing_since = failing_since.or(Some(now)).filter(|_| slot.is_failing);
+                slot.has_long_failed =
+                    failing_since.is_some_and(|since| now - since >= self.upkeep.rebuild_after);
             });
             self.set_state(&spec.path, state.clone());
             if matches!(failure, OpenFailure::Lasting(_))

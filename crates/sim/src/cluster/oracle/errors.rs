@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use cairn_cluster::Operation;
-use cairn_map::{Bucket, Disk, Epoch, Loss, Map, Partition, PartitionId, Presence, REPLICAS};
+use cairn_map::{Bucket, Disk, Epoch, Map, Partition, PartitionId};
 use cairn_store::Key;
 
 use super::Excuse;
@@ -74,27 +74,13 @@ pub fn is_rightly_doubted(world: &World, bucket: &Bucket) -> bool {
         && world.registry.revisions().iter().any(|it| it.map.removed_buckets().contains(&bucket.id))
 }
 
-/// Whether two members of `key` have stood declared lost since its last acknowledged write, and it
-/// has not had three good copies since. They may be formatted once the third has it.
-pub fn was_left_to_one_disk(world: &World, key: &Key) -> bool {
-    let Some(version) = world.history.newest_acknowledged().get(key).map(|it| it.version) else {
-        return false;
-    };
-    let is_declared = |disk: &&Disk| disk.presence == Presence::Lost(Loss::Declared);
-    let was_so = |map: &Map| {
-        let seats = world.disks_for(map, key).into_iter().take(REPLICAS);
-        map.epoch().0 >= version.born && seats.filter(is_declared).count() > 1
-    };
-    let (revisions, copies) = (world.registry.revisions(), Copies::of(world, key));
-    let is_whole = |revision: &Revision| {
-        let has_it = |disk: &&Disk| {
-            let mut own = copies.0.iter().filter(|it| it.drive == world.drive(disk));
-            own.any(|it| it.at(revision.at).holds(version))
-        };
-        world.members_for(&revision.map, key).into_iter().filter(has_it).count() == REPLICAS
-    };
-    let last = revisions.iter().rposition(|it| was_so(&it.map));
-    last.is_some_and(|last| !revisions[last..].iter().any(is_whole))
+/// How many of the drives that have ever had a seat for `key` are harmed, or in a dead machine.
+pub fn harmed_drives_of(world: &World, key: &Key) -> usize {
+    let revisions = world.registry.revisions();
+    let seated = revisions.iter().flat_map(|it| world.disks_for(&it.map, key));
+    let own = Vec::from_iter(seated.map(|disk| world.drive(disk)));
+    let harmed = world.drives().filter(|(machine, drive)| machine.is_dead() || drive.is_harmed());
+    harmed.filter(|(_, drive)| own.contains(drive)).count()
 }
 
 /// Whether the registry was rebuilt from a copy that lacked a floor which had been ratified.

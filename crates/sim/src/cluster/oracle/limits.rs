@@ -73,7 +73,7 @@ impl<'a> Limits<'a> {
     }
 
     fn excuse(&self, write: Write, now: Duration) -> Option<Excuse> {
-        let holders = self.holders(write, now).filter(|it| !self.is_lost_as(Loss::Blank, it, now));
+        let holders = self.holders(write, now).filter(|it| !self.was_found_blank(it, now));
         let holders: Vec<_> = holders.collect();
         let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now));
         let silent: BTreeSet<_> = silent.map(|it| it.machine.id).collect();
@@ -150,12 +150,11 @@ impl<'a> Limits<'a> {
         timeline.at(now).disk.is_some_and(|(disk, _)| self.world.was_member(disk, self.key, now))
     }
 
-    /// Whether a member that has never been away still lists the write, though its bytes are lost.
+    /// Whether a member still lists the write, though its bytes are lost.
     fn is_on_record_as_damaged(&self, write: Write, now: Duration) -> bool {
         self.copies.0.iter().any(|it| {
             it.at(now).entry.is_some_and(|entry| entry.version == write.version)
                 && self.is_member(it, now)
-                && !self.world.was_away(&it.drive, write.told, now)
         })
     }
 
@@ -169,15 +168,15 @@ impl<'a> Limits<'a> {
             (it.at(time).holds(write.version) && (!was_stored || unbroken.any(is_it)))
                 || self.knows_it_as_absence(it, write, time)
         };
-        let holders = self.copies.0.iter().filter(holds);
-        holders.filter(move |it| !self.is_lost_as(Loss::Failed, it, time))
+        self.copies.0.iter().filter(holds)
     }
 
-    /// Whether a fault had made its node find the disk blank, or unable to tell which keys it has.
-    /// What an autopsy still finds there, the disk has lost.
-    fn is_lost_as(&self, loss: Loss, timeline: &Timeline, now: Duration) -> bool {
+    /// Whether a fault had made its node find the disk blank. What an autopsy still finds there, the
+    /// disk has lost.
+    fn was_found_blank(&self, timeline: &Timeline, now: Duration) -> bool {
         timeline.at(now).disk.is_some_and(|(disk, _)| {
-            let says_so = |it: &Revision| it.changes.contains(&Change::LoseDisk { disk, loss });
+            let says_so =
+                |it: &Revision| it.changes.contains(&Change::LoseDisk { disk, loss: Loss::Blank });
             let had_cause =
                 |at| timeline.drive.between(Duration::ZERO, at).iter().any(|it| it.is_spoilt());
             self.revisions.iter().any(|it| it.at <= now && says_so(it) && had_cause(it.at))

@@ -1,0 +1,28 @@
+# A former member erases its copy on the word of a single member
+
+Kind: lost data. Status: fixed.
+
+## How it showed
+
+In random runs, which the simulator excused, and then in a scene. A disk has left a partition, and two members are dead. It erases its copy since the third has one. The third dies, and the object is gone.
+
+## Cause
+
+A hand-over needed two members only while two were left. Below the floor it needed one, if that had a newer version. And only one member read its copy.
+
+## Fix
+
+A former member or a lost disk erases nothing until two members have the key, and both have read it. Below the floor, a newer version that one member has is first copied to a second.
+
+That alone would hang three nodes with one wiped disk and one that is lost but readable: the lost one waits for a second member, and `Reseat` waited for two free disks. So `Reseat` may now leave one lost member in its seat.
+
+## Test
+
+In `remains.rs`: `a_former_member_does_not_erase_its_copy_on_the_word_of_a_single_member` and the three tests after it. The simulator's check of erasures now demands two members in every run.
+
+## Cost
+
+Each moved object is read twice where it was read once. Not timed. Where one member is left and every other disk still holds old keys of the partition, nothing heals until a disk is added, and the node says so.
+So two of three disks that are declared lost can no longer both be formatted in place. What `Reseat` accepts has grown.
+
+A member that was rolled back past the floor still drops an old value when one settled member has a newer one, which it then copies in its round.
