@@ -181,6 +181,8 @@ Another reader, who wrote none of them, read the last changes and ran nothing.
 
 ## What the cluster's oracle excuses beyond the three limits
 
+Some of these have since been [removed or narrowed](bugs/oracle-excuses.md).
+
 Wrong answers:
 
 1. **A machine is restored together with the registry** while the other holders are away. This is a known fault, and is counted. If two machines are, it is counted under the third limit, even if they went back to before their last reports.

@@ -4,7 +4,7 @@ Kind: wrong answer. Status: fixed.
 
 ## How it showed
 
-In a scene, on 24 seeds of 24. A delete fails on one member while a conditional write is under way, which is committed in the next epoch. The delete spreads and is read. A disk that has only the value returns, and the value with it.
+In a scene, on 24 seeds of 24. A delete fails on one member while a conditional write is under way, or lies interrupted. That is committed in the next epoch. The delete spreads and is read. A disk that has only the value returns, and the value with it.
 
 ## Cause
 

@@ -2,6 +2,7 @@
 
 use cairn_bench::history::Condition;
 use cairn_map::{Change, Epoch, Rule};
+use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Layout, ms, until};
 
@@ -16,20 +17,29 @@ fn with_rare_seals(layout: &mut Layout) {
     layout.upkeep.seal_every = ms(16_000);
 }
 
-/// A delete reaches B and fails, while a conditional write is under way. That is committed in the
-/// next epoch, and the floor stops between the two. A misses the spreading of the delete.
+/// A conditional write is interrupted after its claim, and a delete reaches B and fails. The sweep
+/// commits the claim in the next epoch, and the floor stops between the two. A misses the spreading
+/// of the delete.
 async fn fail_a_delete_over_a_conditional_write(stage: &Stage, does_a_leave: bool) -> Played {
     let value = stage.client(READER).get(KEY).await.expect("all are well").expect("it was put");
-    let turn = stage.hold(READER, [A, B, C], "Lock");
-    let write = stage.client(READER).put_if(KEY, 300, Condition::Is(value.id));
-    stage.until_caught(&turn, 1).await?;
+    let unswept = [A, B, C].map(|node| stage.hold(node, [A, B, C], "Reserve"));
+    let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY));
+    let uncommitted = stage
+        .network
+        .hold(move |it: &Message| it.from == READER && (it.text)().starts_with(&commit));
+    let hasty = stage.client(READER).hanging_up_after(ms(200));
+    assert!(hasty.put_if(KEY, 300, Condition::Is(value.id)).await.is_err());
+    stage.restart(READER);
     let _lost = stage.hold(WRITER, [A, C], "Commit");
     assert!(stage.client(WRITER).hanging_up_after(ms(50)).delete(KEY).await.is_err());
     stage.restart(WRITER);
     let fence = Change::Fence { partition: PARTITION, epoch: epoch(stage) };
+    until("the reader runs", || stage.machine(READER).host().is_some()).await?;
     stage.machine(READER).perform(async |host| host.node().propose(fence).await.is_ok()).await;
-    turn.release();
-    write.await.expect("A and C have the value that it expects");
+    unswept.into_iter().for_each(|hold| hold.release());
+    let on_a = || stage.machine(A).drives()[0].contents().autopsy().stat(&stage.store_key(KEY));
+    until("A has the write", || on_a().is_some_and(|it| it.size_bytes() == 300)).await?;
+    drop(uncommitted);
 
     let (seal, with_the_value, leaver) = (epoch(stage), stage.snapshot(A), stage.disk(A).id);
     let away = does_a_leave.then(|| stage.isolate(A));
