@@ -51,7 +51,7 @@ fn every_rule_is_needed() {
         (Rule::StepFromFloor, Bounds::new(&[Delete, Create], &[Seal, Seal])),
         (Rule::ClaimsExpire, Bounds::new(&[Replace, Delete, Sweep], &[Seal, Expire])),
         (Rule::ExpiredClaimsSought, Bounds::absent(&[Create, Create, Get], &[Seal])),
-        (Rule::OnlyYoungClaimsAreLifted, Bounds::absent(&[Create, Delete, Get], &[Seal])),
+        (Rule::OnlyYoungClaimsAreLifted, Bounds::absent(&[Create, Delete, Get], &[Seal, Expire])),
         (Rule::Horizon, Bounds::new(&[Replace, Delete, Get], &[Seal, Leave])),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
