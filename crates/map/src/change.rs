@@ -119,6 +119,12 @@ pub enum Change {
     /// A disk has dropped tombstones under a floor that the map has forgotten. This puts every
     /// partition in doubt.
     RecallFloor { rose_at: Epoch },
+    /// Brings back a removed bucket, under another name and in doubt, because its objects have come
+    /// back with disks whose partition is in doubt.
+    ReviveBucket { bucket: BucketId, name: String, created_ms: u64, grouping_depth: u8 },
+    /// Takes back, as rolled back, a lost disk that has turned up with this stamp. See
+    /// [`Map::may_readmit`](crate::Map::may_readmit).
+    Readmit { disk: DiskId, stamp: u64 },
 }
 
 impl Change {
@@ -141,6 +147,8 @@ impl Change {
                 | Self::RemoveAccessKey { .. }
                 | Self::Recall(_)
                 | Self::RecallFloor { .. }
+                | Self::ReviveBucket { .. }
+                | Self::Readmit { .. }
         )
     }
 
@@ -162,6 +170,7 @@ impl Change {
             self,
             Self::CreateBucket { .. }
                 | Self::RemoveBucket { .. }
+                | Self::ReviveBucket { .. }
                 | Self::RemoveAccessKey { .. }
                 | Self::Recall(_)
         )

@@ -1,6 +1,8 @@
 //! Going on from a node's copy of the map, when the registry has lost its own.
 
-use crate::{Epoch, Map};
+use std::sync::Arc;
+
+use crate::{Bucket, Epoch, Map};
 
 /// More epochs than any copy can lag by. Disks may hold versions from all of those.
 const EPOCH_MARGIN: u64 = 1 << 24;
@@ -41,9 +43,36 @@ impl Map {
         map
     }
 
+    /// This map with no access keys and every bucket private, for a copy that is kept on a drive.
+    /// That may leave the building, and may be older than a change of rights.
+    pub fn without_access(&self) -> Self {
+        let private = |bucket: &Bucket| {
+            let (access, cors) = Default::default();
+            (bucket.id, Arc::new(Bucket { access, cors, ..bucket.clone() }))
+        };
+        let buckets = self.buckets().map(|it| private(it)).collect();
+        // A rebuild takes the copy that is ratified furthest, which should be a whole one if it can.
+        let ratified = Epoch(self.ratified.0.saturating_sub(1));
+        Self { access_keys: Default::default(), buckets, ratified, ..self.clone() }
+    }
+
     /// Whether it was rebuilt so far beyond `epoch` that it stands in for every history which led
     /// there. Two rebuilds from the same copies are not that far apart.
     pub fn is_rebuilt_beyond(&self, epoch: Epoch) -> bool {
         self.rebuilt_at.0.saturating_sub(epoch.0) > EPOCH_MARGIN / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, ClusterId};
+
+    /// Otherwise one node that has lost its folder could cost the cluster all its access keys.
+    #[test]
+    fn a_copy_without_access_ranks_below_the_map_that_it_was_made_from() {
+        let mut map = Map::new(ClusterId(1), (2, 3));
+        map.apply(&[Change::Ratify { through: map.epoch() }]).expect("nothing is ratified yet");
+        assert!(map.without_access().ratified() < map.ratified());
     }
 }

@@ -77,6 +77,17 @@ impl Map {
                 || current.count() > 1)
     }
 
+    /// Whether a partition is in doubt, or will be after its next round: two members have lost their
+    /// writes, and the third is behind or has lost them too.
+    pub fn is_bound_for_doubt(&self, id: PartitionId) -> bool {
+        self.partition(id).is_some_and(|partition| {
+            let has_lost = |seat| self.has_lost_writes(&partition, id, seat);
+            let lacks_some = |seat| has_lost(seat) || self.seated(seat).behind.contains(id);
+            let losses = partition.seats.into_iter().filter(|&it| has_lost(it)).count();
+            partition.doubt.is_some() || (losses > 1 && partition.seats.into_iter().all(lacks_some))
+        })
+    }
+
     /// The former members of a partition that must hand over before members which have all crashed
     /// or fallen behind are believed.
     ///

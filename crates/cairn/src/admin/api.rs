@@ -21,13 +21,28 @@ pub const ALL_BUCKETS: &str = "*";
 pub struct Target {
     /// The node's name
     pub node: String,
-    /// The path of one of its disks; without this, all of them
+    /// One of its disks, by path or by its number in `cairn admin disks`; without this, all of them
     pub disk: Option<PathBuf>,
+}
+
+impl Target {
+    /// The map's paths are absolute, so none is a number.
+    pub(crate) fn number(&self) -> Option<u32> {
+        self.disk.as_ref()?.to_str()?.parse().ok()
+    }
+
+    /// Whether it means `disk`, which is one of its node's.
+    pub(crate) fn names(&self, disk: &cairn_map::Disk) -> bool {
+        self.number() == Some(disk.id.0) || self.disk.as_ref().is_none_or(|it| *it == *disk.path)
+    }
 }
 
 impl fmt::Display for Target {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.disk {
+            Some(disk) if self.number().is_some() => {
+                write!(f, "disk {} on {}", disk.display(), self.node)
+            }
             Some(disk) => write!(f, "{} on {}", disk.display(), self.node),
             None => write!(f, "the disks of {}", self.node),
         }
@@ -70,8 +85,8 @@ pub enum Command {
         #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
         #[serde(default)]
         without: Vec<String>,
-        /// Nodes that were added after the backups that other nodes have been restored from. No key
-        /// is served until they have handed over what they hold
+        /// Nodes to wait for besides those in cluster.json; with --config, every node. No key is
+        /// served until they have handed over what they hold
         #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
         #[serde(default)]
         with: Vec<String>,

@@ -2,12 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use cairn_cluster::Operation;
-use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Right};
+use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Presence, Right};
+use futures::future::join_all;
 use serde::de::IgnoredAny;
 
 use super::api::{ALL_BUCKETS, Command, Done, Target};
 use crate::daemon::{AdminCall, Daemon};
 use crate::secrets;
+
+const BY_NUMBER: &str = "give the number of the disk that you mean, from `cairn admin disks`";
 
 pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
     let host = daemon.host()?;
@@ -50,6 +53,7 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             format!("No longer waiting for {target}.")
         }
         Command::DeclareLost(target) => {
+            refuse_a_path_that_may_mislead(&map, target)?;
             // A node whose disks are all lost still counts toward a majority until this is said.
             let any_lost = || disks(&map, target, |_| true).map(|all| all[..1].to_vec());
             host.operate(Operation::DeclareLost(live(target).or_else(|_| any_lost())?)).await?;
@@ -66,6 +70,9 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             format!("Forgot {target}. Take it out of the node's configuration.")
         }
         Command::AcceptSurvivors { partition } => {
+            // A drive that has only just been plugged in is within reach too.
+            let look = |node| daemon.send::<IgnoredAny>(node, AdminCall::OpenMissingDisks);
+            join_all(map.nodes().map(look)).await;
             let one = partition.map(|id| Operation::AcceptSurvivor(PartitionId(id)));
             host.operate(one.unwrap_or(Operation::AcceptSurvivors)).await?;
             "Accepted what survived.".into()
@@ -134,15 +141,32 @@ pub(super) fn node<'a>(map: &'a Map, name: &str) -> Result<&'a cairn_map::Node> 
     })
 }
 
-/// The disks of `target` that are `wanted`.
+/// The disks of `target` that are `wanted`. A path must name only one.
 fn disks(map: &Map, target: &Target, wanted: fn(&Disk) -> bool) -> Result<Vec<DiskId>> {
-    let named = |disk: &Disk| target.disk.as_ref().is_none_or(|path| *path == *disk.path);
     let all = map.disks_of(node(map, &target.node)?.id);
     let found: Vec<_> =
-        all.filter(|disk| named(disk) && wanted(disk)).map(|disk| disk.id).collect();
+        all.filter(|disk| target.names(disk) && wanted(disk)).map(|disk| disk.id).collect();
     ensure!(
         !found.is_empty(),
         "{target}: no such disk is in service; `cairn admin status` lists them"
     );
+    ensure!(
+        target.disk.is_none() || found.len() == 1,
+        "{target} has been the path of several disks; {BY_NUMBER}"
+    );
     Ok(found)
+}
+
+/// When a drive dies, another may get its path at the next boot. Nothing takes back a loss, so a
+/// path will do for that only if it has had one disk, and that does not serve.
+fn refuse_a_path_that_may_mislead(map: &Map, target: &Target) -> Result<()> {
+    if target.disk.is_some() && target.number().is_none() {
+        let disk = map.seated(disks(map, target, |_| true)?[0]);
+        ensure!(
+            disk.presence != Presence::Up,
+            "{target} is {}, which serves; {BY_NUMBER}",
+            disk.id
+        );
+    }
+    Ok(())
 }

@@ -99,9 +99,9 @@ async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> Node
     let mut local = answer.unwrap_or_default();
     let mut disks = Vec::new();
     for disk in map.disks_of(node.id) {
-        // A path that has had several disks is described by its node only for the latest.
-        let latest =
-            !map.disks_of(node.id).any(|other| other.path == disk.path && other.id > disk.id);
+        // A path that has had several disks is described by its node only for the last to be there.
+        let age = |it: &Disk| (!it.is_lost(), it.opened_at, it.id);
+        let latest = !map.disks_of(node.id).any(|it| it.path == disk.path && age(it) > age(disk));
         let seen = local.extract_if(.., |seen| latest && seen.path == *disk.path).next();
         disks.push(disk_status(disk, seen));
     }

@@ -138,6 +138,16 @@ impl Config {
         Ok(self.s3.validate()?)
     }
 
+    /// What depends on the machine, and so cannot be checked where the file is written.
+    pub fn check_against_this_machine(&self) -> Result<()> {
+        let memory = ByteSize(system::memory_bytes());
+        ensure!(
+            self.storage.cache_size.is_none_or(|size| size <= memory),
+            "`storage.cache_size` is more than this machine's memory, which is {memory}"
+        );
+        Ok(())
+    }
+
     pub fn credentials(&self) -> Result<Credentials> {
         secrets::read_credentials(&self.secret_file).context("`secret_file`")
     }
@@ -207,10 +217,11 @@ impl Listen {
         let all = [("s3", self.s3), ("admin", self.admin), ("nodes", self.nodes)];
         for (at, (name, address)) in all.iter().enumerate() {
             ensure!(address.port() != 0, "`listen.{name}` needs a port other than 0");
-            if let Some((other, _)) = all[..at].iter().find(|(_, earlier)| earlier == address) {
-                anyhow::bail!("`listen.{name}` and `listen.{other}` are the same");
+            if let Some((other, _)) = all[..at].iter().find(|(_, it)| overlap(*it, *address)) {
+                anyhow::bail!("`listen.{name}` and `listen.{other}` need different ports");
             }
         }
+        ensure!(self.advertised().port() != 0, "`listen.advertise` needs a port other than 0");
         ensure!(
             !self.advertised().ip().is_unspecified(),
             "other nodes cannot dial {}; give this machine's address in `listen.nodes` or `listen.advertise`",
@@ -218,6 +229,13 @@ impl Listen {
         );
         Ok(())
     }
+}
+
+/// Whether two listeners would get in each other's way. The IPv6 wildcard covers IPv4 too.
+fn overlap(a: SocketAddr, b: SocketAddr) -> bool {
+    let covers =
+        |a: IpAddr, b: IpAddr| a == b || (a.is_unspecified() && (a.is_ipv6() || b.is_ipv4()));
+    a.port() == b.port() && (covers(a.ip(), b.ip()) || covers(b.ip(), a.ip()))
 }
 
 impl Storage {
@@ -229,7 +247,7 @@ impl Storage {
     /// For each of a node's `disks`. Memory is taken only as an index grows, and a get costs a
     /// second read once it no longer fits, so by default they may have a good part of the machine's.
     pub fn store(&self, disks: usize) -> cairn_store::Config {
-        let index_cache_bytes = system::memory_bytes() / INDEX_MEMORY_SHARE / disks as u64;
+        let index_cache_bytes = system::memory_bytes() / INDEX_MEMORY_SHARE / disks.max(1) as u64;
         let rotational = self.rotational || self.profile != Profile::Native;
         let mut config =
             cairn_store::Config { index_cache_bytes, rotational, ..Default::default() };

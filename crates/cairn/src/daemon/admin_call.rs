@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cairn_cluster::{DiskState, Format};
 use cairn_map::DiskId;
-use cairn_net::{Lane, Message};
+use cairn_net::{Lane, Message, Peer};
 use cairn_store::Key;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,10 @@ pub enum AdminCall {
     Picture(usize),
     /// Answered with what this disk's index has for this store key.
     Stat(DiskId, Key),
+    /// Tries the configured disks that could not be opened once more.
+    OpenMissingDisks,
+    /// Answered with a number that no other process has.
+    Identify,
     /// Answered with whether the node is stopping, and still has requests to finish.
     IsFinishing,
 }
@@ -59,6 +63,8 @@ impl AdminCall {
         Duration::from_secs(match self {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::IsFinishing => 1,
+            Self::Identify => 3,
+            Self::OpenMissingDisks => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
     }
@@ -73,15 +79,24 @@ impl Daemon {
     ) -> Result<T> {
         let peer =
             self.network.peer(node.id).with_context(|| format!("{} has no address", node.name))?;
-        let call = tokio::time::timeout(
-            admin_call.timeout(),
-            peer.call(Lane::Small, to_message(&Addressed { to: node.name.clone(), admin_call })),
+        call(&peer, &node.name, admin_call).await
+    }
+
+    /// Whether calls to the advertised address are known to come here. Fails if another process
+    /// answers them, as when a node's file has been copied to a second machine.
+    pub async fn holds_its_address(&self) -> Result<bool> {
+        let address = self.config.listen.advertised();
+        if address == self.config.listen.nodes {
+            return Ok(true);
+        }
+        let (peer, name) = (self.network.peer_at(address), &self.config.name);
+        let answer = call::<u64>(&peer, name, AdminCall::Identify).await;
+        let Ok(instance) = answer else { return Ok(false) };
+        ensure!(
+            instance == self.instance,
+            "{name} is running at {address}; correct `listen.advertise`, or stop that one first"
         );
-        let silent = || format!("{} does not answer", node.name);
-        let reply = call.await.with_context(silent)?.with_context(silent)?;
-        let outcome: Result<T, String> =
-            serde_json::from_slice(reply.payload.first().with_context(silent)?)?;
-        outcome.map_err(|why| anyhow!("{}: {why}", node.name))
+        Ok(true)
     }
 
     pub(super) async fn answer_admin_call(self: Arc<Self>, call: Addressed) -> Message {
@@ -97,6 +112,8 @@ impl Daemon {
         };
         match admin_call {
             AdminCall::Disks => {}
+            AdminCall::OpenMissingDisks => self.open_missing_disks().await,
+            AdminCall::Identify => return Ok(to_value(self.instance)?),
             AdminCall::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
             AdminCall::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
@@ -113,6 +130,16 @@ impl Daemon {
         }
         Ok(to_value(self.local_disks()?)?)
     }
+}
+
+async fn call<T: DeserializeOwned>(peer: &Peer, name: &str, admin_call: AdminCall) -> Result<T> {
+    let (limit, addressed) = (admin_call.timeout(), Addressed { to: name.into(), admin_call });
+    let call = tokio::time::timeout(limit, peer.call(Lane::Small, to_message(&addressed)));
+    let silent = || format!("{name} does not answer");
+    let reply = call.await.with_context(silent)?.with_context(silent)?;
+    let outcome: Result<T, String> =
+        serde_json::from_slice(reply.payload.first().with_context(silent)?)?;
+    outcome.map_err(|why| anyhow!("{name}: {why}"))
 }
 
 fn to_message(value: &impl Serialize) -> Message {

@@ -12,7 +12,9 @@ use cairn_store::Stats;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::sync::RwLock;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
 
 use super::Daemon;
 use crate::config::Config;
@@ -20,11 +22,18 @@ use crate::config::Config;
 /// A drive that hangs when it is opened must not keep the others from serving.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+const LOOK_FOR_MISSING_EVERY: Duration = Duration::from_secs(2);
 
-/// Each configured path, and its device or why that did not open. The host owns the devices, so
-/// one that it gives up is closed, and may be pulled.
 #[derive(Default)]
-pub struct Devices(Mutex<BTreeMap<PathBuf, Result<Weak<Disk>, String>>>);
+pub struct Devices {
+    /// Each configured path, and its device or why that did not open. The host owns the devices, so
+    /// one that it gives up is closed, and may be pulled.
+    by_path: Mutex<BTreeMap<PathBuf, Result<Weak<Disk>, String>>>,
+    /// The last opening of each path that was given up. Until it ends, it holds a thread.
+    hung: Mutex<BTreeMap<PathBuf, AbortHandle>>,
+    /// Shared by an operator's commands, which must not find a path taken by a retry.
+    turn: RwLock<()>,
+}
 
 /// One configured disk, as its node sees it.
 #[derive(Serialize, Deserialize)]
@@ -51,6 +60,30 @@ impl Daemon {
         specs.map(|spec| DiskSpec { format: spec.format.max(asked), ..spec }).collect()
     }
 
+    pub async fn keep_opening_missing_disks(self: Arc<Self>) {
+        loop {
+            sleep(LOOK_FOR_MISSING_EVERY).await;
+            self.open_missing_disks().await;
+        }
+    }
+
+    /// Gives the host each drive that has appeared, or recovered, since it failed to open.
+    pub(super) async fn open_missing_disks(&self) {
+        let _turn = self.devices.turn.write().await;
+        let mut missing = self.devices.by_path.lock().clone();
+        let hangs =
+            |path: &_| self.devices.hung.lock().get(path).is_some_and(|it| !it.is_finished());
+        missing.retain(|path, device| device.is_err() && !hangs(path));
+        if missing.is_empty() {
+            return;
+        }
+        // A path that has been taken out of the file may have another use by now.
+        let (Ok(host), Ok(config)) = (self.host(), Config::load(&self.config_path)) else { return };
+        let listed = config.disks.iter().filter(|path| missing.contains_key(*path));
+        let opened = join_all(listed.map(|path| self.open(path, Format::Never))).await;
+        opened.into_iter().flatten().for_each(|spec| host.add_disk(spec));
+    }
+
     async fn open(&self, path: &Path, asked: Format) -> Result<DiskSpec, String> {
         let storage = &self.config.storage;
         let format = if storage.format_unasked { Format::Anything } else { Format::Never };
@@ -70,15 +103,21 @@ impl Daemon {
             }
             cairn_disk::open(&owned, &options).map_err(|error| error.to_string())
         });
+        let task = opening.abort_handle();
         let opened = match timeout(OPEN_TIMEOUT, opening).await {
             Ok(Ok(opened)) => opened,
-            _ => Err(format!("opening the disk {} hangs; check its drive", path.display())),
+            _ => {
+                self.devices.hung.lock().insert(path.into(), task);
+                Err(format!("opening the disk {} hangs; check its drive", path.display()))
+            }
         };
-        self.devices
-            .0
-            .lock()
-            .insert(path.into(), opened.as_ref().map(Arc::downgrade).map_err(String::clone));
-        let device = opened.inspect_err(|why| tracing::error!("{why}"))?;
+        let outcome = opened.as_ref().map(Arc::downgrade).map_err(String::clone);
+        let before = self.devices.by_path.lock().insert(path.into(), outcome).and_then(Result::err);
+        let device = opened.inspect_err(|why| {
+            if before.as_ref() != Some(why) {
+                tracing::error!("{why}");
+            }
+        })?;
         tracing::info!("{}: opened ({})", path.display(), device.description());
         Ok(DiskSpec {
             path: path.to_string_lossy().into(),
@@ -98,6 +137,7 @@ impl Daemon {
     /// a restart, and the admin token is no licence to overwrite any file on the machine.
     pub(super) async fn add_disks(&self, wanted: Option<PathBuf>, asked: Format) -> Result<()> {
         let host = self.host()?;
+        let _turn = self.devices.turn.read().await;
         let mut paths = Config::load(&self.config_path)?.disks;
         if let Some(wanted) = wanted {
             ensure!(
@@ -126,7 +166,9 @@ impl Daemon {
             return Ok(());
         }
         let spec = self.open(path, asked).await.map_err(anyhow::Error::msg)?;
-        match timeout(ADMISSION_TIMEOUT, host.admit_disk(spec, asked)).await.with_context(busy)? {
+        let slow =
+            || format!("{name} is still being gone through, and is then formatted if that is safe");
+        match timeout(ADMISSION_TIMEOUT, host.admit_disk(spec, asked)).await.with_context(slow)? {
             DiskState::Serving(_) => Ok(()),
             state => bail!("{name}: {state}"),
         }
@@ -135,7 +177,7 @@ impl Daemon {
     pub fn local_disks(&self) -> Result<Vec<LocalDisk>> {
         let host = self.host()?;
         let states: BTreeMap<_, _> = host.disks().into_iter().collect();
-        let devices = self.devices.0.lock().clone();
+        let devices = self.devices.by_path.lock().clone();
         let disks = devices.into_iter().map(|(path, device)| {
             let state = states.get(&*path.to_string_lossy()).unwrap_or(&DiskState::Opening);
             let stats = match state {

@@ -38,7 +38,11 @@ pub struct Daemon {
     config_path: PathBuf,
     pub network: Arc<Network>,
     devices: Devices,
+    /// Tells this process from any other, even one with the same name and address.
+    instance: u64,
     pub host: OnceLock<Arc<Host>>,
+    /// The same, once the map has this node at its own address. Until then no peer is answered.
+    pub enrolled: OnceLock<Arc<Host>>,
     /// Set once the S3 port listens.
     pub readiness: OnceLock<Arc<Readiness>>,
     /// When this node was told to stop.
@@ -56,7 +60,9 @@ impl Daemon {
             config_path,
             network: Arc::new(Network::new(client)),
             devices: Devices::default(),
+            instance: rand::random(),
             host: OnceLock::new(),
+            enrolled: OnceLock::new(),
             readiness: OnceLock::new(),
             stopping: OnceLock::new(),
             has_finished: AtomicBool::new(false),
@@ -120,7 +126,7 @@ impl Daemon {
             Some(admin_call) => tokio::spawn(self.clone().answer_admin_call(admin_call)),
             None => {
                 let (node, call) =
-                    (self.host.get()?.node(), Call::decode(transport::frame(request))?);
+                    (self.enrolled.get()?.node(), Call::decode(transport::frame(request))?);
                 let is_brief = call.is_brief();
                 let response = node.serve(call).map(transport::message);
                 if is_brief {

@@ -28,6 +28,10 @@ impl Network {
         self.node.get_or_init(|| node.clone());
     }
 
+    pub fn peer_at(&self, address: SocketAddr) -> Peer {
+        self.client.peer(address)
+    }
+
     pub fn peer(&self, id: NodeId) -> Option<Peer> {
         Some(self.client.peer(self.address(id)?))
     }

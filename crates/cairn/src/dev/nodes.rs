@@ -143,7 +143,8 @@ impl DevNode<'_> {
             if complained.elapsed() > COMPLAIN_EVERY {
                 tracing::warn!("still waiting for {}: {why}", self.entry.name);
                 // That may need an operator, whose commands need cluster.json.
-                if why.to_string().contains(&Unready::NoQuorum.to_string()) {
+                let needs = [Unready::NoQuorum.to_string(), "rebuild".into()];
+                if needs.iter().any(|words| why.to_string().contains(words)) {
                     return Ok(());
                 }
                 complained = Instant::now();

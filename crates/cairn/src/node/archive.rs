@@ -20,6 +20,9 @@ const FORMAT: &[u8] = b"cairn archive 1\n";
 
 pub struct Files {
     map: File,
+    /// What to start from if that file is missing. It is of no registry's log, so neither it nor a
+    /// vow to it is ever saved: that would keep a later start from following a sound registry.
+    pub unsaved_map: Option<Snapshot>,
     vow: File,
     /// Overwritten in turn, so that a save which is torn leaves the one before.
     flush_counts: [File; 2],
@@ -38,9 +41,19 @@ impl Files {
         let file = |name| File(Arc::new(Mutex::new(folder.join(name))));
         Self {
             map: file("map"),
+            unsaved_map: None,
             vow: file("vow"),
             flush_counts: ["flush-counts.0", "flush-counts.1"].map(file),
             last_save: Mutex::default(),
+        }
+    }
+
+    fn refuse_unsaved(&self, position: Position) -> Result<(), String> {
+        match &self.unsaved_map {
+            Some(unsaved) if unsaved.position.lineage == position.lineage => {
+                Err("this node has only a disk's copy of the map; rebuild the registry".into())
+            }
+            _ => Ok(()),
         }
     }
 
@@ -56,11 +69,14 @@ impl Files {
 
 impl Archive for Files {
     fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
-        Box::pin(self.map.read())
+        Box::pin(async { self.map.read().await.or_else(|| self.unsaved_map.clone()) })
     }
 
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(self.map.write(snapshot))
+        Box::pin(async {
+            self.refuse_unsaved(snapshot.position)?;
+            self.map.write(snapshot).await
+        })
     }
 
     fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {
@@ -72,7 +88,10 @@ impl Archive for Files {
 
     fn save_vow(&self, vow: Position) -> BoxFuture<'_, Result<(), String>> {
         let of_fixed_size = [vow.lineage, vow.epoch.0, vow.digest].map(u64::to_le_bytes);
-        Box::pin(self.vow.write_with(move |path| overwrite(path, &encode(&of_fixed_size))))
+        Box::pin(async move {
+            self.refuse_unsaved(vow)?;
+            self.vow.write_with(move |path| overwrite(path, &encode(&of_fixed_size))).await
+        })
     }
 
     fn load_flush_counts(&self) -> BoxFuture<'_, FlushCounts> {

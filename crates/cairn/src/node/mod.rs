@@ -1,6 +1,7 @@
 //! `cairn node`: the cluster's logic, given real time, sockets and disks.
 
 mod archive;
+mod map_copy;
 mod runtime;
 
 use std::path::PathBuf;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cairn_cluster::{Env, Host, Readiness, Setup};
+use cairn_cluster::{Archive, Env, Host, Readiness, Setup};
 use cairn_map::registry;
 use cairn_net::{Client, Timing};
 use cairn_s3::Listener;
@@ -39,6 +40,7 @@ pub struct NodeArgs {
 /// Runs a node until it is told to stop.
 pub fn run(args: NodeArgs) -> Result<()> {
     let config = Config::load(&args.config)?;
+    config.check_against_this_machine()?;
     system::start_logging();
     system::abort_on_panic();
     signals::log_fatal_ones();
@@ -89,13 +91,20 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
     tokio::spawn(admin::serve(admin_port, daemon.clone(), token, metrics.clone()));
 
     let start = async {
+        let holds_address = daemon.holds_its_address().await?;
+        let disks = daemon.open_disks(args.format).await;
+        let mut archive = archive::Files::in_folder(&config.state_dir);
+        if archive.load().await.is_none() {
+            archive.unsaved_map = map_copy::find_if_last(&*registry, &disks).await;
+        }
         let setup = Setup {
             name: config.name.clone(),
             zone: config.zone.clone(),
             address: listen.advertised().to_string(),
-            disks: daemon.open_disks(args.format).await,
+            holds_address,
+            disks,
             upkeep: config.upkeep(),
-            archive: Arc::new(archive::Files::in_folder(&config.state_dir)),
+            archive: Arc::new(archive),
         };
         let env = Env {
             runtime: Arc::new(TokioRuntime::current()),
@@ -104,6 +113,8 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         };
         let host = Host::start(env, config.data_path(), setup).await?;
         daemon.network.follow(host.node());
+        // Enrolling may wait for an operator's command, and no other node may be there to take it.
+        daemon.host.get_or_init(|| host.clone());
         tokio::select! {
             () = host.until_enrolled() => anyhow::Ok(host),
             identity_lost = host.until_identity_is_lost() => Err(identity_lost.into()),
@@ -113,8 +124,10 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         host = start => host?,
         () = stop.clone() => return Ok(()),
     };
-    let host = daemon.host.get_or_init(|| host);
+    let host = daemon.enrolled.get_or_init(|| host);
 
+    tokio::spawn(daemon.clone().keep_opening_missing_disks());
+    tokio::spawn(map_copy::keep_on_each_disk(host.clone()));
     tokio::spawn(listen_to_peers(host.clone()));
     tokio::spawn(host.node().clone().log_control_loops());
 

@@ -18,7 +18,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 use self::export::Export;
-use self::overlay::Overlay;
+pub use self::overlay::Overlay;
 
 /// Objects are read in disk order, this many at a time.
 const BATCH_OBJECTS: usize = 1 << 20;

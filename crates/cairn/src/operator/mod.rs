@@ -97,6 +97,7 @@ pub fn run(args: AdminArgs) -> Result<()> {
             args.show(&status, tables::headline(&status))
         }
         Action::Command(command) => {
+            let command = &args.with_every_node(command.clone())?;
             if let Some(warning) = warning(command, &status).filter(|_| !args.yes) {
                 confirm(&warning)?;
             }
@@ -111,6 +112,24 @@ pub fn run(args: AdminArgs) -> Result<()> {
 }
 
 impl AdminArgs {
+    /// Has a rebuild of the registry wait for every node that was ever set up and is not said to be
+    /// gone. One that joined late may be in no saved map, so only the operator's list can tell.
+    fn with_every_node(&self, mut command: Command) -> Result<Command> {
+        let Command::RebuildRegistry { without, with } = &mut command else { return Ok(command) };
+        if self.config.is_some() {
+            ensure!(
+                !with.is_empty(),
+                "the saved maps may lack a node that joined late; use --cluster, or name every \
+                 node that still exists with --with"
+            );
+        } else {
+            let listed = Manifest::load(&self.cluster)?.nodes.into_iter().map(|node| node.name);
+            let unnamed = listed.filter(|name| !without.contains(name) && !with.contains(name));
+            with.extend(unnamed.collect::<Vec<_>>());
+        }
+        Ok(command)
+    }
+
     fn show(&self, value: &impl Serialize, for_people: String) -> Result<()> {
         let text = if self.json { serde_json::to_string_pretty(value)? } else { for_people };
         Ok(writeln!(std::io::stdout(), "{text}")?)
@@ -167,11 +186,12 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
              any error.",
             tables::doubts(status, *partition)
         ),
-        Command::RebuildRegistry { .. } => "This replaces whatever the registry holds with the \
-            newest map that any node has. Every disk is then synced with its peers. If nodes have been \
-            restored from backups, name those that were added since with --with, or their writes are \
-            given up."
-            .into(),
+        Command::RebuildRegistry { with, .. } => format!(
+            "This replaces whatever the registry holds with the newest map that any node has. Every \
+             disk is then synced with its peers. It waits for the nodes in that map, and for {}. Name \
+             any other node with --with, or its writes are given up.",
+            with.join(", ")
+        ),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)

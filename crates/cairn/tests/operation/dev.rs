@@ -8,9 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use cairn::{READY_PATH, WHOLE_PATH};
 
 use crate::NO_FAILURES;
-use crate::harness::{
-    Cluster, EtcdCluster, Load, Process, Signal, cairn, eventually, is_running, succeeded,
-};
+use crate::harness::{Cluster, EtcdCluster, Load, Signal, eventually, is_running, succeeded};
 
 #[test]
 fn a_restart_keeps_the_data_and_the_keys_and_may_grow_the_cluster() {
@@ -157,11 +155,9 @@ fn a_deleted_registry_is_not_founded_again_but_rebuilt_from_the_nodes() {
     cluster.stop_dev();
     fs::remove_dir_all(cluster.folder().join("registry")).unwrap();
 
-    let _dev = Process::spawn(&mut cluster.dev_command(), &cluster.folder().join("dev.log"));
+    cluster.start_dev(&[]);
     (0..3).for_each(|node| cluster.wait_for_complaint(node, READY_PATH, "holds no map"));
-    let mut rebuild = cairn();
-    rebuild.args(["admin", "rebuild-registry", "--yes", "--config"]).arg(cluster.config_path(1));
-    succeeded(rebuild.output().unwrap()).unwrap();
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
     cluster.wait_until_whole();
     assert_eq!(s3.get("key"), Ok(Some(b"value".into())));
 }

@@ -143,3 +143,61 @@ fn missing_blank_and_foreign_disks_are_formatted_only_when_asked() {
     wait_until_in_service(&cluster, &blank);
     assert_eq!(load.finish(&cluster, 3), NO_FAILURES);
 }
+
+#[test]
+fn a_path_that_two_disks_have_had_loses_neither_and_a_number_loses_one() {
+    let mut cluster = Cluster::dev(&[]);
+    let [first, second] = [0, 1].map(|disk| cluster.manifest.nodes[2].disks[disk].clone());
+    let disks = |status: Status| status.nodes.into_iter().flat_map(|node| node.disks);
+    let id_at = |path: &Path| {
+        disks(cluster.wait_for_status("a status", |_| true)).find(|it| it.path == path)?.id
+    };
+    let (dead, healthy) = (id_at(&first).unwrap(), id_at(&second).unwrap());
+    cluster.end(2, Signal::TERM);
+    fs::rename(&second, &first).unwrap();
+    let config = fs::read_to_string(cluster.config_path(2)).unwrap();
+    let config = config.replace("format_unasked = true", "format_unasked = false");
+    fs::write(cluster.config_path(2), config).unwrap();
+    cluster.start(2);
+
+    let declare_lost = |disk: &str| cluster.admin(&["declare-lost", "n3", disk, "--yes"]);
+    let path = first.to_str().unwrap();
+    assert!(declare_lost(path).unwrap_err().contains("number"));
+    declare_lost(&dead.to_string()).unwrap();
+    assert!(declare_lost(path).unwrap_err().contains("number"));
+    cluster.wait_for_status("the dead disk to leave the map", |status| {
+        disks(status.clone()).all(|it| it.id != Some(dead))
+    });
+    assert!(declare_lost(path).unwrap_err().contains("number"));
+    cluster.wait_for_status("the other to serve on", |status| {
+        disks(status.clone()).any(|it| it.id == Some(healthy) && it.state == DiskState::Up)
+    });
+}
+
+#[test]
+fn a_drive_that_appears_after_its_node_has_started_is_opened() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let disk = cluster.manifest.nodes[2].disks[0].clone();
+    cluster.end(2, Signal::TERM);
+    fs::rename(&disk, disk.with_extension("unplugged")).unwrap();
+    cluster.spawn(2, &[]);
+    cluster.wait_for_status("it to be missed", |status| says(status, &disk, "does not exist"));
+    fs::rename(disk.with_extension("unplugged"), &disk).unwrap();
+    wait_until_in_service(&cluster, &disk);
+}
+
+#[test]
+fn a_node_that_started_with_no_disks_takes_one() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    cluster.extend(&etcd, 4);
+    let config = fs::read_to_string(cluster.config_path(3)).unwrap();
+    let mut diskless: toml::Table = config.parse().unwrap();
+    diskless["disks"] = toml::Value::Array(Vec::new());
+    fs::write(cluster.config_path(3), diskless.to_string()).unwrap();
+    cluster.start(3);
+    fs::write(cluster.config_path(3), config).unwrap();
+    cluster.admin(&["add", "n4", "--yes"]).unwrap();
+    wait_until_in_service(&cluster, &cluster.manifest.nodes[3].disks[0]);
+}

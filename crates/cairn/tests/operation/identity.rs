@@ -158,3 +158,28 @@ fn a_command_for_a_dead_node_is_not_carried_out_by_the_node_that_has_its_address
     let refusal = admin(&["add", "n2"]).unwrap_err();
     assert!(refusal.contains("now that of n1"), "{refusal}");
 }
+
+#[test]
+fn a_clone_that_advertises_the_address_of_its_original_loses_no_disk() {
+    let mut cluster = cluster();
+    let before = present_identity(&cluster);
+    let copy = copy_first_node(&cluster, "twin", false);
+    let config = fs::read_to_string(copy.join("cairn.toml")).unwrap();
+    let advertised = format!("[listen]\nadvertise = {:?}", before.0);
+    fs::write(copy.join("cairn.toml"), config.replace("[listen]", &advertised)).unwrap();
+
+    let mut twin = start(&copy);
+    expect_refusal(&cluster, &copy, "n1 is running at 127.0.0.11");
+    assert!(!eventually("it to end", || twin.status().ok_or_else(String::new)).success());
+
+    cluster.end(0, Signal::TERM);
+    let twin = start(&copy);
+    eventually("it to wait for the disk", || {
+        let log = fs::read_to_string(copy.with_extension("log")).unwrap();
+        log.contains("cairn admin give-up n1").then_some(()).ok_or(log)
+    });
+    drop(twin);
+    cluster.start(0);
+    cluster.wait_until_whole();
+    assert_eq!(present_identity(&cluster), before);
+}

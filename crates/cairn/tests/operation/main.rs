@@ -15,6 +15,7 @@ mod inspection;
 mod jobs;
 mod logs;
 mod membership;
+mod recovery;
 mod runbook;
 mod secrets;
 mod signals;

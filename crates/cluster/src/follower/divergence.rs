@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cairn_map::Map;
-use cairn_map::registry::{Error, Position};
+use cairn_map::registry::{Error, Position, Tail};
 
 use super::Follower;
 use crate::message::Knowledge;
@@ -35,6 +35,32 @@ impl Follower {
         let (head, map) = self.head();
         known.positions.iter().all(|&position| descends(&map, head, position))
             && known.seen_by_disks.iter().all(|&seen| map.has_passed(seen))
+    }
+
+    /// Fails if the log at `head`, which is not of this node's lineage, is another cluster's.
+    pub(super) async fn refuse_another_cluster(&self, head: Position) -> Result<(), Error> {
+        let known = self.log.lock().other_lineage.filter(|&(lineage, _)| lineage == head.lineage);
+        let (lineage, is_foreign) = match known {
+            Some(known) => known,
+            None => {
+                let tail = self.env.registry.read(None).await?;
+                (tail.end().unwrap_or(head).lineage, self.is_of_another_cluster(&tail))
+            }
+        };
+        self.log.lock().other_lineage = Some((lineage, is_foreign));
+        if is_foreign { Err(Error::OtherCluster) } else { Ok(()) }
+    }
+
+    /// Whether `tail` starts from a map that is not this cluster's.
+    pub fn is_of_another_cluster(&self, tail: &Tail) -> bool {
+        let map = tail.snapshot.as_ref().and_then(|it| Map::decode(&it.map).ok());
+        map.is_some_and(|map| map.cluster() != self.peek().cluster())
+    }
+
+    /// Whether the registry may be, or become, another cluster's, whose nodes have the same ids. It
+    /// then gets no report and no bid for its lease.
+    pub fn may_be_in_another_cluster(&self) -> bool {
+        matches!(self.problem(), Some(Error::Empty | Error::OtherCluster))
     }
 
     /// Ends a restored log with an empty delta, which no node can apply.

@@ -50,6 +50,8 @@ struct Log {
     refused: Option<Position>,
     /// The head of a log that this node has found or made impossible to follow.
     disowned: Option<Position>,
+    /// The last other lineage that the registry was seen to have, and whether it is another cluster's.
+    other_lineage: Option<(u64, bool)>,
     /// Each with the position that it was appended to.
     recent: VecDeque<(Position, Entry)>,
     /// This node's id, once it has one.
@@ -76,6 +78,7 @@ impl Follower {
                 vow,
                 refused: None,
                 disowned: None,
+                other_lineage: None,
                 recent: VecDeque::new(),
                 own_id: None,
                 has_own_address: false,
@@ -212,6 +215,12 @@ impl Follower {
     /// the map on since.
     async fn digest(&self, asked: Position, answer: Result<Tail, Error>) -> Result<(), Error> {
         let answer = match answer {
+            Err(Error::Diverged(head)) if head.lineage != asked.lineage => {
+                self.refuse_another_cluster(head).await.and(Err(Error::Diverged(head)))
+            }
+            answer => answer,
+        };
+        let answer = match answer {
             Err(Error::Diverged(head)) if divergence::is_successor(head, asked) => {
                 self.env.registry.read(None).await
             }
@@ -229,7 +238,8 @@ impl Follower {
         let mut problem = self.problem.lock();
         match (&*problem, &outcome) {
             (None, Err(error)) => tracing::warn!("{error}"),
-            (Some(Error::Unavailable(_)), Err(error @ (Error::Empty | Error::Diverged(_)))) => {
+            (Some(Error::Empty | Error::Unavailable(_)), Err(error @ Error::OtherCluster))
+            | (Some(Error::Unavailable(_)), Err(error @ (Error::Empty | Error::Diverged(_)))) => {
                 tracing::warn!("{error}");
             }
             (Some(_), Ok(())) => tracing::info!("the registry answers again"),

@@ -20,17 +20,32 @@ impl Maintenance {
         let (runtime, config) = (&self.node.env.runtime, &self.node.config);
         let job = self.node.disk_job("sweep", self.replica.disk, "passes");
         loop {
-            let removed = self.node.peek_map().removed_buckets().len();
+            let grounds = self.grounds(&self.node.peek_map());
             job.attempt(Blocker::Index, self.sweep()).await.ok();
             // The jitter keeps a partition's replicas from all expiring the same uploads.
             let jitter = config.sweep_every.mul_f64(runtime.random() as f64 / u64::MAX as f64);
-            let deleted = |map: &Map| map.removed_buckets().len() != removed;
-            runtime.within((config.sweep_every + jitter) / 2, self.node.map_where(deleted)).await;
+            let changed = self.node.map_where(|map| self.grounds(map) != grounds);
+            runtime.within((config.sweep_every + jitter) / 2, changed).await;
         }
+    }
+
+    /// Changes when there may be more to do about removed buckets.
+    fn grounds(&self, map: &Map) -> (usize, bool, bool) {
+        let removed = map.removed_buckets().len();
+        let is_old = map.disk(self.replica.disk).is_some_and(|it| !it.rolled_back.is_empty());
+        (removed, removed > 0 && is_old, removed > 0 && map.doubted().next().is_some())
+    }
+
+    /// Whether the bucket of `key`, which is removed, may yet be revived. A disk that was rolled back
+    /// learns in its next round whether its peers remember more than it does.
+    fn may_be_wanted(&self, map: &Map, key: &Key) -> bool {
+        let is_old = |id| map.disk(self.replica.disk).is_some_and(|it| it.rolled_back.contains(id));
+        key::partition(map, key).is_some_and(|id| is_old(id) || map.is_bound_for_doubt(id))
     }
 
     /// Visits each bucket that has keys on the disk, skipping the objects of those that exist.
     async fn sweep(&self) -> Result<(), Refusal> {
+        self.replica.catalog.revive().await?;
         let mut next = Some(key::bucket_start(BucketId(1)));
         while let Some(start) = next {
             let page = self.replica.store.scan(start, None, PAGE_ENTRIES).await?;
@@ -41,7 +56,9 @@ impl Maintenance {
             for (key, stat) in page.entries {
                 let Some(parsed) = Parsed::of(&key) else { continue };
                 if map.removed_buckets().contains(&parsed.bucket) {
-                    removed.push((key, stat.version));
+                    if !self.may_be_wanted(&map, &key) {
+                        removed.push((key, stat.version));
+                    }
                 } else if parsed.kind == Kind::Object {
                     next = next.map(|next| next.max(key::beyond(&key[..key::HEAD_BYTES])));
                 } else if parsed.kind == Kind::Salvage {

@@ -7,6 +7,9 @@
 //! Beside the entries it keeps the last [rise of a floor](Map::floor_rose_at) before it last dropped
 //! tombstones, which it gives to the map in the same way.
 //!
+//! A restored disk may have objects of a bucket that has been removed since. Where no member is left
+//! that remembers better, they are all there is, so the disk [revives](Catalog::revive) the bucket.
+//!
 //! All of this is kept in tombstones, as those can be written to a full disk.
 
 use std::collections::BTreeSet;
@@ -74,9 +77,7 @@ impl Catalog {
         for change in &changes {
             tracing::warn!(path = "recalled", "a disk knows what the map had lost: {change:?}");
         }
-        while self.node.follower.propose_each(changes.clone()).await.is_err() {
-            self.node.env.runtime.sleep(self.node.config.quorum_timeout / 2).await;
-        }
+        self.insist(changes).await;
         Ok(entries)
     }
 
@@ -99,11 +100,72 @@ impl Catalog {
         let wanted: BTreeSet<_> = map.catalog().collect();
         self.write(wanted.difference(&held).cloned()).await?;
         *self.flushed.write() = map.buckets().map(|bucket| bucket.id).collect();
-        let outdated = held.difference(&wanted).filter(|entry| !map.lacks(entry));
-        let forget = |entry| self.store.forget(key_of(entry), Version::default());
-        try_join_all(outdated.map(forget)).await?;
+        let mut outdated = Vec::new();
+        for entry in held.difference(&wanted).filter(|entry| !map.lacks(entry)) {
+            if !self.is_needed_to_revive(&map, entry).await? {
+                outdated.push(self.store.forget(key_of(entry), Version::default()));
+            }
+        }
+        try_join_all(outdated).await?;
         *synced = Some(map.catalog_changed_at());
         Ok(())
+    }
+
+    /// Whether `entry` has the name of a removed bucket of which the disk still has keys.
+    async fn is_needed_to_revive(&self, map: &Map, entry: &CatalogEntry) -> Result<bool, Error> {
+        let &CatalogEntry::Created { id, .. } = entry else { return Ok(false) };
+        let start = key::bucket_start(id);
+        let keys = || self.store.scan(start.clone(), Some(key::beyond(&start)), 1);
+        Ok(map.removed_buckets().contains(&id) && !keys().await?.entries.is_empty())
+    }
+
+    /// Brings back each removed bucket of which the disk has an object that [is
+    /// wanted](key::revives_its_bucket), and says whether there was any.
+    pub async fn revive(&self) -> Result<bool, Error> {
+        let (map, mut changes) = (self.node.map(), Vec::new());
+        let is_any_doubted = || map.partitions().any(|(id, _)| map.is_bound_for_doubt(id));
+        if map.removed_buckets().is_empty() || !is_any_doubted() {
+            return Ok(false);
+        }
+        let entries = self.read().await?;
+        for &bucket in map.removed_buckets() {
+            let Some(grouping_depth) = self.depth_if_wanted(&map, bucket).await? else { continue };
+            let created = entries.iter().find_map(|entry| match entry {
+                CatalogEntry::Created { id, name, created_ms, .. } if *id == bucket => {
+                    Some((name.clone(), *created_ms))
+                }
+                _ => None,
+            });
+            let (name, created_ms) = created.unwrap_or(("bucket".into(), 0));
+            tracing::warn!(path = "revived", "{name} was removed, and its objects have come back");
+            changes.push(Change::ReviveBucket { bucket, name, created_ms, grouping_depth });
+        }
+        let are_any = !changes.is_empty();
+        self.insist(changes).await;
+        Ok(are_any)
+    }
+
+    /// The grouping depth of a removed bucket, if the disk has an object that revives it.
+    async fn depth_if_wanted(&self, map: &Map, bucket: BucketId) -> Result<Option<u8>, Error> {
+        let prefix = key::bucket_start(bucket);
+        let mut next = Some(prefix.clone());
+        while let Some(start) = next {
+            let page =
+                self.store.scan_readable(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
+            let mut entries = page.entries.iter();
+            if let Some((key, _)) = entries.find(|(key, it)| key::revives_its_bucket(map, key, it))
+            {
+                return Ok(key::Parsed::of(key).map(|it| it.depth));
+            }
+            next = page.next;
+        }
+        Ok(None)
+    }
+
+    async fn insist(&self, changes: Vec<Change>) {
+        while self.node.follower.propose_each(changes.clone()).await.is_err() {
+            self.node.env.runtime.sleep(self.node.config.quorum_timeout / 2).await;
+        }
     }
 
     /// Syncs after each change, until the disk fails.

@@ -46,6 +46,9 @@ impl RestoreGuard {
         let (env, registry) = (&self.node.env, &self.node.env.registry);
         // Read first: if somebody else rebuilds it meanwhile, the swap fails.
         let replacing = match registry.read(None).await {
+            Ok(tail) if self.node.follower.is_of_another_cluster(&tail) => {
+                return Err(Error::OtherCluster.into());
+            }
             Ok(tail) => tail.end(),
             Err(Error::Empty) => None,
             Err(error) => return Err(error.into()),

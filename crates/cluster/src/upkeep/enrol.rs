@@ -3,7 +3,8 @@
 //! A node is known by its name. One that starts at a new address may have been moved there, or may
 //! be a copy of a node that is still in use, which would open stale disks in place of the live ones
 //! or report those as lost. So it takes over only if the old address is silent, and it has every
-//! disk that the cluster still counts on, with all that the disk was known to have flushed.
+//! disk that the cluster still counts on, with all that the disk was known to have flushed. The
+//! same goes for one that cannot show that its address leads to itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub(super) struct Enrolment {
     pub name: String,
     pub zone: String,
     pub address: String,
+    pub holds_address: bool,
 }
 
 /// Why a node is not in the map as it describes itself.
@@ -45,7 +47,7 @@ pub(super) enum Unenrolled {
 impl Enrolment {
     /// Puts the node in the map, unless its name is there with an address other than `expected`.
     pub async fn propose(&self, follower: &Follower, expected: &str) -> Result<(), ProposeError> {
-        let Self { name, zone, address } = self.clone();
+        let Self { name, zone, address, .. } = self.clone();
         let (own_name, expected) = (name.clone(), expected.to_owned());
         let is_unchanged = move |map: &Map| match map.node_named(&own_name) {
             Some(node) if node.address != expected => Err(Refusal::Overtaken),
@@ -70,7 +72,7 @@ impl Host {
     ) -> Result<(), Unenrolled> {
         let map = self.follower().refresh().await?;
         let known = map.node(self.id()).ok_or(Refusal::NoSuchNode(self.id()))?;
-        if known.address != enrolment.address {
+        if known.address != enrolment.address || !enrolment.holds_address {
             self.require_silence(known).await?;
             self.recall_report().await?;
             self.require_disks(known, devices).await?;

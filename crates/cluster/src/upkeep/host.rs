@@ -37,6 +37,9 @@ pub struct Setup {
     pub zone: String,
     /// Where other nodes reach it.
     pub address: String,
+    /// Whether calls to that address are known to reach this process. If not, it may be a copy of
+    /// the node that is there, and must prove itself as one that has moved.
+    pub holds_address: bool,
     /// Leave out a device that did not open: the cluster will miss it and act.
     pub disks: Vec<DiskSpec>,
     /// How quickly it heals.
@@ -99,7 +102,7 @@ impl Host {
     /// With no map in the archive this waits for the registry, however long. With one it does not,
     /// so that a lost registry can be rebuilt from nodes that have restarted since.
     pub async fn start(env: Env, config: Config, setup: Setup) -> Result<Arc<Self>, StartError> {
-        let Setup { name, zone, address, disks, upkeep, archive } = setup;
+        let Setup { name, zone, address, holds_address, disks, upkeep, archive } = setup;
         let saved = archive.load().await;
         let snapshot = match saved {
             Some(snapshot) => snapshot,
@@ -114,7 +117,7 @@ impl Host {
         let (vowed, archived) = (vow.map_or(Epoch(0), |vow| vow.epoch), follower.map());
         env.runtime.spawn(Box::pin(follower.clone().run()));
 
-        let enrolment = Enrolment { name, zone, address };
+        let enrolment = Enrolment { name, zone, address, holds_address };
         let id = upkeep.persist(&env, || async {
             let enrolled = enrolment.propose(&follower, &enrolment.address).await;
             let known = follower.assume(&enrolment.name, &enrolment.address);

@@ -195,6 +195,9 @@ impl Host {
     }
 
     async fn compare_last_report(&self) -> Option<Revision> {
+        if self.registry_problem() == Some(registry::Error::OtherCluster) {
+            return None;
+        }
         let reports = self.node.env.registry.reports(Some(self.id())).await.ok()?;
         let revision = reports.first().map(|report| report.revision);
         let Some(last) = reports.first().and_then(|it| NodeReport::decode(&it.body)) else {
@@ -218,6 +221,9 @@ impl Host {
     /// Gives what was sent.
     async fn send_report(&self) -> Result<NodeReport, String> {
         let _turn = self.reporting.lock().await;
+        if self.follower().may_be_in_another_cluster() {
+            return Err("the registry does not have this cluster's map".into());
+        }
         let last = self.confirm_last_report().await;
         let last = last.ok_or("the registry did not confirm the last report")?;
         self.replace_report(last).await.map_err(|error| error.to_string())

@@ -31,6 +31,22 @@ impl Map {
         }
     }
 
+    pub(super) fn revive_bucket(
+        &mut self,
+        id: BucketId,
+        name: &str,
+        created_ms: u64,
+        grouping_depth: u8,
+    ) -> Applied {
+        require(self.removed_buckets.contains(&id), Refusal::AlreadySo)?;
+        let name = recovered_name(name, id);
+        let bucket = Bucket::new(id, name, created_ms, grouping_depth, Epoch(0));
+        self.add_bucket(Bucket { opened_at: self.epoch, in_doubt: true, ..bucket })?;
+        self.removed_buckets.remove(&id);
+        self.fenced_at = self.epoch;
+        Ok(())
+    }
+
     /// A removed bucket that this map still has may have been written to since it came back. So it
     /// loses its name and its readers, and keeps its keys.
     fn doubt_bucket(&mut self, id: BucketId) -> Applied {

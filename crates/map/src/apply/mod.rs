@@ -3,6 +3,7 @@
 mod access;
 mod catalog;
 mod disks;
+mod readmit;
 mod rounds;
 mod seats;
 mod tenants;
@@ -101,6 +102,10 @@ impl Map {
             }
             Change::Grant { ref id, grant } => self.grant(id, grant),
             Change::RemoveAccessKey { ref id } => self.remove_access_key(id),
+            Change::ReviveBucket { bucket, ref name, created_ms, grouping_depth } => {
+                self.revive_bucket(bucket, name, created_ms, grouping_depth)
+            }
+            Change::Readmit { disk, stamp } => self.readmit(disk, stamp),
             Change::Recall(ref entry) => self.recall(entry),
             Change::RecallFloor { rose_at } => self.recall_floor(rose_at),
         }

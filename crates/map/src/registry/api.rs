@@ -107,6 +107,12 @@ pub enum Error {
          from a backup; rebuild it from the nodes", .0.epoch.0
     )]
     Diverged(Position),
+    /// Its map is not of the caller's cluster. A node finds that out, as the map is opaque here.
+    #[error(
+        "the registry holds another cluster, and is left alone; check `registry.prefix`, or give \
+         this cluster a new one and rebuild the registry there"
+    )]
+    OtherCluster,
 }
 
 /// The answer to a call.

@@ -27,7 +27,7 @@ fn damage_beyond_opening(stage: &Stage) {
 }
 
 /// All three disks go back to before a put. Gives its value, and A's disk as it was with it.
-async fn lose_a_put(stage: &Stage) -> Result<(Value, Image), Violation> {
+pub async fn lose_a_put(stage: &Stage) -> Result<(Value, Image), Violation> {
     let old = [A, B, C].map(|node| (node, stage.snapshot(node)));
     let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
     stage.let_reports_pass().await;

@@ -50,6 +50,9 @@ impl Host {
     pub(super) async fn stand_for_controller(&self) {
         let lease = self.upkeep.lease;
         let holds = || async {
+            if self.follower().may_be_in_another_cluster() {
+                return false;
+            }
             let holder = self.node.env.registry.campaign(self.id(), lease).await;
             holder.inspect(|&it| self.follower().note_controller(self.id(), it)) == Ok(self.id())
         };

@@ -1,0 +1,102 @@
+//! Getting a cluster back when etcd, or more than etcd, is gone.
+
+use std::fs;
+
+use cairn::{Done, Manifest, WHOLE_PATH};
+
+use crate::harness::{Cluster, EtcdCluster, Signal, cairn, eventually, succeeded};
+
+/// Three nodes that hold one object, and have stopped.
+fn stopped_cluster(etcd: &EtcdCluster) -> Cluster {
+    let mut cluster = Cluster::on_etcd(etcd, 3);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("key", b"value").unwrap();
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    cluster
+}
+
+fn start_without_a_registry(cluster: &mut Cluster) {
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
+}
+
+#[test]
+fn the_registry_is_rebuilt_when_every_node_has_a_new_address() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    etcd.wipe();
+    for file in (0..3).map(|node| cluster.config_path(node)).chain([cluster.manifest_path()]) {
+        let text = fs::read_to_string(&file).unwrap();
+        let moved = |text: String, node| {
+            text.replace(&format!("127.0.0.1{node}:"), &format!("127.0.1.1{node}:"))
+        };
+        fs::write(file, (1..=3).fold(text, moved)).unwrap();
+    }
+    cluster.manifest = Manifest::load(&cluster.manifest_path()).unwrap();
+    start_without_a_registry(&mut cluster);
+
+    let rebuild = ["rebuild-registry", "--without", "n2,n3", "--with", "n2,n3", "--yes"];
+    cluster.admin(&rebuild).unwrap();
+    cluster.wait_until_whole();
+    assert_eq!(eventually("a get", || cluster.s3(0, "photos").get("key")), Some(b"value".into()));
+}
+
+#[test]
+fn a_rebuild_waits_for_a_node_that_only_the_operators_list_has() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    cluster.extend(&etcd, 4);
+    etcd.wipe();
+    start_without_a_registry(&mut cluster);
+
+    let mut unlisted = cairn();
+    unlisted.args(["admin", "rebuild-registry", "--yes", "--config"]).arg(cluster.config_path(0));
+    assert!(succeeded(unlisted.output().unwrap()).unwrap_err().contains("--with"));
+
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    cluster.wait_for_complaint(0, WHOLE_PATH, "until node n4");
+    cluster.admin(&["rebuild-registry", "--without", "n4", "--yes"]).unwrap();
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_registry_that_holds_another_cluster_is_neither_rebuilt_nor_reported_to() {
+    let mut etcd = EtcdCluster::start();
+    let mut first = stopped_cluster(&etcd);
+    etcd.wipe();
+    let second = Cluster::on_etcd(&etcd, 3);
+    (0..3).for_each(|node| first.spawn(node, &[]));
+    first.wait_for_status("every node to answer", |status| {
+        status.nodes.iter().all(|node| node.answers)
+    });
+
+    assert!(first.admin(&["rebuild-registry", "--yes"]).unwrap_err().contains("another cluster"));
+    first.wait_for_complaint(0, WHOLE_PATH, "another cluster");
+    second.s3(0, "afterwards").create_bucket().unwrap();
+    second.wait_until_whole();
+}
+
+#[test]
+fn the_disks_alone_bring_back_a_cluster_that_has_lost_etcd_and_every_state_dir() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    etcd.wipe();
+    let secret = cluster.manifest.secret_key.as_bytes();
+    let disk = fs::read(&cluster.manifest.nodes[0].disks[0]).unwrap();
+    assert!(!disk.windows(secret.len()).any(|it| it == secret), "a drive has an access key");
+    for node in &cluster.manifest.nodes {
+        let files = fs::read_dir(node.disks[0].parent().unwrap()).unwrap();
+        let state = files.map(|it| it.unwrap().path()).filter(|it| !node.disks.contains(it));
+        state.for_each(|file| fs::remove_file(file).unwrap());
+    }
+    start_without_a_registry(&mut cluster);
+
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    cluster.wait_until_whole();
+    let made = cluster.admin(&["create-key", "new", "--json"]).unwrap();
+    let key = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
+    cluster.admin(&["grant", &key.id, "read", "*"]).unwrap();
+    let s3 = cluster.s3(0, "photos").with_key(&key.id, &key.secret);
+    assert_eq!(eventually("a get", || s3.get("key")), Some(b"value".into()));
+}

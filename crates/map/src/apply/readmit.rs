@@ -1,0 +1,49 @@
+//! Taking back a lost disk that has turned up again.
+//!
+//! Such a disk usually hands over its keys and is formatted. But it may stand in the only place
+//! where a member could be, as when every drive was replaced and is then restored from a backup.
+
+use super::{Applied, require};
+use crate::{Disk, DiskId, Loss, Map, PartitionId, Presence, REPLICAS, Refusal};
+
+impl Map {
+    /// Whether `disk` is lost, though not by an operator's word, and could fill a lost seat in a
+    /// partition that it has held and that is in doubt.
+    pub fn may_readmit(&self, disk: DiskId) -> bool {
+        self.disk(disk).is_some_and(|disk| {
+            let mut held = disk.partitions.iter().chain(disk.leftover.iter());
+            matches!(disk.presence, Presence::Lost(Loss::Blank | Loss::Failed))
+                && held.any(|id| self.vacancy_for(disk, id).is_some())
+        })
+    }
+
+    /// The lost seat that `disk` could have in partition `id`, if that is in doubt.
+    fn vacancy_for(&self, disk: &Disk, id: PartitionId) -> Option<usize> {
+        let partition = self.placed(id);
+        let member = |seat: usize| self.seated(partition.seats[seat]);
+        let is_apart = |seat| (0..REPLICAS).all(|it| it == seat || member(it).node != disk.node);
+        let is_open = partition.doubt.is_some() && partition.moving.is_none();
+        (0..REPLICAS).find(|&seat| is_open && member(seat).is_lost() && is_apart(seat))
+    }
+
+    pub(super) fn readmit(&mut self, id: DiskId, stamp: u64) -> Applied {
+        require(self.may_readmit(id), Refusal::Overtaken)?;
+        let (disk, now) = (self.seated(id).clone(), self.epoch);
+        for partition in disk.leftover.iter().filter(|&it| !disk.partitions.contains(it)) {
+            let Some(seat) = self.vacancy_for(&disk, partition) else { continue };
+            let vacating = self.placed(partition).seats[seat];
+            self.disk_mut(vacating).leave(partition);
+            self.partitions.update(partition, |entry| {
+                entry.seats[seat] = id;
+                entry.reseated(now);
+            });
+            self.disk_mut(id).partitions.insert(partition);
+            self.probation.insert((partition, id), now);
+        }
+        // Nothing is known of its age, so it is older than anything that it has told the map.
+        let unseen = disk.stamp.max(stamp) + 1;
+        let entry = self.disk_mut(id);
+        (entry.presence, entry.stamp, entry.settled_stamp) = (Presence::Silent, unseen, unseen);
+        self.roll_back(id, disk.opened_at, stamp)
+    }
+}

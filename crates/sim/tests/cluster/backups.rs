@@ -1,0 +1,149 @@
+//! The members' drives are restored from a backup, as the operator's guide says.
+
+use std::sync::Arc;
+
+use cairn_cluster::{Operation, key};
+use cairn_disk::Image;
+use cairn_map::{Bucket, Disk};
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Value, ms, until};
+
+use crate::stage::*;
+
+const MEMBERS: [cairn_map::NodeId; 3] = [A, B, C];
+
+async fn back_up(stage: &Stage) -> [Image; 3] {
+    stage.let_reports_pass().await;
+    MEMBERS.map(|node| stage.snapshot(node))
+}
+
+/// The nodes start one after another.
+async fn restore(stage: &Stage, images: [Image; 3]) {
+    MEMBERS.into_iter().zip(images).for_each(|(node, image)| stage.roll_back(node, 0, image));
+    for node in MEMBERS {
+        stage.machine(node).start();
+        sleep(ms(700)).await;
+    }
+}
+
+fn holders_of_the_object(stage: &Stage, bucket: &Bucket) -> usize {
+    let key = key::object(bucket, KEY).expect("it is short");
+    let stat = |node| stage.machine(node).drives()[0].contents().autopsy().stat(&key);
+    MEMBERS.into_iter().filter_map(stat).filter(|it| it.object.is_some()).count()
+}
+
+/// Gives the bucket, the value that it held, and a backup from that time.
+async fn remove_a_bucket(stage: &Stage) -> Result<(Arc<Bucket>, Value, [Image; 3]), Violation> {
+    let bucket = stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
+    let client = stage.client(WRITER).in_bucket(bucket.clone());
+    let value = client.put(KEY, 100).await.expect("all is well");
+    stage.until_whole().await?;
+    let backup = back_up(stage).await;
+    client.delete(KEY).await.expect("all is well");
+    client.remove_bucket().await.expect("it is empty");
+    stage.raise_the_floor().await?;
+    stage.let_reports_pass().await;
+    Ok((bucket, value, backup))
+}
+
+#[test]
+fn a_bucket_that_was_removed_since_the_backup_comes_back_under_another_name() {
+    holds(async |stage| {
+        let (bucket, value, backup) = remove_a_bucket(&stage).await?;
+        restore(&stage, backup).await;
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        sleep(ms(3000)).await;
+        assert_eq!(holders_of_the_object(&stage, &bucket), 3);
+
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        assert!(back.name.starts_with("albums-recovered-") && back.in_doubt);
+        assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}
+
+#[test]
+fn it_stays_removed_if_a_member_was_not_restored() {
+    holds(async |stage| {
+        let (bucket, _, [a, b, _]) = remove_a_bucket(&stage).await?;
+        stage.until_whole().await?;
+        stage.bring_back(A, a);
+        stage.bring_back(B, b);
+        until("its keys are swept", || holders_of_the_object(&stage, &bucket) == 0).await?;
+        assert!(stage.map().removed_buckets().contains(&bucket.id));
+        Ok(())
+    });
+}
+
+async fn restore_after_a_start_on_blank_drives(stage: Stage, format: bool) -> Played {
+    let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+    stage.until_whole().await?;
+    let (backup, disks) = (back_up(&stage).await, stage.holders(KEY));
+    MEMBERS.into_iter().for_each(|node| stage.wipe(node));
+    until("all are lost", || disks.iter().all(|&it| stage.map().seated(it).is_lost())).await?;
+    if format {
+        let are_replaced = || {
+            MEMBERS.into_iter().for_each(|node| stage.machine(node).offer_drives());
+            stage.holders(KEY).iter().all(|it| !disks.contains(it))
+        };
+        until("new disks have the seats", are_replaced).await?;
+        stage.let_reports_pass().await;
+    }
+
+    restore(&stage, backup).await;
+    stage.order(Operation::AcceptSurvivors).await?;
+    stage.until_whole().await?;
+    assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+    Ok(())
+}
+
+#[test]
+fn a_restore_ends_though_the_nodes_have_started_once_on_blank_drives() {
+    holds_in_production(async |stage| restore_after_a_start_on_blank_drives(stage, false).await);
+}
+
+#[test]
+fn a_restore_ends_though_the_blank_drives_were_formatted() {
+    holds_in_production(async |stage| restore_after_a_start_on_blank_drives(stage, true).await);
+}
+
+#[test]
+fn a_disk_that_was_being_formatted_where_the_backup_is_put_is_not_waited_for() {
+    holds(async |stage| {
+        let backup = back_up(&stage).await;
+        let unopened = MEMBERS.map(|node| stage.hold_change(node, "OpenDisk"));
+        MEMBERS.into_iter().for_each(|node| stage.wipe(node));
+        until("all are formatted", || unopened.iter().all(|it| it.caught() > 0)).await?;
+
+        restore(&stage, backup).await;
+        drop(unopened);
+        let is_served = |disk: &Disk| disk.is_lost() || stage.replica(disk).is_some();
+        until("each disk serves or is lost", || stage.map().disks().all(is_served)).await
+    });
+}
+
+#[test]
+fn a_restore_ends_though_the_disks_were_lost_for_their_damage() {
+    holds_in_production(async |stage| {
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+        stage.until_whole().await?;
+        let (backup, geometry) = (back_up(&stage).await, stage.layout.geometry);
+        stage.put().await?;
+        for node in MEMBERS {
+            stage.roll_back(node, 0, stage.snapshot(node));
+            let drive = stage.machine(node).drives().remove(0);
+            let sectors = (0..geometry.disk_bytes).step_by(geometry.sector_bytes as usize);
+            sectors.for_each(|sector| drive.disk().flip_bit(sector + 40));
+        }
+        MEMBERS.into_iter().for_each(|node| stage.machine(node).start());
+        until("all are lost", || stage.map().losses(PARTITION) == 3).await?;
+
+        restore(&stage, backup).await;
+        stage.order(Operation::AcceptSurvivors).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}

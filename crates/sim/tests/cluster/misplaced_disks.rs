@@ -1,0 +1,128 @@
+//! Drives that hold a disk of this cluster, and cannot serve as that disk where they are.
+
+use std::sync::Arc;
+
+use cairn_cluster::{DiskSpec, DiskState, Env, Format, Host, Operation, Setup};
+use cairn_disk::Image;
+use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::executor::{Process, sleep};
+use cairn_sim::cluster::machinery::{Drive, SimRuntime};
+use cairn_sim::cluster::{Crash, Folder, Layout, ms, until};
+
+use crate::accepting::lose_a_put;
+use crate::stage::*;
+
+/// Restarts `node` with one more drive, which holds `image`.
+fn attach(stage: &Stage, node: NodeId, image: Image) {
+    let machine = stage.machine(node);
+    machine.crash(Crash::Power);
+    machine.add_drive();
+    stage.roll_back(node, machine.drives().len() - 1, image);
+    machine.start();
+}
+
+fn state(stage: &Stage, node: NodeId, slot: usize) -> Option<DiskState> {
+    Some(stage.machine(node).host()?.disks().get(slot)?.1.clone())
+}
+
+async fn accept_with_the_original_in(node: NodeId, stage: Stage) -> Played {
+    let (value, original) = lose_a_put(&stage).await?;
+    attach(&stage, node, original);
+    until("it runs", || stage.machine(node).host().is_some()).await?;
+    sleep(ms(1000)).await;
+    stage.order(Operation::AcceptSurvivors).await?;
+    stage.until_whole().await?;
+    assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+    assert_eq!(stage.disk(A).path, "0", "the drive that the map has goes on serving");
+    Ok(())
+}
+
+#[test]
+fn an_original_beside_its_backup_hands_over_before_survivors_are_accepted() {
+    holds(async |stage| accept_with_the_original_in(A, stage).await);
+}
+
+#[test]
+fn so_does_a_disk_in_the_wrong_node() {
+    holds(async |stage| accept_with_the_original_in(WRITER, stage).await);
+}
+
+/// The first drive got the id in a history that is lost, where it had replaced a member.
+#[test]
+fn one_id_on_two_drives_of_a_node_does_not_stop_the_roll_call() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        let registry = stage.registry.backup();
+        let folders = Vec::from_iter(stage.machines().iter().map(|it| it.folder().files()));
+        let (drives, member) = ([B, C].map(|node| (node, stage.snapshot(node))), stage.disk(A).id);
+        stage.wipe(A);
+        until("it is replaced", || !stage.holders(KEY).contains(&member)).await?;
+        let id = stage.disk(A).id;
+
+        for (machine, files) in stage.machines().into_iter().zip(folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        drives.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        stage.registry.restore(registry);
+        stage.machines().iter().for_each(|machine| machine.start());
+        until("the first is read", || matches!(state(&stage, A, 0), Some(DiskState::Unused(_))))
+            .await?;
+        stage.machine(A).add_drive();
+        until("the second has its id", || state(&stage, A, 1) == Some(DiskState::Serving(id)))
+            .await?;
+
+        stage.order(REBUILD).await?;
+        until("all have answered", || stage.map().unheard().next().is_none()).await?;
+        stage.until_whole().await?;
+        assert_eq!(state(&stage, A, 1), Some(DiskState::Serving(id)));
+        Ok(())
+    });
+}
+
+#[test]
+fn leave_to_format_ends_with_the_attempt_that_is_refused() {
+    holds_in_production(async |stage| {
+        let lost = stage.disk(A).id;
+        stage.order(Operation::DeclareLost(vec![lost])).await?;
+        let machine = stage.machine(A);
+        let is_left_alone =
+            || state(&stage, A, 0).is_some_and(|it| it.to_string().contains("replace"));
+        until("it has handed over", is_left_alone).await?;
+        sleep(ms(100)).await;
+
+        let unheard = stage.cut(A, [B, C]);
+        machine.offer_drives();
+        until("it is refused", || state(&stage, A, 0) == Some(DiskState::Kept(lost))).await?;
+        drop(unheard);
+        until("it is dealt with", || is_left_alone() || !machine.replicas().is_empty()).await?;
+        assert!(machine.replicas().is_empty(), "it was formatted after the refusal");
+        Ok(())
+    });
+}
+
+/// The clone has A's name and address, an empty folder and a blank drive. Calls to A still reach A.
+#[test]
+#[should_panic(expected = "the clone had a healthy disk recorded as lost")]
+fn known_issue_a_clone_with_the_same_ip_address_has_a_healthy_disk_recorded_as_lost() {
+    holds_in_production(async |stage| {
+        let (process, map) = (Process::start("clone".into()), stage.map());
+        let Layout { geometry, timing, store, upkeep, config, .. } = stage.layout.clone();
+        let drive = Drive::new(geometry.disk_bytes, geometry.sector_bytes as usize, timing);
+        let (path, device) = (stage.disk(A).path, drive.plug_into(process));
+        let disks = vec![DiskSpec { path, device, geometry, store, format: Format::Never }];
+        let cairn_map::Node { name, zone, address, .. } = map.node(A).expect("it joined").clone();
+        let archive = Arc::new(Folder::default());
+        let setup = Setup { name, zone, address, holds_address: true, disks, upkeep, archive };
+        let env = Env {
+            runtime: Arc::new(SimRuntime::new(process)),
+            transport: stage.network.transport(WRITER),
+            registry: stage.registry.client(WRITER),
+        };
+        process.spawn(async move { drop(Host::start(env, config, setup).await) });
+        sleep(ms(3000)).await;
+        process.kill();
+        assert!(!stage.disk(A).is_lost(), "the clone had a healthy disk recorded as lost");
+        Ok(())
+    });
+}

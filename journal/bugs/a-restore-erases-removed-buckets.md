@@ -1,0 +1,25 @@
+# Restoring a backup erases the buckets that were removed since
+
+Kind: lost data. Status: fixed.
+
+## How it showed
+
+A bucket was emptied and removed by mistake, and all disks were restored. Within seconds they had dropped its objects.
+
+## Cause
+
+The sweep and the hand-over dropped every key of a removed bucket, whatever had become of the disk.
+
+## Fix
+
+A disk keeps such keys while it is rolled back, or their partition is in doubt or bound to be. An object in such a partition revives its bucket, as `NAME-recovered-ID`, private and in doubt. That happens before survivors are accepted. If a member remembers more, the keys are swept as before.
+
+By reading, a restored disk that has *left* the partition since still drops its copy if it hands over before the members are known to be rolled back. That costs the object only if all three seats have moved since the backup.
+
+## Test
+
+`a_bucket_that_was_removed_since_the_backup_comes_back_under_another_name` failed before. `it_stays_removed_if_a_member_was_not_restored` is its control.
+
+## Cost
+
+A new change to the map, `ReviveBucket`. A removed bucket also comes back in this way, with no restore, if the only survivor of a partition had missed its deletes.
