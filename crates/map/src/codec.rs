@@ -4,10 +4,13 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::format_7::OldMap;
 use crate::{Change, Map};
 
 /// The first byte of every encoding.
-const FORMAT: u8 = 7;
+const FORMAT: u8 = 8;
+/// Still read, by [`crate::format_7`].
+const OLD_FORMAT: u8 = 7;
 
 const AMPLE_BYTES_PER_PARTITION: usize = 32;
 
@@ -33,7 +36,21 @@ impl Map {
 
     /// From a snapshot.
     pub fn decode(snapshot: &[u8]) -> Result<Self, Undecodable> {
-        decode(snapshot)
+        match snapshot.first() {
+            Some(&OLD_FORMAT) => decode::<OldMap>(OLD_FORMAT, snapshot).map(Self::from),
+            _ => decode(FORMAT, snapshot),
+        }
+    }
+
+    /// Goes on to the next epoch by an encoded delta. False, and nothing changes, if that cannot be
+    /// read or does not apply.
+    #[must_use]
+    pub fn follow(&mut self, delta: &[u8]) -> bool {
+        self.follows_format_7 = delta.first() == Some(&OLD_FORMAT);
+        let format = if self.follows_format_7 { OLD_FORMAT } else { FORMAT };
+        let applied = decode::<Vec<Change>>(format, delta).is_ok_and(|it| self.apply(&it).is_ok());
+        self.follows_format_7 = false;
+        applied
     }
 }
 
@@ -45,7 +62,7 @@ impl Change {
 
     /// From a delta.
     pub fn decode(delta: &[u8]) -> Result<Vec<Self>, Undecodable> {
-        decode(delta)
+        decode(FORMAT, delta)
     }
 }
 
@@ -55,9 +72,11 @@ fn encode(value: &impl Serialize, expected_bytes: usize) -> Bytes {
     postcard::to_extend(value, bytes).expect("a vector takes any length").into()
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
+fn decode<T: DeserializeOwned>(expected: u8, bytes: &[u8]) -> Result<T, Undecodable> {
     match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(|_| Undecodable::Corrupt),
+        Some((&format, rest)) if format == expected => {
+            postcard::from_bytes(rest).map_err(|_| Undecodable::Corrupt)
+        }
         Some((&format, _)) => Err(Undecodable::Format(format)),
         None => Err(Undecodable::Corrupt),
     }

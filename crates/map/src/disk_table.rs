@@ -10,6 +10,15 @@ use crate::{Disk, DiskId};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DiskTable(Pages<Option<Arc<Disk>>, 64>);
 
+/// From the place of every id that was given out.
+impl FromIterator<Option<Disk>> for DiskTable {
+    fn from_iter<I: IntoIterator<Item = Option<Disk>>>(places: I) -> Self {
+        let mut table = Self::default();
+        table.0.extend(places.into_iter().map(|disk| disk.map(Arc::new)));
+        table
+    }
+}
+
 impl DiskTable {
     pub fn get(&self, id: DiskId) -> Option<&Disk> {
         self.0.get(id.0 as usize)?.as_deref()

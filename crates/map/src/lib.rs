@@ -17,6 +17,7 @@ mod codec;
 mod disk;
 mod disk_table;
 mod forgotten_floors;
+mod format_7;
 mod history;
 mod ids;
 mod map;

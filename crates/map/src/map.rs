@@ -7,6 +7,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_table::DiskTable;
+use crate::format_7::LATER_RULES;
 use crate::history::{Landmark, Trail};
 use crate::partition_table::PartitionTable;
 use crate::{
@@ -24,6 +25,9 @@ pub struct Map {
     /// Secret, so that a client cannot choose keys that all land on the same disks.
     pub(crate) hash_key: (u64, u64),
     pub(crate) omitted: Option<Rule>,
+    /// Set only while a delta of that format is being applied.
+    #[serde(skip)]
+    pub(crate) follows_format_7: bool,
     pub(crate) epoch: Epoch,
     pub(crate) trail: Trail,
     pub(crate) reshaped_at: Epoch,
@@ -67,6 +71,7 @@ impl Map {
             cluster,
             hash_key,
             omitted: None,
+            follows_format_7: false,
             epoch: Epoch(1),
             trail: Trail::default(),
             reshaped_at: Epoch(0),
@@ -100,9 +105,9 @@ impl Map {
         Self { omitted: rule, ..self }
     }
 
-    /// Always true outside simulations.
+    /// Always true outside simulations, but for the newer rules while an old delta is applied.
     pub fn obeys(&self, rule: Rule) -> bool {
-        self.omitted != Some(rule)
+        self.omitted != Some(rule) && !(self.follows_format_7 && LATER_RULES.contains(&rule))
     }
 
     /// Which cluster this is.

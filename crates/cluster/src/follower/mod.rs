@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use arc_swap::Guard;
 use cairn_map::registry::{Entry, Error, Position, Snapshot, Tail};
-use cairn_map::{Change, Epoch, Map, NodeId, Undecodable};
+use cairn_map::{Epoch, Map, NodeId, Undecodable};
 use parking_lot::Mutex;
 
 use self::current::Current;
@@ -182,7 +182,7 @@ impl Follower {
                 break;
             }
             // Its proposer applied it to this very map, so only another release could disagree.
-            if !Change::decode(&entry.delta).is_ok_and(|changes| map.apply(&changes).is_ok()) {
+            if !map.follow(&entry.delta) {
                 tracing::error!("cannot apply {} of the map; upgrade Cairn", entry.position.epoch);
                 break;
             }

@@ -24,7 +24,7 @@ pub(crate) use self::upkeep::{Answer, Knowledge, Listing, Question, Roster, Stre
 use crate::{ByteRange, Frame, Lane};
 
 /// The first byte of every header.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// The most payload that a message may carry in the small lane.
 pub(crate) const SMALL_LANE_BYTES: u64 = 128 * 1024;

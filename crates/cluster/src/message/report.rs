@@ -5,7 +5,7 @@ use cairn_map::{DiskId, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of a report.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// Left with the registry about once a second.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,44 @@ pub struct DiskReport {
 impl NodeReport {
     /// `None` if it is of another format.
     pub fn decode(body: &[u8]) -> Option<Self> {
-        postcard::from_bytes(body.strip_prefix(&[FORMAT])?).ok()
+        match body.split_first()? {
+            (&FORMAT, rest) => postcard::from_bytes(rest).ok(),
+            (1, rest) => Self::decode_format_1(rest),
+            _ => None,
+        }
+    }
+
+    /// As commit 13e223f wrote it. Its flush counts still show a disk that has been rolled back.
+    fn decode_format_1(body: &[u8]) -> Option<Self> {
+        type OldDisk = (DiskId, Epoch, bool, bool, u64, u64, u64, u64, bool);
+        let (started, disks, problems, severed): (_, Vec<OldDisk>, _, _) =
+            postcard::from_bytes(body).ok()?;
+        let convert = |(
+            disk,
+            opened_at,
+            serving,
+            failed,
+            flush_count,
+            used_bytes,
+            capacity_bytes,
+            damaged,
+            lacks_room,
+        )| {
+            DiskReport {
+                disk,
+                opened_at,
+                serving,
+                failed,
+                flush_count,
+                used_bytes,
+                capacity_bytes,
+                damaged,
+                lacks_room,
+                hung: false,
+            }
+        };
+        let disks = disks.into_iter().map(convert).collect();
+        Some(Self { started, disks, problems, severed, ..Self::default() })
     }
 
     /// As the registry keeps it.
@@ -63,5 +100,20 @@ impl NodeReport {
     /// What it says of one disk.
     pub fn disk(&self, id: DiskId) -> Option<&DiskReport> {
         self.disks.iter().find(|report| report.disk == id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_report_of_the_format_before_keeps_its_flush_counts() {
+        let report = NodeReport::decode(&[1, 1, 1, 7, 9, 1, 0, 42, 10, 20, 0, 0, 0, 1, 3]).unwrap();
+        assert_eq!(
+            report.disk(DiskId(7)).map(|it| (it.opened_at, it.flush_count)),
+            Some((Epoch(9), 42))
+        );
+        assert_eq!(report.severed, [NodeId(3)]);
     }
 }

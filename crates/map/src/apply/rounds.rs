@@ -97,9 +97,9 @@ impl Map {
                 entry.settled[seat] = seal.min(entry.seal);
                 let settled = entry.settled.into_iter().min().unwrap_or_default();
                 if settled > entry.floor {
-                    entry.raise_floor(settled, now);
-                    if !has_horizon {
-                        entry.horizon = settled;
+                    match has_horizon {
+                        true => entry.raise_floor(settled, now),
+                        false => (entry.floor, entry.horizon) = (settled, settled),
                     }
                     // A read repair of what one of the tombstones deleted may still be on its way.
                     entry.fenced_at = now;

@@ -176,7 +176,9 @@ impl Map {
         });
         for at in (0..REPLICAS).filter(|&at| is_given(at)) {
             self.disk_mut(previous.seats[at]).leave(id);
-            self.probation.insert((id, seats[at]), now);
+            if !self.follows_format_7 {
+                self.probation.insert((id, seats[at]), now);
+            }
             let disk = self.disk_mut(seats[at]);
             disk.partitions.insert(id);
             disk.unsynced.insert(id);
