@@ -9,27 +9,106 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 
 | Bug | Status |
 |---|---|
+| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
+| [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
+| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
+| [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
+| [With buffered I/O, what a failed flush left in the page cache is acknowledged later](a-failed-flush-leaves-writes-in-the-page-cache.md) | fixed |
+| [A put or delete that failed comes back with a disk, and undoes tags that were acknowledged later](a-failed-write-undoes-tags.md) | fixed |
+| [One flipped bit in the last commit of the last current disk turns all its keys into errors](a-flipped-bit-in-the-last-commit.md) | fixed |
+| [A device that has grown is lost with its first superblock area](a-grown-device-loses-its-second-superblock.md) | fixed |
+| [After drives are renumbered, `declare-lost` by path loses the healthy disk too](a-path-names-two-disks.md) | fixed |
+| [Restoring a backup erases the buckets that were removed since](a-restore-erases-removed-buckets.md) | fixed |
+| [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |
+| [A former member erases its copy on the word of a single member](erasing-on-one-members-word.md) | fixed |
+| [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
+| [On a sparse file, a spell of failing reads makes garbage collection destroy good objects](failing-reads-under-a-sparse-file.md) | fixed |
+| [A lost disk stops handing over at an unreadable leaf of its index, and is formatted with good keys on it](hand-over-stops-at-a-lost-leaf.md) | fixed |
+| [A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever](rotten-failed-put-after-a-power-cut.md) | fixed |
+| [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
 
 ## Wrong answers
 
 | Bug | Status |
 |---|---|
+| [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
+| [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | **open** |
+| [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **open** |
+| [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
+| [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
+| [A copy onto itself shows the tags of an earlier object](a-copy-shows-the-tags-of-an-earlier-object.md) | fixed |
+| [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
+| [A virtual host in another case, or with a final dot, acts on another bucket](a-host-in-another-spelling.md) | fixed |
+| [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | fixed |
+| [A failed put that a second restore brings back undoes an acknowledged conditional write](a-second-restore-brings-a-failed-put-back.md) | fixed |
+| [After an overwrite through a node with a slow clock, the new value passes for the old](a-slow-clock-dates-an-overwrite.md) | fixed |
+| [`check-disk` passes a disk with damaged parts or tags](check-disk-overlooks-parts-and-tags.md) | fixed |
+| [ListParts shows an upload that has ended as open, with parts missing](list-parts-shows-an-ended-upload.md) | fixed |
+| [Old tags are served from a partition that comes into doubt during the read](old-tags-from-a-doubted-partition.md) | fixed |
+| [A restored disk drops its tombstones before it has caught up, and deleted values return](restored-disk-drops-tombstones.md) | fixed |
+| [`accept-survivors` gives up writes that are on attached disks](survivors-accepted-beside-attached-disks.md) | fixed |
+| [A value comes back after its delete, when the floor stops between two epochs](value-returns-after-a-failed-delete.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
 | Bug | Status |
 |---|---|
+| [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
+| [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
+| [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **open** |
+| [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
+| [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **open** |
+| [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
+| [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
+| [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
+| [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
+| [A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`](a-late-drive-and-dev-without-a-registry.md) | fixed |
+| [`rebuild-registry` overwrites another cluster's registry](a-rebuild-overwrites-another-cluster.md) | fixed |
+| [A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it](a-repair-waits-for-a-lost-read.md) | fixed |
+| [A part that is sent again makes a completion hang, for minutes if it is large](a-repeated-part-hangs-a-completion.md) | fixed |
+| [After one start on blank drives, a restore never ends](a-restore-after-blank-drives.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
+| [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |
+| [With etcd over its quota `status` says "whole", and healthy disks are given up afterwards](etcd-over-its-quota.md) | fixed |
+| [Once every node has a new address, no command works](every-node-at-a-new-address.md) | fixed |
+| [A lost disk whose reads all fail is waited for without end](failing-lost-disk-is-waited-for.md) | fixed |
+| [A rack that has lost most of its nodes leaves partitions at two copies](most-of-a-rack.md) | fixed |
+| [On well-filled disks, moves wait for each other for ever](moves-wait-for-each-other.md) | fixed |
+| [One id on two drives of a node stops the roll call](one-id-on-two-drives.md) | fixed |
+| [A node with no disks aborts when given one, and three bad settings pass](settings-that-crash-a-node.md) | fixed |
 | [A signal ends a node with nothing in its log, and SIGHUP is one of them](silent-death.md) | fixed |
+| [A slow get is cut off when its key is overwritten](slow-get-cut-off-by-an-overwrite.md) | fixed |
+| [On a nearly full disk small puts starve a large write, so that no flush ends and memory grows without bound](small-puts-starve-a-large-write.md) | fixed |
 | [Stopping all nodes at once cuts short the requests under way](stopping-together.md) | fixed |
+| [Reading the tags of a salvaged value never ends](tags-of-a-salvaged-value-loop.md) | fixed |
+| [`status` does not say which lost disk the members are waiting for](the-awaited-disk-is-not-named.md) | fixed |
+| [The scrub starts again whenever a disk is opened, and is too slow for a full one](the-scrub-never-reaches-the-end.md) | fixed |
+| [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
+| [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
 
 ## Security
 
 | Bug | Status |
 |---|---|
+| [A right that was withdrawn returns when the registry and the nodes' folders are restored](a-withdrawn-right-returns.md) | **open** |
+| [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
+| [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | fixed |
+| [A bucket's owner fills etcd in two minutes, and then no key can be revoked](an-owner-fills-etcd.md) | fixed |
+| [A node at a dead node's address is taken for both](calls-do-not-name-their-callee.md) | fixed |
+| [Listings, and batches of deletes, take memory without bound](listings-take-memory-without-bound.md) | fixed |
+| [A client's long changes of the map starve revocations](long-changes-starve-revocations.md) | fixed |
+| [Names that collide in a hash stall gets in every bucket](names-that-collide-in-a-hash.md) | fixed |
+| [Some requests are neither honoured nor refused](parts-of-a-request-are-passed-over.md) | fixed |
+| [Anybody can fill the log at 100 MiB a second](strangers-fill-the-log.md) | fixed |
+| [Uploads that trickle, stop or hang up keep room from everybody else](uploads-keep-room-they-only-declared.md) | fixed |
 
 ## The checks themselves
 
 | Bug | Status |
 |---|---|
+| [The cluster's oracle lets pass more than the three limits allow](oracle-excuses.md) | **partly fixed** |
+| [The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit](the-oracle-finds-no-version-for-tags.md) | fixed |
+| [The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo](the-store-oracle-and-a-lost-batch-of-moves.md) | fixed |
+| [Three earlier fixes had no test](three-fixes-had-no-test.md) | fixed |
+| [`cairn verify` passes a wrong 416 and a wrong ETag](verify-passes-wrong-answers.md) | fixed |
