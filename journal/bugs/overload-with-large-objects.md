@@ -1,6 +1,6 @@
 # Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: partly fixed.
 
 ## How it showed
 
@@ -18,15 +18,27 @@ With objects of just over 1 MiB, puts fell to about 2 a second of 55. Up to 29% 
 While memory is short, a get finds out its size and is charged before it reads (`s3/src/clients/charge.rs`). A write that carries a whole window counts as three requests,
 and so does a stream that waits for its quorum. Puts and gets count as long from the same size on.
 
-The same load was then served at 140 a second of 178 with 800 KiB. With 1 MiB it was 188 of 120, as gets took the place of puts, which had 17 of 60. About 3% of the failures were
-not `SlowDown`. That is one run, on a busy machine. The median wait was still 3 to 5 s, since gets are not weighed by their size.
+That helps, but not reliably. All runs were on a machine with five times as much work as processors:
+
+| Objects | Run | Served a second, of what it can | Puts | Failures that were not `SlowDown` |
+|---|---|---|---|---|
+| 800 KiB | 1 | 140 of 178 | 33 of 89 | 3% |
+| 800 KiB | 2 | 49 of 180 | 5 of 90 | 10% |
+| 1 MiB | 1 | 188 of 120, as gets took the place of puts | 17 of 60 | 3% |
+| 1 MiB | 2 | 117 of 109 | 26 of 52 | 8% |
+
+## Attempts
+
+The queue of commits still grows to three times its limit, since many puts are let in together while their bodies are on the way. And the queue of reads seldom sheds, so gets crowd puts out.
+Two things were tried and taken back: judging a large put again once its body has come, and weighing each get by the mean size of recent ones. With both, 64 of 179 were served at 800 KiB.
+The second did not make a scripted scene shed either, and why was not found. The first did make such a scene refuse the late puts.
 
 A commit that times out in a full queue still gets `ServiceUnavailable`, because it may yet take effect.
 
 ## Test
 
 `an_answer_for_which_there_is_no_room_is_not_made`, `fewer_slow_writes_are_an_overload_if_each_carries_a_window`, and the put of two windows in
-`an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwards`.
+`an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwards`. What is left: `known_issue_large_puts_that_were_let_in_earlier_overfill_a_queue_that_sheds`.
 
 ## Cost
 

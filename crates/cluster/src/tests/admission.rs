@@ -147,3 +147,29 @@ async fn fewer_slow_writes_are_an_overload_if_each_carries_a_window() {
         assert_eq!(refused.get(), sheds, "with {size_bytes} bytes each");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "joined a queue that was over its limit")]
+async fn known_issue_large_puts_that_were_let_in_earlier_overfill_a_queue_that_sheds() {
+    let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+    let mut early = stage.client.put(&stage.bucket, "early", WINDOW as u64);
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(RUN / 4))));
+    let end = Instant::now() + 2 * RUN;
+    let client = async |nth: u64| {
+        sleep(Duration::from_millis(30 * nth)).await;
+        while Instant::now() < end {
+            stage.put("k", &body(nth, WINDOW)).await.ok();
+            sleep(HOP).await;
+        }
+    };
+    let body_arrives = async {
+        while stage.client.node.admits_write() {
+            assert!(Instant::now() < end, "the queue never sheds");
+            sleep(HOP).await;
+        }
+        early.write(body(0, WINDOW)).await?;
+        early.commit([0; 16], Default::default()).await.map(drop)
+    };
+    let (_, outcome) = join(join_all((0..100).map(client)), body_arrives).await;
+    assert_eq!(outcome, Err(Error::Overloaded), "it joined a queue that was over its limit");
+}
