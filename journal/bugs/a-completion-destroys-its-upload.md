@@ -11,5 +11,5 @@ Its commit may lie on a disk that is away, so the claim is replaced by that of a
 
 **Test.** `crates/sim/tests/cluster/failed_completions.rs`, and the abort and the part in `returning_disks.rs`.
 
-**Cost.** A round that settles seals scans its disk's claims. Tombstones wait for a completion that cannot be finished. The first try can still get 503. An upload still ends with no object if every copy of its
+**Cost.** A round that settles seals scans its disk's claims. Tombstones wait for a completion that cannot be finished. An upload still ends with no object if every copy of its
 completion's claim rots; and a claim that the floor passed under an earlier release leaves its upload open even if its object was written and deleted (both reasoned).

@@ -7,7 +7,8 @@ Kind: lost data. Status: fixed.
 **Cause.** Tags were a register of their own, and left the object's version as it was. A disk that returns drops a failed write only if the members have a later conditional write of the object.
 
 **Fix.** A change of tags is a conditional write of the object, which links its bytes (`coordinator/tags.rs`). If a put or a delete replaces the object while it runs, it is acknowledged
-only if that write is of its own epoch or a later one, since an earlier one may be the failed write itself. A former member whose body was lost on the way sends it again as a claim.
+only if that write is of its own epoch or a later one, since an earlier one may be the failed write itself. A former member hands its write over as a claim whenever two members vote,
+also if one of them seems to be away, or a first try was lost or found no room. Staged scenes broke the fix in each of those three ways.
 
 A copy onto itself would then have started again after each change of tags, and starved. So it asks only that the key still has the bytes that it read (the same put, size, ETag and
 millisecond), and reads the headers and tags that it keeps under its ballot.

@@ -15,4 +15,4 @@ and does not report success if it finds itself replaced by a write from before i
 **Test.** `crates/sim/tests/cluster/returning_disks.rs`. The model of conditional writes restores a disk twice, and goes wrong without `RestoredWritesAreVetted` or `FailedPutsInEachEpoch`.
 
 **Cost.** A rolled-back disk looks up its whole index at its peers before it serves (not timed). If it has a write that they lack and one of two voters is away, that partition gives errors
-until the voter returns or is declared lost. A put that every disk had lost with no record is dropped when a backup brings it back, if a conditional write has been made since: to keep it would undo that write.
+until the voter returns or is declared lost; if they have no room for it, the disk waits for room. A put that every disk had lost with no record is dropped when a backup brings it back, if a conditional write has been made since: to keep it would undo that write.
