@@ -27,6 +27,16 @@ async fn restore(stage: &Stage, images: [Image; 3]) {
     }
 }
 
+/// As the guide says. A member that has yet to end its round would cast the doubt again.
+async fn accept_once_nothing_else_is_wrong(stage: &Stage) -> Played {
+    let has_caught_up = |&id: &_| {
+        let map = stage.map();
+        stage.replica(map.seated(id)).is_some() && map.seated(id).is_unmarked(PARTITION)
+    };
+    until("the members have caught up", || stage.holders(KEY).iter().all(has_caught_up)).await?;
+    stage.order(Operation::AcceptSurvivors).await
+}
+
 fn holders_of_the_object(stage: &Stage, bucket: &Bucket) -> usize {
     let key = key::object(bucket, KEY).expect("it is short");
     let stat = |node| stage.machine(node).drives()[0].contents().autopsy().stat(&key);
@@ -93,7 +103,7 @@ async fn restore_after_a_start_on_blank_drives(stage: Stage, format: bool) -> Pl
     }
 
     restore(&stage, backup).await;
-    stage.order(Operation::AcceptSurvivors).await?;
+    accept_once_nothing_else_is_wrong(&stage).await?;
     stage.until_whole().await?;
     assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
     Ok(())
@@ -141,7 +151,7 @@ fn a_restore_ends_though_the_disks_were_lost_for_their_damage() {
         until("all are lost", || stage.map().losses(PARTITION) == 3).await?;
 
         restore(&stage, backup).await;
-        stage.order(Operation::AcceptSurvivors).await?;
+        accept_once_nothing_else_is_wrong(&stage).await?;
         stage.until_whole().await?;
         assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
         Ok(())
