@@ -95,8 +95,6 @@ def run_apart(arguments, folder):
         verdict = "caught" if summary["broken"].get("P2") else "MISSED"
         summary.update(broken={}, checked={})
     print(f"{verdict:8} {folder.name}: {sum(summary['requests'].values())} requests in {history.now() - start:.0f} s", flush=True)
-    if summary["broken"] and SCENARIOS[folder.name].known_fault:
-        print("  It shows a known fault: see docs/promises.md#known-faults.", flush=True)
     for promise, cases in summary["broken"].items():
         print(f"  {promise}, {len(cases)} times: {cases[0]['why']}", flush=True)
     if verdict.islower():

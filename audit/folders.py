@@ -146,7 +146,7 @@ def the_registry_is_lost_and_all_folders_forget_a_rebuild(rig, client, _seconds)
     conclude(rig, client)
 
 
-@scenario(nodes=5, production=True, known_fault=True)
+@scenario(nodes=5, production=True)
 def the_registry_and_one_machine_forget_a_rebuild(rig, client, _seconds):
     """E is cut off and replaced, and then D. D never had the later writes, and the three disks that do are merely away."""
 

@@ -34,7 +34,6 @@ class Scenario:
     fault_layer: bool = True  # Without it a kill is not a power cut, and the disks are driven as in service.
     real_flushes: bool = False  # The disks lie in /var/tmp, wherever the others do.
     beyond_the_limits: bool = False  # Wrong answers are expected, and the audit must find them.
-    known_fault: bool = False  # docs/promises.md lists what it shows. That is said, and the audit still fails.
     short: bool = False  # It is part of `--short`.
 
 
@@ -623,6 +622,31 @@ def a_roll_back_goes_unnoticed_and_the_other_holder_is_given_up(rig, client, _se
     """B still has the writes, so A and C must not answer without it, however long it is away."""
     roll_back_unnoticed(rig, client)
     rig.heal()
+    conclude(rig, client)
+
+
+@scenario(rebuild_after_s=600, short=True)
+def two_machines_and_the_registry_go_back_while_the_third_is_away(rig, client, _seconds):
+    """Just short of the first limit. To B and C it looks like a power cut, and only A has the later writes."""
+
+    def without_a():
+        probe(rig, client, WITNESSES, [B, C], 8)
+        rig.heal()
+        rig.wait_for("the registry is rebuilt", lambda: rig.order("rebuild-registry"))
+
+    first_writes(rig)
+    rig.kill(*rig.nodes, cleanly=True)
+    rig.back_up_registry()
+    for node in (B, C):
+        rig.snapshot(node)
+    rig.start(*rig.nodes)
+    later_writes(rig)
+    rig.kill(*rig.nodes)
+    rig.restore_registry()
+    for node in (B, C):
+        rig.roll_back(node)
+    rig.isolate(A)
+    rig.start_all(meanwhile=without_a)
     conclude(rig, client)
 
 

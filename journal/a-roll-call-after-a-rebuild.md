@@ -83,4 +83,4 @@ vote with no round at all, so a clean opening now probes too. Before the change 
 | Ask every node. | After a blackout every disk would dial every node. One that is no member still ends the log, if it gets there first. |
 
 A clean start now waits for one probe, which takes `peer_timeout` if a peer is dead; that was not measured. Two gaps are left. A member with no mark is believed while the third's disk is still being opened, if the third's folder went back too.
-And the node of a member that was declared lost is not asked before a round.
+And the node of a member that was declared lost is not asked before a round. [Both are closed now](bugs/a-restored-registry-is-believed.md), and so is the fault of the section before.

@@ -1,15 +1,39 @@
 # A registry that is restored together with machines is believed, and old values are served
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 ## How it showed
 
-A and B acknowledge a put. The registry and B's machine are restored to before it, and A is away. B and C serve the old value.
+A and B acknowledge a put. The registry and B's machine are restored to before it, and A is away. B and C serve the old value, and when A returns its put can undo newer ones.
+It showed on real processes, with the embedded registry and with etcd, and the long audit failed on it. Reading found two more ways in: A's disk was still being opened and its folder had gone back too;
+or the only node that knew better had had its disk declared lost, and was not asked.
 
 ## Cause
 
-All that can be reached is just as a power cut would have left it, and Cairn serves after a power cut without waiting for every node.
+Compare two runs. In one, the nodes and the registry lose power at time t, and A never returns. In the other, A and B flush a put after t, all but A is restored to t, and A is away. All that can be reached is the same in
+both. Cairn promised to serve in the first, so it was wrong in the second. One promise had to give, and for every key, since in the second run any partition may have moved to A.
+
+## Fix
+
+The argument needs the registry **and** a node to go down, so only such a node [waits](../../docs/healing.md#when-the-registry-restarts), until every node has been heard or an operator runs `trust-registry`.
+
+| Considered | Why not |
+|---|---|
+| Freeze the map after any restart of the registry | With one node away that stops service for no gain: a node that kept running has its vow. |
+| Stop at every node's agreement | A put that all three flushed changes no map. If A agrees and then dies, B and C merge without it. Hence the mark *unvouched*. |
+| Tell a restore of etcd by its cluster id, term, revision or a lease | Measured on 3.4.23: a restore leaves each as a restart of all members would. Only the members' start times set both apart from an election or a rolling restart. |
+
+What is left: [a node that joined after the backup](a-node-that-joined-after-the-backup.md), and [machines that go back with their memory](machines-turned-back-with-their-memory.md). A wrong `trust-registry` brings the fault back.
 
 ## Test
 
-`known_issue_a_restored_registry_is_believed_while_a_node_has_not_been_heard`, in `crates/sim/tests/cluster/registry_runs.rs`.
+The scenes of `crates/sim/tests/cluster/registry_runs.rs`. Six of them also run without `Rule::RegistryRuns` or `Rule::UnvouchedDisks`, and must then break a promise. Random runs now restart the registry, alone and with nodes, and restore it with
+machines; the oracle's excuse for this fault is gone. On real etcd: `a_run_outlasts_a_rolling_restart_but_no_restart_of_all_members_and_no_restore` and
+`nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator`. In the audit: `two_machines_and_the_registry_go_back_while_the_third_is_away` and `the_registry_and_one_machine_forget_a_rebuild`.
+
+## Cost
+
+- **Availability.** After a power cut that takes the registry too, one node or disk that stays away stops everything until an operator acts. Among 1,800 disks that will be usual. If all return, each disk needs a round with both
+  peers, even after a clean stop, and the start takes a second or two longer (by the timers; not measured). The first start after an upgrade from a release with no runs is such a start.
+- **Load.** Each node reads one more key of the registry a second. The controller reads each etcd member's metrics, some 150 KB, every 4 s.
+- **Formats.** A field in each report and in each disk of the map, two kinds of change, two calls to the registry, and a key in etcd.

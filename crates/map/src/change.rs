@@ -125,6 +125,12 @@ pub enum Change {
     /// Takes back, as rolled back, a lost disk that has turned up with this stamp. See
     /// [`Map::may_readmit`](crate::Map::may_readmit).
     Readmit { disk: DiskId, stamp: u64 },
+
+    /// A disk that is closed went down together with the registry. It is unsynced, even after a clean
+    /// stop, and [unvouched](crate::Disk::unvouched).
+    MarkUnvouched { disk: DiskId, opened_at: Epoch },
+    /// An operator says that the registry was not restored, so an unvouched disk has only crashed.
+    ClearUnvouched { disk: DiskId },
 }
 
 impl Change {

@@ -103,6 +103,9 @@ pub struct Disk {
     pub unsynced: PartitionSet,
     /// Where it is unsynced, and is known to have lost writes that it had flushed.
     pub rolled_back: PartitionSet,
+    /// Where it is unsynced, having gone down together with the registry. Both may have been restored
+    /// from a backup, and then nothing would show what it has lost.
+    pub unvouched: PartitionSet,
     /// Where writes may have been acknowledged, or read, that it has not flushed.
     pub behind: PartitionSet,
     /// Where it may have keys that it must not show. Of a partition that it has left, that is all of
@@ -130,6 +133,7 @@ impl Disk {
             partitions: PartitionSet::default(),
             unsynced: PartitionSet::default(),
             rolled_back: PartitionSet::default(),
+            unvouched: PartitionSet::default(),
             behind: PartitionSet::default(),
             leftover: PartitionSet::default(),
         }
@@ -161,9 +165,9 @@ impl Disk {
         !known && self.is_in_service()
     }
 
-    pub(crate) fn sets_mut(&mut self) -> [&mut PartitionSet; 5] {
-        let Self { partitions, unsynced, rolled_back, behind, leftover, .. } = self;
-        [partitions, unsynced, rolled_back, behind, leftover]
+    pub(crate) fn sets_mut(&mut self) -> [&mut PartitionSet; 6] {
+        let Self { partitions, unsynced, rolled_back, unvouched, behind, leftover, .. } = self;
+        [partitions, unsynced, rolled_back, unvouched, behind, leftover]
     }
 
     /// No round that has begun by `now` clears these marks.

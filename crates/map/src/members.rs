@@ -29,6 +29,11 @@ impl Member {
     pub fn is_lost(&self) -> bool {
         matches!(self.presence, Presence::Lost(_))
     }
+
+    /// Whether it counts toward no quorum, as the end of a move has yet to be ratified.
+    pub fn is_on_probation(&self) -> bool {
+        !self.previous && !self.next
+    }
 }
 
 /// A partition's disks at one epoch.

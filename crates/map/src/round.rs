@@ -62,7 +62,8 @@ impl Map {
 
     /// Whether the marks show that each write of `id` that was acknowledged or read is on one of
     /// `disks`: two of them vote, or one has no mark, or two have only crashed. One that has crashed
-    /// may have lost its last flush unnoticed, so it is not believed on its own.
+    /// may have lost its last flush unnoticed, so it is not believed on its own. Nor are two that are
+    /// [unvouched](Disk::unvouched), as they may have been restored to the same moment.
     pub fn have_every_write(&self, id: PartitionId, disks: &[DiskId]) -> bool {
         let Some((partition, members)) = self.partition(id).zip(self.members(id)) else {
             return false;
@@ -71,10 +72,13 @@ impl Map {
         let is_current =
             |it: &&Member| !it.behind && !self.has_lost_writes(&partition, id, it.disk);
         let (voters, current) = (seated.clone().filter(|it| it.votes), seated.filter(is_current));
+        let is_vouched = |it: &&Member| {
+            !self.seated(it.disk).unvouched.contains(id) || !self.obeys(Rule::UnvouchedDisks)
+        };
         !self.awaits_roll_call(id)
             && (voters.count() > REPLICAS / 2
                 || current.clone().any(|it| it.votes)
-                || current.count() > 1)
+                || current.filter(is_vouched).count() > 1)
     }
 
     /// Whether a partition is in doubt, or will be after its next round: two members have lost their

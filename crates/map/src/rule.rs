@@ -77,11 +77,15 @@ pub enum Rule {
     CompletionsBeforeFloors,
     /// A tombstone counts until a second floor has passed whatever it may have replaced.
     Horizon,
+    /// A node that went down together with the registry opens no disk until every node has been heard.
+    RegistryRuns,
+    /// Its disks then get their votes back only from a peer with no mark, or from all members.
+    UnvouchedDisks,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 36] = [
+    pub const ALL: [Self; 38] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -118,5 +122,7 @@ impl Rule {
         Self::FailedPutsInEachEpoch,
         Self::CompletionsBeforeFloors,
         Self::Horizon,
+        Self::RegistryRuns,
+        Self::UnvouchedDisks,
     ];
 }

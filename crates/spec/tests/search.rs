@@ -69,6 +69,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::Vows | Rule::Probation => return None,
         // The model has no uploads. The simulator's `failed_completions` tests miss this.
         Rule::CompletionsBeforeFloors => return None,
+        // Nor does its registry restart. The simulator's `registry_runs` tests miss these.
+        Rule::RegistryRuns | Rule::UnvouchedDisks => return None,
         // The model has no buckets. The simulator's `catalogs` tests miss this.
         Rule::Catalogs => return None,
     })

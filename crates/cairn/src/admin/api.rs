@@ -91,6 +91,8 @@ pub enum Command {
         #[serde(default)]
         with: Vec<String>,
     },
+    /// Says that the registry has only restarted, so that nodes which went down with it stop waiting
+    TrustRegistry,
     /// Starts verifying every byte on every disk now
     Scrub,
     /// Makes an access key, and shows its secret this once. It has no rights until granted some

@@ -90,6 +90,10 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             }
             "Rebuilt the registry. Every disk is now synced with its peers again.".into()
         }
+        Command::TrustRegistry => {
+            host.operate(Operation::TrustRegistry).await?;
+            "The registry is trusted. Nodes that went down with it now open their disks.".into()
+        }
         Command::Scrub => {
             host.operate(Operation::Scrub).await?;
             "Scrubbing every disk.".into()

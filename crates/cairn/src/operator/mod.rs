@@ -192,6 +192,10 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
              any other node with --with, or its writes are given up.",
             with.join(", ")
         ),
+        Command::TrustRegistry => "This says that the registry was not restored from a backup. If it \
+            was, nodes may serve old values, and writes that only the absent nodes have may be lost: \
+            use `rebuild-registry` then."
+            .into(),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)

@@ -115,3 +115,30 @@ fn an_old_backup_is_noticed_even_by_nodes_that_restart_and_nothing_goes_back() {
     assert!(newer.with_key(&leaked.id, &leaked.secret).get("key").unwrap_err().starts_with("403"));
     load.finish(&cluster, 1);
 }
+
+#[test]
+fn nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    create_bucket(&cluster, 0, "photos");
+    let photos = cluster.s3(0, "photos");
+    photos.put("key", b"value").unwrap();
+    cluster.wait_until_whole();
+
+    for is_trusted in [false, true] {
+        (0..3).for_each(|node| cluster.end(node, Signal::KILL));
+        etcd.kill_all();
+        etcd.start_all();
+        (0..2).for_each(|node| cluster.spawn(node, &[]));
+        let complaint = "n1, n2 went down together with the registry, and open no disk until it has \
+                         heard from n3,";
+        cluster.wait_for_complaint(0, WHOLE_PATH, complaint);
+        if is_trusted {
+            cluster.admin(&["trust-registry", "--yes"]).unwrap();
+        } else {
+            cluster.spawn(2, &[]);
+            cluster.wait_until_whole();
+        }
+        assert_eq!(eventually("a get", || photos.get("key")), Some(b"value".into()));
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cairn_map::registry::{Entry, Error, Position, Registry, Snapshot, Tail};
+use cairn_map::registry::{Entry, Error, Position, Registry, Run, Snapshot, Tail};
 use cairn_map::{Epoch, NodeId};
 use futures::future::join_all;
 use rand::RngCore;
@@ -33,6 +33,7 @@ pub async fn check(mut empty: impl AsyncFnMut(&str) -> Clients) {
         founding_anew_replaces_everything,
         the_lease_has_one_holder_until_it_is_resigned_or_runs_out,
         reports_are_replaced_and_stamped,
+        a_founding_is_vouched_for_and_its_run_goes_on,
     );
 }
 
@@ -252,4 +253,24 @@ async fn reports_are_replaced_and_stamped([a, b]: Clients) {
     let after = b.reports(None).await.unwrap();
     assert_ne!(after[0].revision, before[0].revision);
     assert_eq!(after[1..], before[2..]);
+}
+
+async fn a_founding_is_vouched_for_and_its_run_goes_on([one, other]: Clients) {
+    assert!(!other.check_run().await.unwrap().is_vouched);
+    founded(&*one).await;
+    let run = other.check_run().await.unwrap();
+    assert!(run.is_vouched);
+    assert_eq!((one.run().await, one.check_run().await), (Ok(run), Ok(run)));
+}
+
+/// For a `registry` that has restarted since the run `before`. Gives the new one, vouched for.
+pub async fn expect_a_new_run(registry: &dyn Registry, before: Run) -> Run {
+    let run = registry.check_run().await.unwrap();
+    assert!(run.id != before.id && !run.is_vouched, "{run:?} after {before:?}");
+    assert_eq!(registry.vouch(before.id).await, Err(Error::Conflict));
+    assert_eq!(registry.check_run().await, Ok(run));
+    registry.vouch(run.id).await.unwrap();
+    let vouched = Run { is_vouched: true, ..run };
+    assert_eq!((registry.run().await, registry.check_run().await), (Ok(vouched), Ok(vouched)));
+    vouched
 }

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cairn_map::NodeId;
 use cairn_map::registry::{Entry, Error, Etcd, EtcdConfig, Position, Registry};
+use tokio::io::{AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::contract::{append_many, follow, founded, snapshot};
+use crate::contract::{append_many, expect_a_new_run, follow, founded, snapshot};
 use crate::harness::{DEADLINE, EtcdCluster, MEMBERS, Signal, agent, body, eventually};
 
 fn client(etcd: &EtcdCluster) -> Arc<Etcd> {
@@ -93,6 +95,64 @@ async fn a_restore_is_noticed_even_after_the_log_has_grown_past_the_reader() {
     assert_eq!(watched().await, Err(Error::Empty));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_outlasts_a_rolling_restart_but_no_restart_of_all_members_and_no_restore() {
+    let mut etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    founded(&*registry).await;
+    let check = async || patiently(async || registry.check_run().await).await.0.unwrap();
+    let mut run = check().await;
+    for member in 0..MEMBERS {
+        etcd.kill(member);
+        assert_eq!(check().await, run);
+        etcd.start_all();
+        assert_eq!(check().await, run);
+    }
+    // The first of these only restarts it.
+    for fault in [EtcdCluster::back_up, EtcdCluster::restore, EtcdCluster::restore_snapshot] {
+        etcd.save_snapshot();
+        fault(&mut etcd);
+        run = expect_a_new_run(&*client(&etcd), run).await;
+    }
+}
+
+/// Passes on gRPC to `member`, and knows no other page.
+async fn hide_metrics(member: &str) -> String {
+    let member = member.trim_start_matches("http://").to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let relay = async |mut client: TcpStream, member: String| {
+        let mut first = [0];
+        client.peek(&mut first).await?;
+        if &first == b"G" {
+            return client.write_all(b"HTTP/1.0 404 Not Found\r\n\r\n").await;
+        }
+        copy_bidirectional(&mut client, &mut TcpStream::connect(member).await?).await.map(drop)
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(relay(client, member.clone()));
+        }
+    });
+    url
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_etcd_that_hides_its_start_times_is_taken_to_have_restarted_once_by_each_client() {
+    let etcd = EtcdCluster::start();
+    let endpoints = vec![hide_metrics(&etcd.endpoints()[0]).await];
+    let config = EtcdConfig { endpoints, ..etcd.config("/cairn") };
+    let [founder, first, second] = [(); 3].map(|()| Etcd::new(&config).unwrap());
+    founded(&founder).await;
+    let founding = founder.check_run().await.unwrap();
+    assert!(founding.is_vouched);
+
+    let earlier = first.check_run().await.unwrap();
+    assert!(earlier.id != founding.id && !earlier.is_vouched);
+    let later = expect_a_new_run(&second, earlier).await;
+    assert_eq!(first.check_run().await, Ok(later));
+}
+
 /// One of etcd's gauges.
 fn gauge(etcd: &EtcdCluster, name: &str) -> f64 {
     let url = format!("{}/metrics", etcd.endpoints()[0]);
@@ -116,10 +176,10 @@ async fn the_controller_keeps_etcd_from_filling_up() {
     for _ in 0..3 {
         registry.campaign(NodeId(1), DEADLINE).await.unwrap();
     }
-    // Three bounds, the snapshot's blob, three deltas, the two pieces of one loser's blob and the lease.
+    // Three bounds, the snapshot's blob, three deltas, the two pieces of one loser's blob, the lease and the run.
     eventually("etcd's history to go", || {
         let keys = gauge(&etcd, "etcd_debugging_mvcc_keys_total");
-        if keys <= 10.0 { Ok(()) } else { Err(format!("{keys} keys are left")) }
+        if keys <= 11.0 { Ok(()) } else { Err(format!("{keys} keys are left")) }
     });
     assert_eq!(registry.read(None).await.unwrap().snapshot, Some(snapshot(head)));
 }

@@ -80,6 +80,18 @@ async fn the_embedded_registry_has_its_log_and_reports_after_a_restart() {
 }
 
 #[tokio::test]
+async fn the_embedded_registry_begins_a_run_whenever_it_opens() {
+    let folder = tempfile::tempdir().unwrap();
+    let registry = Embedded::open(folder.path()).unwrap();
+    founded(&registry).await;
+    let mut run = registry.run().await.unwrap();
+    drop(registry);
+    for _ in 0..2 {
+        run = contract::expect_a_new_run(&Embedded::open(folder.path()).unwrap(), run).await;
+    }
+}
+
+#[tokio::test]
 async fn the_embedded_registry_refuses_another_clusters_secret() {
     let folder = tempfile::tempdir().unwrap();
     let server = serve(folder.path(), &Secret::generate()).await;

@@ -5,10 +5,12 @@
 //! object later.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_store::{Block, Key};
+use futures::future::{Either, select};
 
 use super::attempts::{Access, Attempts};
 use super::calls::{CallEvent, Calls, Purpose};
@@ -17,11 +19,12 @@ use crate::message::{LeaseId, Op, Refusal, length};
 use crate::policy::tuning::{FAST_WINDOW, MAX_IN_FLIGHT, MAX_LEAD};
 use crate::policy::{Cost, Share, StreamAllowance};
 use crate::retry::Verdict;
-use crate::route::{MAX_SEATS, Seat, home_seat};
+use crate::route::{MAX_SEATS, Route, Seat, home_seat};
 use crate::{Coordinator, Error, Instant, key};
 
 pub(super) struct PutStream {
     calls: Calls,
+    key: Key,
     lease: LeaseId,
     size_bytes: u64,
     /// Whom gets will ask, if this is an object.
@@ -68,6 +71,7 @@ impl PutStream {
         Ok(Self {
             home: key::is_object(key).then(|| home_seat(key)),
             calls: Calls::new(node, route),
+            key: key.clone(),
             lease: LeaseId(node.env.runtime.random()),
             size_bytes,
             windows: VecDeque::new(),
@@ -154,7 +158,17 @@ impl PutStream {
             } else {
                 self.straggler_wait(straggler, since)
             };
-            match self.calls.next(since + limit).await {
+            let event = if needed && self.has_probationer() {
+                let eased = self.route_with_quorum(abreast);
+                match select(pin!(eased), pin!(self.calls.next(since + limit))).await {
+                    Either::Left((route, _)) => Err(route),
+                    Either::Right((event, _)) => Ok(event),
+                }
+            } else {
+                Ok(self.calls.next(since + limit).await)
+            };
+            let Ok(event) = event.map_err(|route| self.calls.route = route) else { continue };
+            match event {
                 CallEvent::Alarm if needed => return Err(node.timeout_error()),
                 CallEvent::Alarm => {
                     node.counters.note(Event::Straggler);
@@ -167,6 +181,30 @@ impl PutStream {
             }
             if !needed {
                 self.stragglers.spend(node.now() - since);
+            }
+        }
+    }
+
+    /// Whether a seat counts toward no quorum, as the move that filled it has yet to be ratified.
+    fn has_probationer(&self) -> bool {
+        self.calls.route.disks.iter().any(|member| member.is_on_probation())
+    }
+
+    /// Done when the same disks have a route under which the `chosen` ones are a quorum.
+    fn route_with_quorum<F: Fn(Seat) -> bool>(
+        &self,
+        chosen: F,
+    ) -> impl Future<Output = Route> + use<F> {
+        let disks = |route: &Route| Vec::from_iter(route.disks.iter().map(|it| it.disk));
+        let (node, key, own) =
+            (self.calls.node.clone(), self.key.clone(), disks(&self.calls.route));
+        async move {
+            loop {
+                let map = node.map();
+                match Route::of(&map, &key) {
+                    Some(it) if disks(&it) == own && it.is_write_quorum(&chosen) => return it,
+                    _ => drop(node.follower.after(map.epoch()).await),
+                }
             }
         }
     }

@@ -1,6 +1,7 @@
 //! What a node reports about itself and its disks.
 
 use bytes::Bytes;
+use cairn_map::registry::RunId;
 use cairn_map::{DiskId, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,29 @@ pub struct NodeReport {
     pub unreported: Option<String>,
     /// The peers that are up, and that it has been unable to reach for some time.
     pub severed: Vec<NodeId>,
+    /// Whether it could have been restored together with the registry.
+    pub trust: Trust,
+}
+
+/// How a node stands with the registry's [run](cairn_map::registry::Run).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trust {
+    /// It has yet to find out.
+    #[default]
+    Unknown,
+    /// It went down together with the registry, and opens no disk until the run is vouched.
+    Waiting,
+    /// The same, but it has read all its disks, and none knows more than the log of this run.
+    Agrees(RunId),
+    /// What it reports in this run is the truth.
+    Believed(RunId),
+}
+
+impl Trust {
+    /// Whether it is known to have gone down together with the registry.
+    pub fn waits(self) -> bool {
+        matches!(self, Self::Waiting | Self::Agrees(_))
+    }
 }
 
 /// The last that a node knows of one disk.

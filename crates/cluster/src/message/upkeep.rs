@@ -66,7 +66,7 @@ pub(crate) enum Answer {
     /// The last change of shape in the node's map.
     Shape(Landmark),
     Report(NodeReport),
-    /// Whether the node can follow the registry, what its map has as ratified, and its map's epoch.
+    /// Whether the node can go on under the registry as it is, what its map has as ratified, and its map's epoch.
     Standing {
         level: bool,
         ratified: Epoch,
@@ -151,6 +151,12 @@ pub enum OperationError {
     /// There is nothing to rebuild.
     #[error("the registry has every change that the nodes have seen, so it was left as it is")]
     RegistryIsSound,
+    /// It cannot be trusted.
+    #[error(
+        "a node has seen changes that the registry lacks, so it was restored; run `cairn admin \
+         rebuild-registry`"
+    )]
+    RegistryIsRestored,
 }
 
 impl OperationError {

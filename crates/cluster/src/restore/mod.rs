@@ -59,6 +59,8 @@ pub struct RestoreGuard {
     catalog_confirmed_at: Mutex<Instant>,
     /// Whether any has succeeded since this node started.
     has_confirmed_catalog: AtomicBool,
+    /// Whether this node may have been restored with the registry, and so have forgotten its vows.
+    pub(crate) abstains: AtomicBool,
 }
 
 impl RestoreGuard {
@@ -85,6 +87,7 @@ impl RestoreGuard {
             lacks_majority: AtomicBool::new(false),
             catalog_confirmed_at: Mutex::default(),
             has_confirmed_catalog: AtomicBool::new(false),
+            abstains: AtomicBool::new(false),
         })
     }
 

@@ -44,6 +44,9 @@ impl RestoreGuard {
     /// A registry is rebuilt from the best map of the nodes that somebody remembers. So most nodes
     /// must remember a new one before its disks hold anything, as its map may be the only good one.
     pub(crate) async fn endorse(&self, shape: Landmark) -> Result<(), Refusal> {
+        if self.abstains.load(SeqCst) {
+            return Err(Refusal::Unreachable);
+        }
         self.vow(shape).await?;
         if self.newest_node.load(SeqCst) < newest_node(&self.node.peek_map()) {
             self.archive_through(shape.epoch).await.map_err(unsaved)?;

@@ -22,7 +22,9 @@ use super::report::Revision;
 use crate::follower::{Follower, IdentityLost, ProposeError};
 use crate::jobs::Blocker;
 use crate::server::Server;
-use crate::{Archive, Config, Coordinator, DiskReport, Env, Node, Replica, RestoreGuard, Upkeep};
+use crate::{
+    Archive, Config, Coordinator, DiskReport, Env, Node, Replica, RestoreGuard, Trust, Upkeep,
+};
 
 /// Memory for the bodies that rounds are copying to this node's disks, in KiB.
 const COPY_KIB: usize = 64 * 1024;
@@ -72,6 +74,7 @@ pub struct Host {
     pub(super) confirmations_begun: AtomicU64,
     pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<Revision>)>,
     pub(super) phase: Latch<Phase>,
+    pub(super) trust: Latch<Trust>,
     /// By path.
     pub(super) slots: Latch<BTreeMap<String, Slot>>,
     pub(super) serving: Mutex<BTreeMap<DiskId, Arc<ServingDisk>>>,
@@ -136,6 +139,7 @@ impl Host {
             confirmations_begun: AtomicU64::new(0),
             latest_confirmation: tokio::sync::Mutex::default(),
             phase: Latch::default(),
+            trust: Latch::default(),
             slots: Latch::default(),
             serving: Mutex::default(),
             ledger: Mutex::default(),
@@ -144,6 +148,7 @@ impl Host {
             copy_kib: Semaphore::new(COPY_KIB),
             reach: Reach::new(),
         });
+        host.set_trust(Trust::Unknown);
         let weak = Arc::downgrade(&host);
         host.server.upkeep.get_or_init(|| {
             Box::new(move |question| {
@@ -226,6 +231,7 @@ impl Host {
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
             futures::join!(
                 self.keep_reporting(),
+                self.keep_following_runs(),
                 self.keep_probing(),
                 self.guard.keep_archive(),
                 self.guard.keep_retrying_saves(),

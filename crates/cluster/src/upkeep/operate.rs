@@ -44,6 +44,9 @@ pub enum Operation {
         /// `without` is not gone, but cannot answer yet.
         with: Vec<String>,
     },
+    /// The registry has only restarted, and was not restored from a backup. So nodes that went down
+    /// together with it need not wait for the others.
+    TrustRegistry,
 }
 
 impl Host {
@@ -66,6 +69,7 @@ impl Host {
                 self.accept(doubted).await
             }
             Operation::AcceptSurvivor(partition) => self.accept(vec![partition]).await,
+            Operation::TrustRegistry => self.trust_registry().await,
             Operation::Scrub => self.scrub_everywhere().await,
             operation => {
                 let map = self.follower().refresh().await?;
@@ -146,6 +150,7 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         Operation::AcceptSurvivors
         | Operation::AcceptSurvivor(_)
         | Operation::Scrub
+        | Operation::TrustRegistry
         | Operation::RebuildRegistry { .. } => Vec::new(),
     }
 }

@@ -87,7 +87,7 @@ impl Host {
                 let (runtime, limit) = (&self.node.env.runtime, self.upkeep.work_timeout() / 2);
                 let level = level && runtime.within(limit, tried).await.is_some();
                 let map = self.node.map();
-                let level = level && !self.disks_have_seen_more_than(&map);
+                let level = level && !self.disks_have_seen_more_than(&map) && !self.trust().waits();
                 Ok(Answer::Standing { level, ratified: map.ratified(), epoch: map.epoch() })
             }
             Question::Refound(roster) => Ok(Answer::Refounded(self.guard.refound(&roster).await)),

@@ -59,6 +59,7 @@ impl Host {
 
         let map = self.node.map();
         let mut troubles: Vec<_> = map.troubles().iter().map(|it| describe(&map, it)).collect();
+        troubles.splice(..0, self.vouching_trouble(&map, &answers).await);
         let (mut problems, mut unreported) = (Vec::new(), Vec::new());
         for (id, answer) in answers {
             let Some(node) = map.node(id) else { continue };
@@ -115,6 +116,7 @@ impl Host {
         problems.extend(stuck.map(|(path, state)| format!("{path}: {state}")));
 
         let map = self.node.map();
+        problems.extend(self.vouching_problems(&map));
         let severed = self.severed();
         let names = severed.iter().filter_map(|&peer| Some(&map.node(peer)?.name));
         problems.extend(names.map(|name| format!("cannot reach {name}; check the network")));
@@ -139,6 +141,7 @@ impl Host {
             cannot_save: unsaved.is_some(),
             unreported,
             severed,
+            trust: self.trust(),
         }
     }
 
@@ -157,8 +160,9 @@ impl Host {
     /// disks open, or a disk that is missing for one run could return old in the next, unnoticed.
     pub(super) async fn recall_report(&self) -> Result<Revision, registry::Error> {
         let reports = self.node.env.registry.reports(Some(self.id())).await?;
-        let last = reports.iter().filter_map(|report| NodeReport::decode(&report.body));
-        last.flat_map(|report| report.disks).for_each(|disk| self.note(disk));
+        let last = reports.first().and_then(|report| NodeReport::decode(&report.body));
+        self.decide_whether_to_wait(last.as_ref()).await?;
+        last.into_iter().flat_map(|report| report.disks).for_each(|disk| self.note(disk));
         for (disk, flush_count) in self.guard.archive.load_flush_counts().await {
             let mut ledger = self.ledger.lock();
             let known = ledger.entry(disk).or_insert(DiskReport { disk, ..DiskReport::default() });

@@ -83,6 +83,7 @@ impl Map {
         let disk = self.disk_mut(id);
         disk.unsynced.remove(partition);
         disk.rolled_back.remove(partition);
+        disk.unvouched.remove(partition);
         if disk.catching_up_since.is_some_and(|since| since <= began) {
             disk.behind.remove(partition);
         }

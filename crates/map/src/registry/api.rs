@@ -87,6 +87,22 @@ pub struct Report {
     pub body: Bytes,
 }
 
+/// Drawn at random for each [`Run`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+/// A stretch of time through which the registry has kept running.
+///
+/// A registry cannot tell a restart from a restore of a backup. So each restart begins a new run,
+/// and only what was written in the present one is sure to be the latest.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// No other run has the same.
+    pub id: RunId,
+    /// Whether the log was founded in it, or somebody has since said that it lacks nothing.
+    pub is_vouched: bool,
+}
+
 /// Why a call failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
@@ -121,10 +137,10 @@ pub type Reply<'a, T> = BoxFuture<'a, Result<T, Error>>;
 /// Keeps the log of the map, the controller's lease and the nodes' reports.
 ///
 /// Every call is linearizable, ends by itself within seconds, and may be dropped at any point.
-/// What a call has acknowledged is durable, except for the lease.
+/// What a call has acknowledged is durable, except for the lease and the run.
 pub trait Registry: Send + Sync + 'static {
     /// Starts a new log at `snapshot`, if the head is `replacing` (`None`: if there is no log).
-    /// All deltas and reports of the old one are dropped.
+    /// All deltas and reports of the old one are dropped, and the run is vouched.
     fn found(&self, replacing: Option<Position>, snapshot: Snapshot) -> Reply<'_, ()>;
 
     /// Appends `delta` if the head is `after`, and gives the new head.
@@ -157,6 +173,16 @@ pub trait Registry: Send + Sync + 'static {
 
     /// The report of one node, or with `None` those of all, in order of node.
     fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>>;
+
+    /// The present run. After a restart, this may give the run before until somebody has called
+    /// [`check_run`](Self::check_run), which costs more.
+    fn run(&self) -> Reply<'_, Run>;
+
+    /// The present run, which has lasted without a restart until this call.
+    fn check_run(&self) -> Reply<'_, Run>;
+
+    /// Vouches for `run`. It is a [`Conflict`](Error::Conflict) if that is known to have ended.
+    fn vouch(&self, run: RunId) -> Reply<'_, ()>;
 }
 
 impl From<Position> for Landmark {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Error, Position, Registry, Reply, Report, Snapshot, State, Tail};
+use super::{Error, Position, Registry, Reply, Report, Run, RunId, Snapshot, State, Tail};
 use crate::NodeId;
 
 /// One call of the [`Registry`] method of the same name.
@@ -21,6 +21,8 @@ pub enum Call {
     Resign { node: NodeId },
     Report { node: NodeId, replacing: Option<u64>, body: Option<Bytes> },
     Reports { node: Option<NodeId> },
+    Run,
+    Vouch { run: RunId },
 }
 
 impl Call {
@@ -46,6 +48,8 @@ pub enum Answer {
     Holder(NodeId),
     /// The reports asked for.
     Reports(Vec<Report>),
+    /// The present run.
+    Run(Run),
 }
 
 impl State {
@@ -61,6 +65,8 @@ impl State {
                 return Ok(Answer::Holder(self.campaign(node, term, now)));
             }
             Call::Reports { node } => return Ok(Answer::Reports(self.reports(node))),
+            Call::Run => return Ok(Answer::Run(self.run())),
+            Call::Vouch { run } => self.vouch(run)?,
             Call::Found { replacing, snapshot } => self.found(replacing, snapshot)?,
             Call::Compact { snapshot } => self.compact(snapshot)?,
             Call::Resign { node } => self.resign(node),
@@ -122,5 +128,17 @@ impl<S: Service> Registry for S {
 
     fn reports(&self, node: Option<NodeId>) -> Reply<'_, Vec<Report>> {
         ask!(self, Call::Reports { node }, Answer::Reports(reports) => reports)
+    }
+
+    fn run(&self) -> Reply<'_, Run> {
+        ask!(self, Call::Run, Answer::Run(run) => run)
+    }
+
+    fn check_run(&self) -> Reply<'_, Run> {
+        self.run()
+    }
+
+    fn vouch(&self, run: RunId) -> Reply<'_, ()> {
+        ask!(self, Call::Vouch { run }, Answer::Done => ())
     }
 }

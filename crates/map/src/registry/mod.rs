@@ -11,7 +11,9 @@ mod embedded;
 mod etcd;
 mod state;
 
-pub use api::{Entry, Error, Position, Registry, Reply, Report, Snapshot, Tail, WATCH_TIMEOUT};
+pub use api::{
+    Entry, Error, Position, Registry, Reply, Report, Run, RunId, Snapshot, Tail, WATCH_TIMEOUT,
+};
 pub use call::{Answer, Call, Service};
 #[cfg(feature = "io")]
 pub use embedded::Embedded;

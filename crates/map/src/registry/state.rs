@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Error, Position, Report, Snapshot, Tail};
+use super::{Entry, Error, Position, Report, Run, RunId, Snapshot, Tail};
 use crate::NodeId;
 
 /// Everything that a registry holds. Its methods are those of [`Registry`](super::Registry).
@@ -19,6 +19,8 @@ pub struct State {
     last_revision: u64,
     #[serde(skip)]
     lease: Option<Lease>,
+    #[serde(skip)]
+    run: Run,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -68,6 +70,25 @@ impl State {
         self.log.as_ref().map(Log::head)
     }
 
+    /// Begins a new run, as it has been loaded from what may be a backup. `id` must be fresh.
+    pub fn restart(&mut self, id: RunId) {
+        (self.run, self.lease) = (Run { id, is_vouched: false }, None);
+    }
+
+    /// See [`Registry::run`](super::Registry::run).
+    pub fn run(&self) -> Run {
+        self.run
+    }
+
+    /// See [`Registry::vouch`](super::Registry::vouch).
+    pub fn vouch(&mut self, id: RunId) -> Result<(), Error> {
+        if self.run.id != id {
+            return Err(Error::Conflict);
+        }
+        self.run.is_vouched = true;
+        Ok(())
+    }
+
     /// See [`Registry::found`](super::Registry::found).
     pub fn found(&mut self, replacing: Option<Position>, snapshot: Snapshot) -> Result<(), Error> {
         if self.head() != replacing {
@@ -75,6 +96,7 @@ impl State {
         }
         self.log = Some(Log { base: snapshot.position, snapshot, entries: VecDeque::new() });
         self.reports.clear();
+        self.run.is_vouched = true;
         Ok(())
     }
 

@@ -83,6 +83,14 @@ pub(super) async fn rebuild_registry(world: &World) {
     }
 }
 
+/// Only if that is the truth.
+pub(super) async fn trust_registry(world: &World) {
+    if world.registry.restorations() == 0 {
+        tracing::info!(path = "an operator trusted the registry");
+        world.operate(node_to_ask(world), Operation::TrustRegistry).await.ok();
+    }
+}
+
 fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
     for (path, state) in machine.host().map(|host| host.disks()).unwrap_or_default() {
         let slot = Machine::slot(&path);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cairn_cluster::{DiskSpec, DiskState, Env, Format, Host, Operation, Setup};
 use cairn_disk::Image;
 use cairn_map::NodeId;
+use cairn_map::registry::Call;
 use cairn_sim::cluster::machinery::executor::{Process, sleep};
 use cairn_sim::cluster::machinery::{Drive, SimRuntime};
 use cairn_sim::cluster::{Crash, Folder, Layout, ms, until};
@@ -65,6 +66,9 @@ fn one_id_on_two_drives_of_a_node_does_not_stop_the_roll_call() {
         }
         drives.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
         stage.registry.restore(registry);
+        // As an operator might wrongly do while A is away. Otherwise no second history would begin.
+        let run = stage.registry.backup().run().id;
+        stage.registry.execute(Call::Vouch { run }).expect("it is in that run");
         stage.machines().iter().for_each(|machine| machine.start());
         until("the first is read", || matches!(state(&stage, A, 0), Some(DiskState::Unused(_))))
             .await?;

@@ -1,12 +1,13 @@
 //! The registry goes down together with nodes, and nothing shows whether they were restored.
 
-use cairn_cluster::Operation;
-use cairn_disk::Image;
+use cairn_cluster::{Operation, OperationError};
+use cairn_disk::{Faults, Image};
 use cairn_map::registry::State;
-use cairn_map::{AccessKey, Change, Grant, Map, NodeId, Right};
+use cairn_map::{AccessKey, Change, Grant, Map, NodeId, Right, Rule};
 use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Files, Value, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Files, Layout, Value, ms, until, until_nothing};
 
 use crate::stage::*;
 
@@ -32,8 +33,14 @@ impl Backup {
     /// Leaves every machine down.
     fn restore(self, stage: &Stage) {
         stage.machines().into_iter().for_each(|machine| machine.crash(Crash::Power));
-        for (machine, files) in stage.machines().into_iter().zip(self.folders) {
-            machine.folder().replace(files);
+        self.restore_only(stage, &FOUNDERS);
+    }
+
+    /// Of the folders, only those of `nodes`, which are left down.
+    fn restore_only(self, stage: &Stage, nodes: &[NodeId]) {
+        for &node in nodes {
+            stage.machine(node).crash(Crash::Power);
+            stage.machine(node).folder().replace(self.folders[node.0 as usize - 1].clone());
         }
         self.drives.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
         stage.registry.restore(self.registry);
@@ -59,15 +66,269 @@ async fn expect_not(stage: &Stage, old: Value) -> Played {
     }
 }
 
+async fn expect_service(stage: &Stage, value: Value) -> Played {
+    until_nothing(async || {
+        let found = stage.client(READER).hanging_up_after(ms(500)).get(KEY).await;
+        (found != Ok(Some(value))).then(|| format!("a get gives {found:?}"))
+    })
+    .await?;
+    stage.put().await
+}
+
+async fn troubles(stage: &Stage) -> String {
+    let reader = stage.machine(READER);
+    reader.perform(async |host| host.troubles().await.join("\n")).await.expect("it runs")
+}
+
+/// Nothing is restored. Leaves every machine down.
+fn cut_all_power(stage: &Stage) {
+    stage.machines().into_iter().for_each(|machine| machine.crash(Crash::Power));
+    stage.registry.restart();
+}
+
+fn serves(stage: &Stage, node: NodeId) -> bool {
+    !stage.machine(node).replicas().is_empty()
+}
+
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
-fn known_issue_a_restored_registry_is_believed_while_a_node_has_not_been_heard() {
-    holds_uncached(async |stage| {
+fn a_restored_registry_is_not_believed_while_a_node_has_not_been_heard() {
+    holds_thanks_to(Rule::RegistryRuns, async |stage| {
         let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
         stage.put_without(C).await?;
         backup.restore(&stage);
         start(&stage, [B, C, WRITER, READER]);
         expect_not(&stage, old).await
+    });
+}
+
+/// The lost history has gone on for so many epochs that its put would outrank a new one.
+#[test]
+fn a_write_of_a_lost_history_does_not_undo_one_that_was_acknowledged_later() {
+    holds_thanks_to(Rule::RegistryRuns, async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        for _ in 0..10 {
+            stage.restart(A);
+            until("it serves", || serves(&stage, A)).await?;
+        }
+        stage.until_whole().await?;
+        stage.put_without(C).await?;
+        backup.restore(&stage);
+        start(&stage, [B, C, WRITER, READER]);
+        sleep(ms(3000)).await;
+        let later = stage.client(WRITER).hanging_up_after(ms(2000)).put(KEY, 300).await;
+        stage.machine(A).start();
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        match (later, value(&stage).await) {
+            (Ok(later), found) if found != later => {
+                Err(Violation("the cluster went back on its last put".into()))
+            }
+            _ => Ok(()),
+        }
+    });
+}
+
+/// All three flush the put, so the map does not change, and A has nothing to object to.
+#[test]
+fn restored_members_do_not_merge_without_a_third_that_has_only_agreed_with_the_registry() {
+    holds_thanks_to(Rule::UnvouchedDisks, async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.put().await?;
+        backup.restore(&stage);
+        let uncompared = [B, C].map(|node| stage.hold(node, [A], "Compare"));
+        start(&stage, FOUNDERS);
+        until("A serves", || serves(&stage, A)).await?;
+        stage.machine(A).crash(Crash::Power);
+        drop(uncompared);
+        sleep(ms(10_000)).await;
+        expect_not(&stage, old).await
+    });
+}
+
+/// They would need no round at all.
+#[test]
+fn members_that_are_restored_to_a_clean_stop_wait_too() {
+    holds_thanks_to(Rule::RegistryRuns, async |stage| {
+        let old = value(&stage).await;
+        for node in [B, C] {
+            stage.machine(node).stop().await;
+        }
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        start(&stage, [B, C]);
+        stage.until_whole().await?;
+        stage.put().await?;
+        backup.restore(&stage);
+        start(&stage, [B, C, WRITER, READER]);
+        expect_not(&stage, old).await
+    });
+}
+
+/// C has run on without hearing that it is behind. Only the disk of A knows, and it is slow to open.
+#[test]
+fn a_member_with_no_mark_is_not_believed_while_the_only_disk_that_knows_better_is_being_read() {
+    holds_thanks_to(Rule::RegistryRuns, async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B]).await);
+        let unaware = [C, READER].map(|node| stage.isolate(node));
+        stage.put().await?;
+        backup.restore_only(&stage, &[A, B, WRITER]);
+        stage.machine(A).drives()[0].stick_flushes(ms(10_000));
+        start(&stage, [A, B, WRITER]);
+        drop(unaware);
+        expect_not(&stage, old).await
+    });
+}
+
+/// The disk of A was declared lost before the backup. Its node has followed the map since, and is the
+/// only one left that knows of the change after which B and C took a put.
+#[test]
+fn the_node_of_a_disk_that_was_declared_lost_is_heard_if_it_answers() {
+    let in_production = |layout: &mut Layout| layout.formats_unasked = false;
+    holds_with_and_thanks_to(in_production, Rule::RegistryRuns, async |stage| {
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        stage.wipe(A);
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.restart(B);
+        until("it serves", || serves(&stage, B)).await?;
+        expect_service(&stage, old).await?;
+        let _deaf = stage.cut(A, [REGISTRY]);
+        backup.restore_only(&stage, &[B, C, WRITER, READER]);
+        start(&stage, FOUNDERS);
+        expect_not(&stage, old).await
+    });
+}
+
+#[test]
+fn a_disk_that_fails_or_is_foreign_is_waited_for_as_an_absent_node_is() {
+    for is_foreign in [false, true] {
+        holds_in_production(async move |stage| {
+            let (old, backup) =
+                (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+            stage.put().await?;
+            backup.restore(&stage);
+            let (drive, with_the_put) = (stage.machine(A).drives()[0].clone(), stage.snapshot(A));
+            if is_foreign {
+                stage.roll_back(A, 0, Image::default());
+                (0..4096).for_each(|byte| drive.disk().flip_bit(byte));
+            } else {
+                drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+            }
+            start(&stage, FOUNDERS);
+            expect_not(&stage, old).await?;
+            assert!(!serves(&stage, B));
+            assert!(troubles(&stage).await.contains("`cairn admin declare-lost n1 0`"));
+            drive.disk().set_faults(Faults::default());
+            stage.bring_back(A, with_the_put);
+            Ok(())
+        });
+    }
+}
+
+/// B has forgotten its vows, so with it a second history could have a majority.
+#[test]
+fn a_node_that_waits_ratifies_nothing() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        [A, B].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        stage.registry.restart();
+        stage.machine(B).start();
+        stage.order(Operation::Split).await?;
+        sleep(ms(5000)).await;
+        assert!(stage.map().awaits_ratification());
+        Ok(())
+    });
+}
+
+/// No node has restarted, so none can have been restored. B then reports to the new run, so a restore
+/// of B would be found out.
+#[test]
+fn nodes_that_run_through_a_restart_of_the_registry_serve_and_restart_while_another_is_away() {
+    holds(async |stage| {
+        stage.machine(A).crash(Crash::Power);
+        stage.put().await?;
+        stage.registry.restart();
+        stage.put().await?;
+        sleep(ms(5000)).await;
+        let value = value(&stage).await;
+        stage.restart(B);
+        expect_service(&stage, value).await
+    });
+}
+
+#[test]
+fn a_cluster_starts_by_itself_after_a_power_cut_that_took_the_registry_too() {
+    for two_are_destroyed in [false, true] {
+        holds(async move |stage| {
+            let value = value(&stage).await;
+            cut_all_power(&stage);
+            if two_are_destroyed {
+                stage.wipe_a_and_b();
+            }
+            start(&stage, FOUNDERS);
+            stage.until_whole().await?;
+            expect_service(&stage, value).await
+        });
+    }
+}
+
+#[test]
+fn an_operator_is_told_who_waits_for_whom_and_has_three_ways_to_end_the_wait() {
+    for way in 0..3 {
+        holds(async move |stage| {
+            let value = value(&stage).await;
+            stage.let_reports_pass().await;
+            cut_all_power(&stage);
+            start(&stage, [B, C, WRITER, READER]);
+            sleep(ms(5000)).await;
+            assert!(!serves(&stage, B) && !serves(&stage, C));
+            let told = troubles(&stage).await;
+            assert!(told.starts_with("n2, n3, n4, n5 went down together"), "{told}");
+            assert!(told.contains("heard from n1, ") && told.contains("trust-registry"), "{told}");
+
+            if way == 0 {
+                stage.order(Operation::TrustRegistry).await?;
+                return expect_service(&stage, value).await;
+            }
+            stage.machine(A).die();
+            if way == 1 {
+                let (without, with) = (vec!["n1".into()], Vec::new());
+                stage.order(Operation::RebuildRegistry { without, with }).await?;
+            }
+            stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+            expect_service(&stage, value).await
+        });
+    }
+}
+
+#[test]
+fn an_operator_can_end_the_wait_for_a_member_that_agreed_and_then_died() {
+    holds(async |stage| {
+        let value = value(&stage).await;
+        cut_all_power(&stage);
+        let unopened = stage.hold_change(A, "OpenDisk");
+        start(&stage, FOUNDERS);
+        stage.until_caught(&unopened, 1).await?;
+        stage.machine(A).crash(Crash::Power);
+        drop(unopened);
+        sleep(ms(10_000)).await;
+        assert!(stage.client(READER).hanging_up_after(ms(500)).get(KEY).await.is_err());
+        assert!(troubles(&stage).await.contains("trust-registry"));
+        stage.order(Operation::TrustRegistry).await?;
+        expect_service(&stage, value).await
+    });
+}
+
+#[test]
+fn the_registry_is_not_trusted_while_a_node_that_answers_knows_better() {
+    holds(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        stage.put_without(C).await?;
+        let _deaf = stage.cut(A, [REGISTRY]);
+        backup.restore_only(&stage, &[B, C, WRITER, READER]);
+        start(&stage, FOUNDERS);
+        sleep(ms(2000)).await;
+        let refusal = OperationError::RegistryIsRestored.to_string();
+        assert_eq!(stage.operate(READER, Operation::TrustRegistry).await, Err(refusal));
+        Ok(())
     });
 }
 

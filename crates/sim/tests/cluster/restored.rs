@@ -3,9 +3,10 @@
 use cairn_cluster::Operation;
 use cairn_map::registry::{Call, Position, Snapshot, State};
 use cairn_map::{Epoch, Rule};
-use cairn_sim::cluster::machinery::REGISTRY;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, ms, simulate_fork, until};
+use cairn_sim::cluster::machinery::{Hold, REGISTRY};
+use cairn_sim::cluster::{Crash, WINDOW_BYTES, ms, simulate_fork, until};
 
 use crate::stage::*;
 
@@ -20,7 +21,7 @@ fn a_survivor_is_not_promoted_because_its_behind_record_was_lost_with_the_regist
         let backup = stage.registry.backup();
         stage.put().await?;
 
-        let _gone = stage.isolate(WRITER);
+        stage.restart(WRITER);
         stage.wipe_a_and_b();
         stage.registry.restore(backup);
         drop(away);
@@ -51,6 +52,27 @@ fn a_move_that_is_finished_in_one_history_and_abandoned_in_another_makes_no_two_
         stage.order(Operation::DeclareLost(vec![joining])).await?;
         stage.probe().await;
         Ok(())
+    });
+}
+
+/// Until the end of the move is ratified, a quorum needs B, which is away.
+#[test]
+fn a_streamed_put_goes_on_once_the_end_of_a_move_is_ratified() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let (leaver, record) = (stage.disk(C).id, stage.hold_change(D, "FinishRound"));
+        stage.order(Operation::Drain(vec![leaver])).await?;
+        stage.until_caught(&record, 1).await?;
+        let unratified = [A, B, C, D, WRITER, READER].map(|it| stage.hold_change(it, "Ratify"));
+        record.release();
+        until("the move ends", || !stage.holders(KEY).contains(&leaver)).await?;
+        sleep(ms(100)).await;
+
+        let _away = stage.hold(WRITER, [B], "");
+        let put = stage.client(WRITER).hanging_up_after(ms(10_000)).put(KEY, 3 * WINDOW_BYTES);
+        sleep(ms(100)).await;
+        unratified.into_iter().for_each(Hold::release);
+        put.await.map(drop).map_err(|error| Violation(format!("the put failed: {error}")))
     });
 }
 

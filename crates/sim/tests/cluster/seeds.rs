@@ -97,6 +97,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "sealed_commits",
         "short-index-pass",
         "tags read",
+        "vouched",
         "read_repairs",
     ];
     for path in rare_paths {

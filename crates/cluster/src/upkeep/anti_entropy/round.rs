@@ -375,7 +375,6 @@ impl Rounds<'_> {
         };
         let disks: BTreeSet<_> = assignments.iter().filter_map(missing).collect();
         let asked = disks.into_iter().map(|disk| async move {
-            tracing::debug!(path = "opening-asked", asking = self.disk.id().0);
             let answer = self.host.ask_briefly(map.seated(disk).node, Question::Opening(disk));
             answer.await.map(|_| disk)
         });

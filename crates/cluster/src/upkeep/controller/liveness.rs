@@ -105,7 +105,7 @@ impl Liveness {
         severed.into_iter().filter(|(_, peers)| peers.len() * 2 > others).map(|it| it.0).collect()
     }
 
-    /// Whether enough nodes are there, and can save a vow, for a change of shape to be ratified.
+    /// Whether enough nodes are there, and can make a vow, for a change of shape to be ratified.
     pub fn has_majority(&self, map: &Map, upkeep: &Upkeep) -> bool {
         // Until a new controller has listened for long enough, the map knows better.
         let passes_for_up = |node| {
@@ -113,7 +113,7 @@ impl Liveness {
                 && map.disks_of(node).all(|it| it.is_lost() || it.presence == Presence::Up)
         };
         map.is_majority(|node| match self.nodes.get(&node) {
-            Some(heard) if heard.report.cannot_save => false,
+            Some(heard) if heard.report.cannot_save || heard.report.trust.waits() => false,
             Some(heard) if self.is_recent(heard, upkeep) => true,
             _ => passes_for_up(node),
         })

@@ -10,7 +10,7 @@ use std::pin::pin;
 
 use cairn_map::placement::Obstacles;
 use cairn_map::{Change, Epoch, Map, Presence, placement, registry};
-use futures::future::select;
+use futures::future::{join, select};
 
 use self::liveness::Liveness;
 use super::Host;
@@ -65,7 +65,8 @@ impl Host {
                         self.sleep(lease / 3).await;
                     }
                 };
-                select(pin!(renewing), pin!(Controller::new(self).run())).await;
+                let acting = join(Controller::new(self).run(), self.keep_vouching());
+                select(pin!(renewing), pin!(acting)).await;
                 *self.shortfall.lock() = None;
             }
             self.sleep(lease / 2).await;

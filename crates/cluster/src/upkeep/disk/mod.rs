@@ -18,12 +18,14 @@ mod watchdog;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_disk::Device;
-use cairn_map::{DiskId, Map, PartitionId};
+use cairn_map::{Disk, DiskId, Map, PartitionId};
 use cairn_store::Geometry;
+use futures::future::select;
 
 use self::fence::Fence;
 use self::kept::Pending;
@@ -106,6 +108,8 @@ pub(super) struct Slot {
     has_long_failed: bool,
     /// The disk whose label was found there.
     label: Option<DiskId>,
+    /// Whether it has given way to another path with the same label.
+    is_second_copy: bool,
     /// What it has yet to hand over, if that disk is lost and can be read.
     handing_over: Option<Pending>,
     /// The device, if that disk has been left alone. It may yet come to have the last copy.
@@ -122,6 +126,8 @@ pub(super) struct Slot {
     is_held_up: bool,
     /// Whether that reason was that the registry did not answer.
     awaits_registry: bool,
+    /// Whether the device has been read, and its task waits for the registry to be vouched for.
+    awaits_vouching: bool,
 }
 
 impl Slot {
@@ -164,6 +170,23 @@ impl Slot {
     pub fn has_been_tried(&self) -> bool {
         let awaits_registry = self.has_task && self.awaits_registry && self.state.is_problem();
         self.is_decided() && !awaits_registry
+    }
+
+    /// Whether it has told all that it can, to a node that waits for the registry to be vouched for.
+    pub fn has_had_its_say(&self) -> bool {
+        self.awaits_vouching || !self.has_task || (self.is_decided() && !self.is_held_up)
+    }
+
+    /// Whether such a node has read `disk` on one of its `slots`, or found it destroyed. A device that
+    /// fails or holds something foreign says nothing of the disk that belongs there.
+    pub fn account_for(slots: &BTreeMap<String, Self>, map: &Map, disk: &Disk) -> bool {
+        let is_live = |id| map.disk(id).is_some_and(|it| !it.is_lost());
+        slots.iter().filter(|(_, it)| it.awaits_vouching && !it.is_second_copy).any(
+            |(path, slot)| {
+                slot.label == Some(disk.id)
+                    || (*path == disk.path && !slot.label.is_some_and(is_live))
+            },
+        )
     }
 
     /// Whether anything on it may yet be read.
@@ -245,6 +268,7 @@ impl Host {
                     is_failing: false,
                     has_long_failed: false,
                     label: None,
+                    is_second_copy: false,
                     handing_over: None,
                     spare: None,
                     fence: slots.get(&spec.path).map(|it| it.fence.clone()).unwrap_or_default(),
@@ -253,6 +277,7 @@ impl Host {
                     retry_wanted: false,
                     is_held_up: false,
                     awaits_registry: false,
+                    awaits_vouching: false,
                 };
                 slots.insert(spec.path.clone(), slot);
             }
@@ -338,6 +363,24 @@ impl Host {
             (slot.examined, slot.label, slot.has_task) = (true, None, false);
             slot.spare = slot.handing_over.is_some().then(|| spec.clone());
         });
+    }
+
+    /// Holds up an attempt that has read the device at `path`, for as long as this node may change no
+    /// disk. The store stays open, as each opening may hide that it is old.
+    async fn await_vouching(&self, path: &str) -> Result<(), OpenFailure> {
+        const REASON: &str =
+            "it went down together with the registry, and waits for the other nodes";
+        if !self.trust().waits() {
+            return Ok(());
+        }
+        self.update_slot(path, |slot| {
+            (slot.awaits_vouching, slot.is_held_up, slot.awaits_registry) = (true, true, false)
+        });
+        self.set_state(path, DiskState::Unused(REASON.into()));
+        let vouched = self.trust.until(|trust| !trust.waits());
+        select(pin!(vouched), pin!(self.slots.until(|slots| slots[path].released))).await;
+        self.update_slot(path, |it| (it.awaits_vouching, it.state) = (false, DiskState::Opening));
+        if self.trust().waits() { Err(OpenFailure::Passing(REASON.into())) } else { Ok(()) }
     }
 
     /// Waits between two attempts, and says whether to make the second.

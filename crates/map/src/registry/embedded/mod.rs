@@ -10,7 +10,7 @@ use std::time::Instant;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::file::StateFile;
-use super::{Answer, Call, Error, Position, Reply, Service, State, Tail, WATCH_TIMEOUT};
+use super::{Answer, Call, Error, Position, Reply, RunId, Service, State, Tail, WATCH_TIMEOUT};
 
 /// How many calls may wait, and so how many one flush serves at most.
 const QUEUE_LENGTH: usize = 1024;
@@ -32,7 +32,8 @@ pub struct Embedded {
 impl Embedded {
     /// Opens the registry in `folder`, which is made if need be, and locks it against others.
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let (file, state) = StateFile::open(folder)?;
+        let (file, mut state) = StateFile::open(folder)?;
+        state.restart(RunId(rand::random()));
         let (requests, queue) = mpsc::channel(QUEUE_LENGTH);
         let (moved, head) = watch::channel(state.head());
         let thread = std::thread::Builder::new().name("registry".into());

@@ -19,7 +19,7 @@ use super::messages::{
 use crate::registry::Error;
 
 /// Longer than an election, which takes etcd one to two seconds by default.
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Client {
     members: Vec<(String, Channel)>,

@@ -9,6 +9,7 @@
 //! | `1/blob/LINEAGE/EPOCH/HASH/N` | a piece of a long record, written before the record itself |
 //! | `1/controller` | a node's id, under a lease |
 //! | `1/report/NODE` | a report's body |
+//! | `1/run` | the [`Run`](crate::registry::Run), and the members' processes in it |
 //!
 //! The `1` is the format's version. Numbers are fixed-width hexadecimal, so that keys sort by them.
 
@@ -114,6 +115,10 @@ impl Layout {
 
     pub fn controller(&self) -> String {
         format!("{}controller", self.root)
+    }
+
+    pub fn run(&self) -> String {
+        format!("{}run", self.root)
     }
 
     /// The report of one node, or those of all.

@@ -50,6 +50,7 @@ impl Etcd {
             Operation::put(layout.head(), encode(&position)),
             Operation::delete(layout.deltas()),
             Operation::delete(layout.reports(None)),
+            self.begin_vouched_run().await?,
         ];
         operations.extend(layout.blobs_of_other_lineages(position.lineage).map(Operation::delete));
         client.transact(vec![self.head_is(replacing)], operations).await

@@ -5,6 +5,8 @@ mod layout;
 mod lease;
 mod log;
 mod messages;
+mod metrics;
+mod run;
 mod watch;
 
 use std::net::IpAddr;
@@ -16,7 +18,8 @@ use parking_lot::Mutex;
 use self::client::Client;
 use self::layout::Layout;
 use self::messages::{Compare, Operation};
-use super::{Position, Registry, Reply, Report, Snapshot, Tail};
+use self::metrics::Metrics;
+use super::{Position, Registry, Reply, Report, Run, RunId, Snapshot, Tail};
 use crate::NodeId;
 
 const REPORTS_PER_PAGE: i64 = 512;
@@ -51,12 +54,15 @@ pub struct EtcdTls {
 /// A registry in etcd.
 pub struct Etcd {
     client: Client,
+    metrics: Metrics,
     layout: Layout,
     keep_history: Option<Duration>,
     subscription: Mutex<Option<watch::Subscription>>,
     sighting: Mutex<Option<lease::Sighting>>,
     /// The latest first.
     lost: Mutex<Vec<log::LostDelta>>,
+    /// The last run that this client tried to begin.
+    drawn: Mutex<Option<RunId>>,
 }
 
 impl Etcd {
@@ -64,11 +70,13 @@ impl Etcd {
     pub fn new(config: &EtcdConfig) -> Result<Self, String> {
         Ok(Self {
             client: Client::new(config)?,
+            metrics: Metrics::new(config)?,
             layout: Layout::new(&config.prefix),
             keep_history: config.keep_history,
             subscription: Mutex::default(),
             sighting: Mutex::default(),
             lost: Mutex::default(),
+            drawn: Mutex::default(),
         })
     }
 }
@@ -121,5 +129,17 @@ impl Registry for Etcd {
             });
             reports.collect()
         })
+    }
+
+    fn run(&self) -> Reply<'_, Run> {
+        Box::pin(self.recorded_run())
+    }
+
+    fn check_run(&self) -> Reply<'_, Run> {
+        Box::pin(self.checked_run())
+    }
+
+    fn vouch(&self, run: RunId) -> Reply<'_, ()> {
+        Box::pin(self.vouch_for(run))
     }
 }

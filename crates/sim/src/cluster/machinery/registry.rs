@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cairn_cluster::{FlushCounts, NodeReport, Step};
 use cairn_map::registry::{
-    Answer, Call, Entry, Error, Registry, Reply, Service, State, WATCH_TIMEOUT,
+    Answer, Call, Entry, Error, Registry, Reply, RunId, Service, State, WATCH_TIMEOUT,
 };
 use cairn_map::{Change, Map, NodeId};
 use parking_lot::Mutex;
@@ -185,6 +185,14 @@ impl SimRegistry {
         contents.amnesia |= contents.has_jumped;
         contents.restorations.push(executor::now());
         contents.state = state;
+        drop(contents);
+        self.restart();
+    }
+
+    /// Ends its run, and loses nothing.
+    pub fn restart(&self) {
+        tracing::info!("the registry restarts");
+        self.0.contents.lock().state.restart(RunId(dice::bits()));
         self.0.changed.notify_waiters();
     }
 
@@ -297,7 +305,11 @@ fn describe(call: &Call) -> String {
         Call::Watch { after } => format!("Watch after {}", after.epoch),
         Call::Read { .. } => "Read".into(),
         Call::Report { .. } => "Report".into(),
-        Call::Campaign { .. } | Call::Resign { .. } | Call::Reports { .. } => format!("{call:?}"),
+        Call::Campaign { .. }
+        | Call::Resign { .. }
+        | Call::Reports { .. }
+        | Call::Run
+        | Call::Vouch { .. } => format!("{call:?}"),
     }
 }
 

@@ -23,14 +23,12 @@ use crate::Counters;
 const PATH_FIELD: &str = "path";
 /// Names a disk that is about to read the map, and destroy what that allows.
 const ERASING_FIELD: &str = "erasing";
-/// Names a disk that is about to ask whether a member which its round has missed is being opened.
-const ASKING_FIELD: &str = "asking";
 
 thread_local! {
     static PRINTING: Cell<bool> = const { Cell::new(false) };
     static HASH: Cell<u64> = const { Cell::new(0) };
     static WATCHERS: RefCell<Vec<oneshot::Sender<String>>> = RefCell::default();
-    static STEPS: RefCell<Vec<(&'static str, u64, Duration)>> = RefCell::default();
+    static RECHECKS: RefCell<Vec<(u64, Duration)>> = RefCell::default();
     static COUNTERS: RefCell<Counters> = RefCell::default();
     /// Each thread has its own, as all runs would queue for a lock on a shared one.
     static PATH_NAMES: RefCell<BTreeSet<&'static str>> = RefCell::default();
@@ -45,7 +43,7 @@ pub(super) fn begin(printing: bool) {
     HASH.set(0);
     COUNTERS.take();
     WATCHERS.take();
-    STEPS.take();
+    RECHECKS.take();
 }
 
 pub(super) fn end() -> Passed {
@@ -81,19 +79,8 @@ pub fn counted(name: &str) -> u64 {
 
 /// When `disk` last asked for the map in order to destroy something, at or before `time`.
 pub fn last_recheck(disk: DiskId, time: Duration) -> Option<Duration> {
-    last_step(ERASING_FIELD, disk, time)
-}
-
-/// When a round of `disk` last asked after a member that it had missed, at or before `time`.
-pub fn last_question(disk: DiskId, time: Duration) -> Option<Duration> {
-    last_step(ASKING_FIELD, disk, time)
-}
-
-fn last_step(field: &str, disk: DiskId, time: Duration) -> Option<Duration> {
-    let is_it = |&&(name, it, at): &&(&str, u64, Duration)| {
-        name == field && it == u64::from(disk.0) && at <= time
-    };
-    STEPS.with_borrow(|all| all.iter().rfind(is_it).map(|it| it.2))
+    let is_it = |&&(it, at): &&(u64, Duration)| it == u64::from(disk.0) && at <= time;
+    RECHECKS.with_borrow(|all| all.iter().rfind(is_it).map(|it| it.1))
 }
 
 /// Done as some process takes a path, and gives its name. The rarer a path has been in this run, the
@@ -160,8 +147,8 @@ impl Visit for Line {
     }
 
     fn record_u64(&mut self, field: &Field, value: u64) {
-        if [ERASING_FIELD, ASKING_FIELD].contains(&field.name()) {
-            STEPS.with_borrow_mut(|all| all.push((field.name(), value, executor::now())));
+        if field.name() == ERASING_FIELD {
+            RECHECKS.with_borrow_mut(|all| all.push((value, executor::now())));
         }
         self.record_debug(field, &value);
     }

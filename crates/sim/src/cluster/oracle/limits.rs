@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cairn_cluster::Operation;
-use cairn_map::{Change, DiskId, Loss};
+use cairn_map::{Change, Loss};
 use cairn_store::{Key, Version};
 
 use super::Excuse;
 use super::copies::{Copies, State, Timeline};
-use crate::cluster::machinery::{Drive, Revision, executor, trace};
+use crate::cluster::machinery::{Drive, Revision, executor};
 use crate::cluster::{Machine, World};
 
 /// A command of an operator's.
@@ -94,56 +94,8 @@ impl<'a> Limits<'a> {
                 !self.is_member(it, now) || self.world.was_away(&it.drive, write.told, now)
             };
             let turned_back = silent.iter().filter(is_turned_back).count();
-            if turned_back > 1 && holders.iter().all(is_unheard) {
-                return Some(Excuse::TurnedBack);
-            }
-            (turned_back == 1 && self.is_taken_for_a_power_cut(write, &holders, now))
-                .then_some(Excuse::TurnedBackWithRegistry)
+            (turned_back > 1 && holders.iter().all(is_unheard)).then_some(Excuse::TurnedBack)
         }
-    }
-
-    /// Whether two members that lack the write end a round just `now`, under a registry that was
-    /// restored and not rebuilt, with nothing that it lacks in their folders or in any other within
-    /// reach; and every drive that has the write was out of reach when that round asked after it.
-    fn is_taken_for_a_power_cut(&self, write: Write, holders: &[&Timeline], now: Duration) -> bool {
-        let (registry, map) = (&self.world.registry, self.world.registry.map_at(now));
-        let is_holder = |it: &Timeline| holders.iter().any(|holder| holder.drive == it.drive);
-        let others = self.copies.0.iter().filter(|it| self.is_member(it, now) && !is_holder(it));
-        let disks: Vec<_> = others.clone().filter_map(|it| Some(it.at(now).disk?.0)).collect();
-        let revisions = registry.revisions();
-        let last = |is_it: &dyn Fn(&Change) -> bool| {
-            let since = revisions.iter().filter(|it| (write.told..=now).contains(&it.at));
-            since.filter(|it| it.changes.iter().any(is_it)).map(|it| it.at).next_back()
-        };
-        let opened =
-            last(&|it| matches!(it, Change::OpenDisk { disk, .. } if disks.contains(disk)));
-        let merges = |disk: &&DiskId| {
-            let ends_its_round = |it: &Change| {
-                matches!(it, Change::FinishRound { disk: by, .. }
-                    | Change::FinishRoundOfAll { disk: by, .. } if by == *disk)
-            };
-            last(&ends_its_round) == Some(now)
-        };
-        let merger = disks.iter().find(merges).filter(|_| disks.len() > 1);
-        let Some((opened, &merger)) = opened.zip(merger) else {
-            return false;
-        };
-        // An absence that began earlier may not have been looked at again since the question.
-        let asked = trace::last_question(merger, now);
-        let slack = self.world.layout.upkeep.peer_timeout;
-        let asked = asked.map_or(opened, |at| at.saturating_sub(slack).max(opened));
-        let knows_better = |it: &Timeline| !map.has_passed(it.machine.folder().landmark_at(now));
-        let could_tell = |it: &Timeline| {
-            knows_better(it)
-                && !it.machine.folder().was_replaced(write.began, now)
-                && !self.world.was_away(&it.drive, opened, now)
-        };
-        registry.was_lost(write.began, opened)
-            && map.rebuilt_at() == registry.map_at(write.told).rebuilt_at()
-            && !others.clone().any(knows_better)
-            && !self.copies.0.iter().any(could_tell)
-            && !holders.is_empty()
-            && holders.iter().all(|it| self.world.was_away(&it.drive, asked, now))
     }
 
     fn is_member(&self, timeline: &Timeline, now: Duration) -> bool {

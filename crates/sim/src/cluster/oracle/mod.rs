@@ -38,8 +38,6 @@ pub enum Excuse {
     GivenUp,
     /// Two machines that flushed the write were each restored, folder and all, to after their last report.
     TurnedBack,
-    /// One was, with the registry and so with its later reports, and the other holders were away.
-    TurnedBackWithRegistry,
     /// The key's newest version has no intact copy.
     NoIntactCopy,
     /// Two members lost their writes, and the third really was behind.
@@ -48,11 +46,10 @@ pub enum Excuse {
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 5] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
-        Self::TurnedBackWithRegistry,
         Self::NoIntactCopy,
         Self::SurvivorBehind,
     ];
@@ -63,9 +60,6 @@ impl Excuse {
             Self::LostWithoutRecord => "runs excused by limit 1: every copy was lost, unrecorded",
             Self::GivenUp => "runs excused by limit 2: an operator gave up the last copies",
             Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
-            Self::TurnedBackWithRegistry => {
-                "runs excused for a known fault: a node was restored with the registry"
-            }
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
         }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use cairn_cluster::Step;
 use cairn_disk::Image;
+use cairn_map::{Change, Epoch};
 use futures::future::join_all;
 
 use super::Storm;
 use crate::cluster::machinery::{Drive, dice, executor};
-use crate::cluster::{Crash, Files, Machine};
+use crate::cluster::{Crash, Files, Machine, operator};
 
 /// Every node's folder at one moment. The drives remember their own past.
 #[derive(Clone)]
@@ -113,6 +114,38 @@ impl Storm {
         join_all(struck.map(|(machine, files)| self.restore(machine, files, Some(backup.at))))
             .await;
         self.spare().await;
+    }
+
+    /// The same, and the registry with them. The others are often away for a while.
+    pub(super) async fn old_machines_and_registry(&self) {
+        let (world, registry) = (&self.world, &self.world.registry);
+        let (state, restorations, before) =
+            (registry.backup(), registry.restorations(), world.map());
+        let (at, machines) = (executor::now(), world.machines());
+        let folders: Vec<_> = machines.iter().map(|it| it.folder().files()).collect();
+        let was_sound = !registry.has_amnesia();
+        self.endure().await;
+        // Nothing would know to wait for a node or a disk that was added since: a known issue.
+        let adds = |it: &Change| matches!(it, Change::PutNode { .. } | Change::AddDisk { .. });
+        let has_grown =
+            registry.revisions().iter().any(|it| it.at >= at && it.changes.iter().any(adds))
+                || before.disks().any(|disk| disk.opened_at == Epoch(0));
+        if !was_sound || has_grown || registry.restorations() != restorations {
+            return;
+        }
+
+        let first = self.doom().machine.id;
+        let share = if self.is_reckless { dice::one_of([0.0, 0.5, 1.0]) } else { 0.0 };
+        let (struck, others): (Vec<_>, Vec<_>) =
+            machines.iter().zip(folders).partition(|(it, _)| it.id == first || dice::chance(share));
+        let away = others.iter().filter(|_| dice::chance(0.5));
+        let away: Vec<_> = away.map(|(machine, _)| world.isolate(machine.id)).collect();
+        self.put_back(state);
+        join_all(struck.into_iter().map(|(it, files)| self.restore(it, files, Some(at)))).await;
+        self.linger().await;
+        drop(away);
+        self.spare().await;
+        operator::rebuild_registry(world).await;
     }
 
     async fn restore(&self, machine: &Rc<Machine>, files: Files, drives_to: Option<Duration>) {

@@ -34,6 +34,22 @@ impl Storm {
         join_all(machines.iter().map(outage)).await;
     }
 
+    /// The registry, and some or all of the nodes. An operator may not wait for the last of them.
+    pub(super) async fn power_cut(&self) {
+        let share = dice::one_of([0.3, 0.7, 1.0]);
+        let mut machines = self.world.machines();
+        machines.retain(|_| dice::chance(share));
+        let outages = join_all(machines.iter().map(|machine| self.crash_and_restart(machine)));
+        let registry = async {
+            self.registry_restart().await;
+            self.endure().await;
+            if dice::chance(0.3) {
+                operator::trust_registry(&self.world).await;
+            }
+        };
+        futures::join!(outages, registry);
+    }
+
     async fn crash_and_restart(&self, machine: &Rc<Machine>) {
         machine.crash(dice::one_of([Crash::Process, Crash::Power]));
         self.endure().await;

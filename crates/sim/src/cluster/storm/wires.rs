@@ -1,5 +1,6 @@
 //! Faults of the network and of the registry.
 
+use cairn_cluster::Operation;
 use cairn_cluster::Step::{self, Append, Commit, Compare, List, Open, Propose, Pull, Vote};
 use cairn_map::NodeId;
 use cairn_map::registry::State;
@@ -82,6 +83,12 @@ impl Storm {
         self.endure().await;
     }
 
+    pub(super) async fn registry_restart(&self) {
+        let _down = self.world.isolate(REGISTRY);
+        self.endure().await;
+        self.world.registry.restart();
+    }
+
     pub(super) async fn registry_loss(&self) {
         self.restore_registry(State::default()).await;
     }
@@ -114,7 +121,7 @@ impl Storm {
     }
 
     /// Long enough for a side to elect a controller, give the other up and rebuild without it.
-    async fn linger(&self) {
+    pub(super) async fn linger(&self) {
         self.lull(dice::within(ms(0)..ms(7000))).await;
     }
 
@@ -132,7 +139,11 @@ impl Storm {
         operator::rebuild_registry(&self.world).await;
     }
 
-    fn put_back(&self, state: State) {
+    /// Not once an operator has said that it was not restored, as that word may take effect late.
+    pub(super) fn put_back(&self, state: State) {
+        if self.world.orders().iter().any(|it| it.operation == Operation::TrustRegistry) {
+            return;
+        }
         tracing::info!("the registry goes back to {:?}", state.head());
         self.world.registry.restore(state);
     }
