@@ -32,7 +32,6 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | Bug | Status |
 |---|---|
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
-| [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | **open** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **open** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
 | [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
@@ -40,6 +39,7 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
 | [A virtual host in another case, or with a final dot, acts on another bucket](a-host-in-another-spelling.md) | fixed |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | fixed |
+| [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
 | [A failed put that a second restore brings back undoes an acknowledged conditional write](a-second-restore-brings-a-failed-put-back.md) | fixed |
 | [After an overwrite through a node with a slow clock, the new value passes for the old](a-slow-clock-dates-an-overwrite.md) | fixed |
 | [`check-disk` passes a disk with damaged parts or tags](check-disk-overlooks-parts-and-tags.md) | fixed |
@@ -57,6 +57,7 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **open** |
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
+| [Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas](overload-with-large-objects.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **open** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
@@ -67,6 +68,7 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | [A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it](a-repair-waits-for-a-lost-read.md) | fixed |
 | [A part that is sent again makes a completion hang, for minutes if it is large](a-repeated-part-hangs-a-completion.md) | fixed |
 | [After one start on blank drives, a restore never ends](a-restore-after-blank-drives.md) | fixed |
+| [A streamed put that begins just after a move has ended fails if one node is away](a-streamed-put-misses-a-ratification.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
 | [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |

@@ -15,6 +15,7 @@ Each was added to let a run pass in which Cairn seemed unable to do better.
 
 | | Now |
 |---|---|
+| 1 | Removed, with [the restored registry's](a-restored-registry-is-believed.md) fix. |
 | 3 | Removed. A damaged entry on a member is a record of the write, whether or not that member has been away. |
 | 4 | Narrowed. A disk that is reported as failed holds the write for as long as an autopsy finds it there. One that its node found blank is still excused. |
 | 7 | Narrowed. An autopsy lists the keys beyond a lost leaf, so their erasure is checked. Damaged entries, salvaged values and drives that do not open are still not. |
@@ -23,7 +24,9 @@ Each was added to let a run pass in which Cairn seemed unable to do better.
 
 The check of marks has also lost its excuse for a conditional write whose tombstone was dropped first.
 
-These are left as they were. Excuse 1 belongs to [the restored registry](a-restored-registry-is-believed.md).
+Two fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` in `last_copy.rs`, and a rolled-back disk that shows nothing yet in `versions.rs`.
+
+These are left as they were.
 
 | | What it could hide | What to do |
 |---|---|---|

@@ -38,7 +38,8 @@ async fn a_node_without_the_secret_can_neither_join_nor_call() {
     let config: toml::Table = fs::read_to_string(cluster.config_path(0)).unwrap().parse().unwrap();
     let address = |table: &str, name: &str| config[table][name].as_str().unwrap().parse().unwrap();
     let own = fs::read_to_string(cluster.folder().join("cluster.secret")).unwrap();
-    let look = || Message { payload: vec![r#""Disks""#.into()], ..Message::default() };
+    let look = r#"{"to": "n1", "admin_call": "Disks"}"#;
+    let look = || Message { payload: vec![look.into()], ..Message::default() };
     let call = async |secret: Secret, address| {
         let client = Client::new(Credentials::new(&secret, &[]), None, Timing::default());
         client.peer(address).call(Lane::Small, look()).await
