@@ -1,6 +1,6 @@
 # The holder of a presigned URL changes how a browser treats the object
 
-Kind: security. Status: fixed.
+Kind: security. Status: partly fixed.
 
 ## How it showed
 
@@ -13,14 +13,22 @@ Version 2 signs values unescaped, so one parameter and several give the same tex
 
 ## Fix
 
-A Version 2 URL is refused if a value could pass for several parameters, or if it has more than one override. Nothing less stops the split, since the two URLs have the same signature.
-A presigned upload must sign each stored header, but for the harmless values that browsers send unasked (`s3/src/guard/presigned.rs`).
+A Version 2 URL is refused if a value could pass for several parameters or lines. A split cannot be told from an honest URL, so every override after the first must be harmless:
+a type that no browser runs, and no disposition but `attachment`; and no signed header may come before a copy's source (`s3/src/guard/sigv2.rs`).
+A presigned upload must sign each stored header, but for the harmless values that browsers send unasked (`s3/src/guard/presigned.rs`). An empty `Content-Type` is not stored.
+
+**What remains**, by reasoning, if an application signs text of its user's with Version 2: the user can cut an override short and add harmless ones, and with a line feed in a header can add
+`x-amz-*` headers that sort after it. The forgery is the very request that an honest signer would make, so only refusing honest URLs stops it, as `presigned_v2 = false` does. See the [threat model](../../docs/threat-model.md#what-is-left-open).
+
+Attacked: staged four things, all mended. The first fix refused any second override, and so boto3's ordinary link with a disposition and a type. An empty `Content-Type` passed a Version 2 signature and was served, which lets a
+browser guess. And a chosen type with line feeds turned a put of one key into PutObjectTagging of any other, with a later expiry, as a chosen ACL turned it into a copy of any other. Forms were only read.
 
 ## Test
 
-`test_the_overrides_of_a_version_2_url_can_be_neither_joined_nor_split` and `test_the_holder_of_a_presigned_put_cannot_choose_how_browsers_treat_the_object` in `cairn/tests/s3/bad_input.py`.
+In `cairn/tests/s3/bad_input.py`, the six tests from `test_no_join_or_split_of_version_2_overrides_runs_an_object_or_drops_its_disposition` on.
+What remains: `known_issue_a_chosen_file_name_adds_an_override_to_a_version_2_url`.
 
 ## Cost
 
-**boto3 presigns with Version 2 by default, so an application that sets both a disposition and a type must now ask for `signature_version="s3v4"`.** Its old URLs get 403, with a message that says so.
+boto3 presigns with Version 2 by default. **A link needs `signature_version="s3v4"` if it has a disposition and a type such as HTML, SVG or XML, or a `Cache-Control` and `inline`.** Otherwise it gets 403, with a message that says so.
 An application that uploads pages or SVG, or sets `Content-Disposition`, by presigned URL must sign those headers. Amazon's S3 demands neither.

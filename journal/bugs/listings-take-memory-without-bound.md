@@ -25,12 +25,16 @@ Requests that each held their XML and waited for more could block each other unt
 
 ListBuckets and GetBucketCors are still charged only once made. They are made in one step, so a thread holds one at a time.
 
+Attacked: staged honest listings beside a slow download and a slow upload. As first built, 64 listings at once, even of nothing, had the download closed for memory that they never used, and 256 got some `SlowDown`.
+Now such work takes turns within half of the memory for bodies (`s3/src/clients/work.rs`), and 1,000 at once were all served with no transfer cut off. The footprints were only read, and are still estimates.
+The cap on searches for parts has no test.
+
 ## Test
 
 In `cairn/tests/s3/attacks.py`: `test_long_listings_are_asked_for_and_never_read` (with a budget of 128 MiB the node grew by 2,427 MiB before), `test_the_answers_to_batches_of_deletes_are_never_read`
-(620 MiB before) and `test_small_requests_ask_for_much`. Also `a_listing_over_tombstones_asks_for_longer_pages_only_while_there_is_memory_for_them`.
+(620 MiB before), `test_small_requests_ask_for_much` and `test_many_ordinary_listings_cut_no_slow_download_off`. Also `a_listing_over_tombstones_asks_for_longer_pages_only_while_there_is_memory_for_them`.
 
 ## Cost
 
-The charge assumes the longest keys. By arithmetic, a node with default settings runs about 45 listings of 1,000 keys at once, and about 15 in a cluster of 1,800 disks, unless the prefix is a group.
-More wait for up to 2 s, and then get `SlowDown`. A CORS rule may expose 4 KiB of header names at most.
+The charge assumes the longest keys. By arithmetic, a node with default settings runs about 45 listings of 1,000 keys at once, and about 10 in a cluster of 1,800 disks, unless the prefix is a group.
+More wait for up to 2 s, and then get `SlowDown`. While listings use all of their half, slow transfers have only the rest, which holds about 80 downloads. A CORS rule may expose 4 KiB of header names at most.

@@ -168,7 +168,7 @@ impl Body {
     /// The next bytes, or `None` at the end. After an error the rest cannot be had.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         self.fill().await.inspect_err(|refusal| {
-            tracing::warn!("a get of {:?} is cut short: {refusal:?}", self.key);
+            tracing::debug!("a get of {:?} is cut short: {refusal:?}", self.key);
         })?;
         Ok(self.ready.pop_front().map(|block| block.bytes().clone()))
     }

@@ -122,6 +122,7 @@ impl Frontend {
             config: config.clone(),
             metrics: metrics.clone(),
             pacer: Pacer::new(metrics.refused_changes.clone()).into(),
+            cut_gets: Incidents::new("a get was cut short", Default::default()).into(),
         };
         let service = S3ServiceBuilder::new(operations.clone()).build();
         Self {
@@ -161,10 +162,18 @@ impl Frontend {
         let xml = body.bytes().unwrap_or_default();
         let footprint = self.operations.footprint_bytes(operation, &permit, &parts, &xml);
         drop(xml);
-        match async { Charge::for_work(connection, footprint?).await }.await {
-            Ok(taken) => *charge = taken,
+        let begin = async {
+            let bytes = footprint?;
+            // An upload lasts for as long as its client likes.
+            let turn =
+                connection.turn_to_work(if submission.is_some() { 0 } else { bytes }).await?;
+            *charge = Charge::for_work(connection, bytes).await?;
+            Ok(turn)
+        };
+        let _turn = match begin.await {
+            Ok(turn) => turn,
             Err(error) => return (refusal(error), submission.is_none()),
-        }
+        };
         let response = match self
             .operations
             .answer_directly(operation, &permit, &parts, connection)

@@ -153,9 +153,11 @@ impl StoredHeaders {
             entry.remove();
             if name == header::CONTENT_ENCODING {
                 value = without_aws_chunked(&value).into_owned();
-                if value.is_empty() {
-                    continue;
-                }
+            }
+            // A browser guesses an empty type, and Version 2 signs it as it does none.
+            if value.is_empty() && [header::CONTENT_ENCODING, header::CONTENT_TYPE].contains(&name)
+            {
+                continue;
             }
             let user_name = name.as_str().strip_prefix(USER_PREFIX);
             user_bytes += user_name.map_or(0, |name| name.len() + value.len());

@@ -4,6 +4,7 @@ The attacker has the honest client's key, and its address too, as if both came t
 """
 
 import contextlib
+import http.client
 import itertools
 import os
 import re
@@ -53,6 +54,20 @@ def evictions(port, resource):
 def long_name(number):
     """The longest key. XML writes each of its quotation marks as six bytes."""
     return f"{number:04}" + '"' * 1020
+
+
+def damage(path, mark):
+    """Changes every `mark` in a sparse file."""
+    with open(path, "r+b", buffering=0) as disk:
+        end = 0
+        # Seeking fails after the last data.
+        with contextlib.suppress(OSError):
+            while True:
+                start = disk.seek(end, os.SEEK_DATA)
+                end = disk.seek(start, os.SEEK_HOLE)
+                data = os.pread(disk.fileno(), end - start, start)
+                for run in re.finditer(b"(?:%s)+" % re.escape(mark), data):
+                    os.pwrite(disk.fileno(), bytes(len(run[0])), start + run.start())
 
 
 def is_at_a_standstill():
@@ -232,12 +247,51 @@ class Attacks(BucketTest):
         self.leave_unread(Signed("GET", f"/{self.bucket}").head(), CROWD)
         self.assert_logged("short of memory for bodies, and closed")
 
+    def test_many_ordinary_listings_cut_no_slow_download_off(self):
+        body = os.urandom(32 * MIB)
+        self.put("slow", body)
+        others = [int(Path(node["pid_file"]).read_text()) for node in CLUSTER["nodes"][1:]]
+        with Signed("GET", f"/{self.bucket}/slow").begin() as download:
+            self.wait_for("the download to count as slow", is_at_a_standstill)
+            # So that the listings are all under way together.
+            with contextlib.ExitStack() as pause:
+                for other in others:
+                    os.kill(other, signal.SIGSTOP)
+                    pause.callback(os.kill, other, signal.SIGCONT)
+                self.hold(S3, 200, Signed("GET", f"/{self.bucket}?max-keys=100").head(), SOURCES[:1])
+                time.sleep(0.5)
+            await_answers(self.crowd)
+            self.assertEqual(evictions("s3", "body_bytes"), 0)
+            self.assertTrue(Answer(download, "GET").body == body)
+
+    def test_uploads_with_long_heads_hang_and_keep_no_listing_waiting(self):
+        upload = Signed("PUT", f"/{self.bucket}/key?x-id={'a' * 50 * KIB}", b"never sent")
+        self.hold(S3, 300, upload.head())
+        self.wait_for("the crowd to count as slow", is_at_a_standstill)
+        self.assert_served()
+        self.assertIn("honest0", self.keys_at_first_node("honest"))
+
     def test_the_answers_to_batches_of_deletes_are_never_read(self):
         # Each is refused for its version, which spares the disks. Its key is repeated all the same.
         entry = "<Object><Key>{}</Key><VersionId>1</VersionId></Object>"
         body = "".join(entry.format(long_name(number)) for number in range(1000))
         request = Signed("POST", f"/{self.bucket}?delete", f"<Delete>{body}</Delete>".encode())
         self.leave_unread(request.head() + request.body, 100)
+
+    def test_a_damaged_object_is_asked_for_again_and_again(self):
+        mark = os.urandom(32)
+        self.put("early", mark * (3 * MIB // len(mark)))
+        self.put("late", bytes(MIB) + mark * (2 * MIB // len(mark)))
+        for node in CLUSTER["nodes"]:
+            for path in node["disks"]:
+                damage(path, mark)
+        for _ in range(200):
+            early, late = (Signed("GET", f"/{self.bucket}/{key}") for key in ("early", "late"))
+            self.assertEqual(early.send().outcome, (500, "InternalError"))
+            self.assertRaises((http.client.HTTPException, ConnectionError), late.send)
+        self.assert_served()
+        self.assert_logged("an S3 request failed")
+        self.assert_logged("cut short")
 
     def test_small_requests_ask_for_much(self):
         refusal = Request("PUT", f"{NODE['s3']}/{self.bucket}/key?" + "'" * 60 * KIB).send()

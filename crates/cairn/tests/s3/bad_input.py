@@ -7,10 +7,10 @@ import random
 import socket
 import time
 from unittest import mock
-from urllib.parse import quote, urlencode
+from urllib.parse import parse_qsl, quote, urlencode, urlsplit
 
 from botocore.config import Config
-from support import KIB, MIB, BucketTest, b64, client
+from support import ENDPOINTS, KIB, MIB, BucketTest, b64, client
 from wire import (
     SIGNED_CHUNKS,
     SIGNED_CHUNKS_AND_TRAILER,
@@ -131,17 +131,63 @@ class Signatures(WithEarlierValue):
                 request.target = request.target.replace(old, new)
                 self.assert_refused(request, 403, "SignatureDoesNotMatch")
 
-    def test_the_overrides_of_a_version_2_url_can_be_neither_joined_nor_split(self):
-        url = lambda s3, **more: s3.generate_presigned_url("get_object", self.at("key") | more)
-        both = {"ResponseContentDisposition": "attachment", "ResponseContentType": "text/plain"}
-        joined = url(self.s3, **both).replace("&response-content-type=", "%26response-content-type%3D")
-        chosen = url(self.s3, ResponseContentDisposition="inline; filename=a&response-content-type=text/html")
-        split = chosen.replace("%26response-content-type%3D", "&response-content-type=")
-        for forged in joined, split:
-            self.assertEqual(Request("GET", forged).send().outcome, (403, "AccessDenied"), forged)
-        one = url(self.s3, ResponseContentDisposition='attachment; filename="Q&A"')
-        for honest in one, url(self.version_4, **both):
-            self.assertIn("attachment", Request("GET", honest).send().headers["Content-Disposition"])
+    def download(self, presigner, **overrides):
+        overrides = {f"Response{name}": value for name, value in overrides.items()}
+        return presigner.generate_presigned_url("get_object", self.at("key") | overrides)
+
+    def test_no_join_or_split_of_version_2_overrides_runs_an_object_or_drops_its_disposition(self):
+        both = self.download(self.s3, ContentDisposition="attachment", ContentType="text/plain")
+        forgeries = [both.replace("&response-content-type=", "%26response-content-type%3D")]
+        for name, chosen in [
+            ("ContentDisposition", "inline; filename=a&response-content-type=text/html"),
+            ("ContentDisposition", "attachment; filename=a&response-content-type=image/svg+xml"),
+            ("ContentDisposition", "inline; filename=a&response-content-type=&response-expires=0"),
+            ("CacheControl", "private&response-content-disposition=inline"),
+            ("CacheControl", "private&response-content-disposition=attachments"),
+        ]:
+            url = self.download(self.s3, **{name: chosen})
+            forgeries.append(url.replace("%26", "&").replace("%3D", "="))
+        for forged in forgeries:
+            answer = Request("GET", forged).send()
+            self.assertEqual(answer.outcome, (403, "AccessDenied"), forged)
+
+    def test_ordinary_download_links_have_their_overrides(self):
+        named = 'attachment; filename="Q&A"'
+        for presigner, overrides in [
+            (self.s3, {"ContentDisposition": named}),
+            (self.s3, {"ContentType": "text/html"}),
+            (self.s3, {"ContentDisposition": named, "ContentType": "image/jpeg"}),
+            (self.s3, {"ContentDisposition": "inline", "ContentType": "Application/PDF"}),
+            (self.s3, {"CacheControl": "private", "ContentDisposition": named, "ContentType": "text/csv"}),
+            (self.version_4, {"ContentDisposition": named, "ContentType": "text/html"}),
+        ]:
+            answer = Request("GET", self.download(presigner, **overrides)).send()
+            sent = {name.replace("-", ""): value for name, value in answer.headers.items()}
+            self.assert_has(sent, {name.lower(): value for name, value in overrides.items()})
+
+    def test_a_line_feed_in_chosen_text_does_not_turn_a_version_2_url_to_another_object(self):
+        later = int(time.time()) + 3600
+        chosen = {"ContentType": f"image/png\n{later}\n{self.path}?tagging="}
+        url = self.s3.generate_presigned_url("put_object", self.at("mine") | chosen)
+        query = dict(parse_qsl(urlsplit(url).query))
+        rest = f"\n{query['Expires']}\n/{self.bucket}/mine"
+        query |= {"content-type": "image/png", "Expires": later, "tagging": rest}
+        tags = b"<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>"
+        forged = Request("PUT", f"{ENDPOINTS[0]}{self.path}?{urlencode(query)}", tags)
+        self.assert_refused(forged, 403, "AccessDenied")
+
+    def test_a_line_feed_in_chosen_text_does_not_turn_a_version_2_put_into_a_copy(self):
+        chosen = {"ACL": f"private\nx-amz-copy-source:{self.path}"}
+        url = self.s3.generate_presigned_url("put_object", self.at("mine") | chosen)
+        forged = url.replace("%0Ax-amz-copy-source%3A", "&x-amz-copy-source=")
+        self.assert_refused(Request("PUT", forged), 403, "AccessDenied")
+
+    def test_an_empty_content_type_leaves_no_browser_to_guess(self):
+        for presigner in self.s3, self.version_4:
+            request = self.presigned(presigner)
+            request.headers["Content-Type"] = ""
+            self.assertEqual(request.send().status, 200)
+            self.assertEqual(self.s3.head_object(**self.at("key"))["ContentType"], "binary/octet-stream")
 
     def test_the_holder_of_a_presigned_put_cannot_choose_how_browsers_treat_the_object(self):
         pages = "text/html", "image/svg+xml", "image/png,text/html", "application/unknown", "png"

@@ -159,6 +159,12 @@ fn bad_input_is_refused_and_the_earlier_value_stays() {
 }
 
 #[test]
+#[should_panic(expected = "'image/png' : the holder chose the type")]
+fn known_issue_a_chosen_file_name_adds_an_override_to_a_version_2_url() {
+    run("split_url", &cluster(&[]));
+}
+
+#[test]
 fn no_intruder_gets_in() {
     run("intruders", &cluster(&[]));
 }

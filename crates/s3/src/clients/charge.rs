@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use cairn_cluster::Share;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 use tokio::time::{sleep, timeout};
 
 use super::{CLOSING_PAUSE, Connection, FULL_PAUSE, Resource};
 
 /// An answer up to this long is not charged, which spares most gets all accounting.
-const FREE_ANSWER_BYTES: u64 = 64 * 1024;
+pub(super) const FREE_ANSWER_BYTES: u64 = 64 * 1024;
 
 /// One part in so many of the memory for bodies is kept for small uploads, so that they go on while
 /// long transfers wait.
@@ -198,8 +198,14 @@ impl Charge {
     }
 
     fn refuse<T>(&self) -> S3Result<T> {
-        self.connection.clients.pool(Resource::Bodies).refusals.report(&self.connection);
-        Err(s3_error!(SlowDown, "this node is holding as many bodies as it can; try again"))
+        Err(self.connection.refuse_memory())
+    }
+}
+
+impl Connection {
+    pub(super) fn refuse_memory(&self) -> S3Error {
+        self.clients.pool(Resource::Bodies).refusals.report(self);
+        s3_error!(SlowDown, "this node is holding as many bodies as it can; try again")
     }
 }
 

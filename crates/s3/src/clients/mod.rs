@@ -9,6 +9,7 @@ mod charge;
 mod connection;
 mod eviction;
 mod socket;
+mod work;
 
 use std::collections::HashMap;
 use std::hash::RandomState;
@@ -30,6 +31,7 @@ pub use self::charge::Charge;
 pub use self::connection::Connection;
 use self::eviction::Holding;
 pub use self::socket::Socket;
+use self::work::Work;
 
 /// The most that a connection buffers in each direction.
 pub const BUFFER_BYTES: usize = 256 * 1024;
@@ -105,6 +107,7 @@ pub struct Clients {
     hasher: RandomState,
     /// What the requests in those queues are charged.
     queued_bytes: Budget,
+    work: Work,
     pub(crate) failed_accepts: Incidents,
     began: Instant,
 }
@@ -169,6 +172,7 @@ impl Clients {
             queues: Default::default(),
             hasher: RandomState::new(),
             queued_bytes: Budget::new(limits.body_bytes),
+            work: Work::new(limits.body_bytes),
             failed_accepts: Incidents::new(message, failed),
             began: Instant::now(),
         })

@@ -30,14 +30,14 @@ pub fn check_unsigned_headers(head: &Head, is_signed: impl Fn(&str) -> bool) -> 
 fn is_harmless(name: &HeaderName, value: &str) -> bool {
     let value = value.to_ascii_lowercase();
     match *name {
-        CONTENT_TYPE => is_inert(&value),
+        CONTENT_TYPE => value.is_empty() || is_inert(&value),
         CACHE_CONTROL => ["no-cache", "no-store", "max-age=0"].contains(&value.as_str()),
         _ => false,
     }
 }
 
-/// Whether no browser runs content of this type as a page or a script, or guesses its type.
-fn is_inert(content_type: &str) -> bool {
+/// Whether no browser runs content of this lower-case type as a page or a script, or guesses its type.
+pub fn is_inert(content_type: &str) -> bool {
     let essence = content_type.split(';').next().unwrap_or_default().trim();
     let Some((kind, subtype)) = essence.split_once('/') else { return false };
     let is_token = |byte: u8| byte.is_ascii_alphanumeric() || b"+-._".contains(&byte);

@@ -5,9 +5,11 @@
 use hmac::{Hmac, Mac};
 use hyper::header::HeaderValue;
 use hyper::http::request::Parts;
+use s3s::header::X_AMZ_COPY_SOURCE;
 use s3s::{S3Result, s3_error};
 use sha1::Sha1;
 
+use super::presigned::is_inert;
 use super::query::Query;
 use super::{MAX_SKEW_S, MAX_VALIDITY_S, wrong_signature};
 
@@ -48,7 +50,9 @@ impl Claim {
         names.sort_unstable();
         // This version cannot sign these, so whoever holds the URL could have made them.
         if parameters.iter().any(|(name, _)| !is_signable(name))
-            || is_ambiguous(&parameters)
+            || may_be_joined(&parameters)
+            || may_be_split_to_harm(&parameters)
+            || may_have_gained_a_source(&names)
             || names.iter().any(|name| name.starts_with("x-cairn-"))
         {
             return Err(s3_error!(AccessDenied, "presign this request with Signature Version 4"));
@@ -84,15 +88,33 @@ pub fn verify(text: &[u8], signature: &str, secret: &str) -> S3Result<()> {
     mac.chain_update(text).verify_slice(&claimed).map_err(|_| wrong_signature())
 }
 
-/// Whether other parameters would be signed as the same text. Values are signed unescaped, so one
-/// can swallow those after it. And of two overrides, the second may have been part of a file name
-/// that the URL's holder chose for the first.
-fn is_ambiguous(parameters: &[(&str, &str)]) -> bool {
-    let hides_another = |value: &str| {
-        value.split('&').skip(1).any(|text| is_signable(text.split('=').next().unwrap_or_default()))
-    };
-    parameters.iter().any(|(_, value)| hides_another(value))
-        || parameters.iter().filter(|(name, _)| name.starts_with("response-")).count() > 1
+/// Whether one of these values could have swallowed other parameters, or other lines of the signed
+/// text. Values are signed unescaped.
+fn may_be_joined(parameters: &[(&str, &str)]) -> bool {
+    let is_parameter = |text: &str| is_signable(text.split('=').next().unwrap_or_default());
+    let mut values = parameters.iter().map(|(_, value)| value);
+    values.any(|value| value.contains('\n') || value.split('&').skip(1).any(is_parameter))
+}
+
+/// Whether one of these sorted parameters could have been split off the one before it, and would do
+/// harm then. Each override but the first may have been part of a file name that the URL's holder
+/// chose, so it must neither make a browser run the object nor show it in place of saving it.
+fn may_be_split_to_harm(parameters: &[(&str, &str)]) -> bool {
+    let overrides = parameters.iter().filter(|(name, _)| name.starts_with("response-"));
+    overrides.skip(1).any(|&(name, value)| {
+        let value = value.to_ascii_lowercase();
+        match name {
+            "response-content-type" => !is_inert(&value),
+            "response-content-disposition" => value.split(';').next() != Some("attachment"),
+            _ => false,
+        }
+    })
+}
+
+/// Whether a source to copy from could have been split off the header that is signed before it.
+fn may_have_gained_a_source(sorted_headers: &[&str]) -> bool {
+    let signed = sorted_headers.iter().filter(|name| name.starts_with("x-amz-"));
+    signed.skip(1).any(|&name| name == X_AMZ_COPY_SOURCE)
 }
 
 fn is_signable(parameter: &str) -> bool {

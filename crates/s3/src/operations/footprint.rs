@@ -57,7 +57,8 @@ impl Operations {
         let listing_bytes = |limit| {
             let prefix = parameter("prefix").unwrap_or_default();
             let scan_bytes = self.coordinator.listing_bytes(permit.bucket(), &prefix, limit);
-            scan_bytes + limit as u64 * LISTED_BYTES
+            // The pages are gone before the answer is made.
+            scan_bytes.max(limit as u64 * LISTED_BYTES)
         };
         let parts_bytes = |limit| self.coordinator.parts_listing_bytes(path.len(), limit);
         let work_bytes = match operation.name {

@@ -22,6 +22,7 @@ mod write;
 use std::sync::Arc;
 
 use cairn_cluster::Coordinator;
+use cairn_net::Incidents;
 use hyper::HeaderMap;
 use hyper::http::Extensions;
 use s3s::dto::*;
@@ -42,6 +43,8 @@ pub struct Operations {
     pub config: Config,
     pub metrics: Arc<Metrics>,
     pub pacer: Arc<Pacer>,
+    /// Gets that failed after their answer had begun.
+    pub cut_gets: Arc<Incidents>,
 }
 
 /// What the request may reach.

@@ -54,7 +54,7 @@ impl Operations {
         };
         // Before the first piece is taken, since that starts the reading ahead.
         let ((headers, object), charge) = Charge::for_answer(connection, measure, open).await?;
-        Ok((headers, self.send(object, charge).await?))
+        Ok((headers, self.send(&request, object, charge, connection).await?))
     }
 
     async fn open_for_get(&self, request: &ObjectRequest<'_>) -> S3Result<(HeaderMap, Object)> {
@@ -139,7 +139,13 @@ impl Operations {
         self.coordinator.get(bucket, key, Read { range, possibly_stale }).await.or_s3_error()
     }
 
-    async fn send(&self, object: Object, charge: Option<Arc<Charge>>) -> S3Result<s3s::Body> {
+    async fn send(
+        &self,
+        request: &ObjectRequest<'_>,
+        object: Object,
+        charge: Option<Arc<Charge>>,
+        connection: &Arc<Connection>,
+    ) -> S3Result<s3s::Body> {
         let Object { range, mut body, .. } = object;
         let size_bytes = range.end - range.start;
         // Waiting for this lets a failure be an error with a reason, rather than a broken connection.
@@ -150,7 +156,13 @@ impl Operations {
             return Ok(first.into());
         }
         let sent_bytes = sent_bytes.clone();
-        let frames = stream::iter([Ok(first)]).chain(pieces(body)).map_ok(move |piece| {
+        let (cut_gets, client) = (self.cut_gets.clone(), connection.clone());
+        let path = request.parts.uri.path().to_owned();
+        let rest = pieces(body).inspect_err(move |error| {
+            let reason = error.message().unwrap_or_default();
+            cut_gets.report(format_args!("{client} ({path}: {reason})"));
+        });
+        let frames = stream::iter([Ok(first)]).chain(rest).map_ok(move |piece| {
             sent_bytes.inc_by(piece.len() as u64);
             Frame::data(match &charge {
                 Some(charge) => charge.clone().attach(piece),
