@@ -48,6 +48,14 @@ impl Call {
         Wire::decode(frame)
     }
 
+    /// Whether node `id` may answer. A rebuild of the registry goes by names instead, as two
+    /// histories of the map may have given one node different ids.
+    pub(crate) fn is_for(&self, id: NodeId) -> bool {
+        let rebuilds =
+            |it: &Question| matches!(it, Question::Standing { .. } | Question::Refound(_));
+        self.to == id || matches!(&self.request, Request::Upkeep(it) if rebuilds(it))
+    }
+
     /// Whether serving it is a step or two of one store, and so needs no task of its own.
     pub fn is_brief(&self) -> bool {
         let Request::Replica(_, op) = &self.request else { return false };

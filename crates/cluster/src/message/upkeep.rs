@@ -46,8 +46,9 @@ pub(crate) enum Question {
     Report,
     /// Scrub every disk now. Gives [`Answer::Done`].
     Scrub,
-    /// How good this node's map is for rebuilding the registry from. Gives [`Answer::Standing`].
-    Standing,
+    /// How good the map of the node with this name is for rebuilding the registry from. Gives
+    /// [`Answer::Standing`].
+    Standing { name: String },
     /// Rebuild the registry from this node's map. Gives [`Answer::Refounded`].
     Refound(Roster),
 }

@@ -181,7 +181,7 @@ impl Node {
     }
 
     fn dispatch(&self, call: Call) -> BoxFuture<'static, Response> {
-        match self.service.get().filter(|_| call.to == self.id).and_then(Weak::upgrade) {
+        match self.service.get().filter(|_| call.is_for(self.id)).and_then(Weak::upgrade) {
             Some(service) => service.dispatch(call),
             None => Box::pin(async { Err(Refusal::Unreachable) }),
         }

@@ -72,19 +72,21 @@ impl RestoreGuard {
     /// node, which may be another's: a node follows only a map that was rebuilt beyond its own.
     async fn best_map(&self, without: &[String]) -> Result<(NodeId, Epoch), OperationError> {
         let map = self.node.map();
-        let asked = map.nodes().filter(|node| !without.contains(&node.name)).map(|node| node.id);
+        let asked = map.nodes().filter(|node| !without.contains(&node.name));
         let standings = join_all(asked.map(|node| async move {
-            match self.node.ask_within(self.upkeep.work_timeout(), node, Question::Standing).await {
+            let question = Question::Standing { name: node.name.clone() };
+            match self.node.ask_within(self.upkeep.work_timeout(), node.id, question).await {
                 Some(Answer::Standing { level, ratified, epoch }) => {
-                    Ok((ratified, epoch, node, level))
+                    // Ties go by name, on which two histories agree.
+                    Ok((ratified, epoch, &node.name, node.id, level))
                 }
-                _ => Err(OperationError::unanswered(&self.node.map(), node)),
+                _ => Err(OperationError::unanswered(&self.node.map(), node.id)),
             }
         }));
         let standings: Vec<_> = standings.await.into_iter().collect::<Result<_, _>>()?;
         let latest = standings.iter().map(|&(_, epoch, ..)| epoch).max().unwrap_or_default();
         match standings.iter().max() {
-            Some(&(_, _, node, _)) if standings.iter().any(|&(.., level)| !level) => {
+            Some(&(.., node, _)) if standings.iter().any(|&(.., level)| !level) => {
                 Ok((node, latest))
             }
             _ => Err(OperationError::RegistryIsSound),

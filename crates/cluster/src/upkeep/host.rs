@@ -60,6 +60,7 @@ pub enum StartError {
 
 /// A [`Node`] with its disks and their upkeep.
 pub struct Host {
+    pub(super) name: String,
     pub(super) node: Arc<Node>,
     pub(super) guard: Arc<RestoreGuard>,
     pub(super) server: Arc<Server>,
@@ -129,6 +130,7 @@ impl Host {
         let node = Node::new(env.clone(), config, id.await, follower.clone());
         let guard = RestoreGuard::new(node.clone(), upkeep.clone(), archive, vowed, &archived);
         let host = Arc::new(Self {
+            name: enrolment.name.clone(),
             server: Server::new(node.clone(), guard.clone()),
             node,
             guard,
@@ -237,7 +239,7 @@ impl Host {
                 self.guard.keep_retrying_saves(),
                 self.guard.keep_ratifying(),
                 self.keep_flush_counts(),
-                self.keep_answering_roll_calls(&enrolment.name),
+                self.keep_answering_roll_calls(),
                 self.stand_for_controller()
             );
         };

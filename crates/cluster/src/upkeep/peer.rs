@@ -80,7 +80,8 @@ impl Host {
                 self.serving.lock().values().for_each(|disk| disk.scrub_now.notify_one());
                 Ok(Answer::Done)
             }
-            Question::Standing => {
+            Question::Standing { name } if name != self.name => Err(Refusal::Unreachable),
+            Question::Standing { .. } => {
                 let level = self.follower().is_level().await.ok_or(Refusal::Unreachable)?;
                 // If the folders have gone back too, only the disks remember.
                 let tried = self.slots.until(|slots| slots.values().all(Slot::has_been_tried));

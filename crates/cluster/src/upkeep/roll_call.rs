@@ -14,7 +14,8 @@ use crate::OperationError;
 use crate::jobs::Blocker;
 
 impl Host {
-    pub(super) async fn keep_answering_roll_calls(self: &Arc<Self>, name: &str) {
+    pub(super) async fn keep_answering_roll_calls(self: &Arc<Self>) {
+        let name = &self.name;
         let job = self.node.job("roll-call", None, "times");
         let is_called = |map: &Map| map.is_unheard(name) && map.partition_count() > 0;
         loop {
@@ -31,6 +32,8 @@ impl Host {
                     job.attempt(Blocker::Registry, answer).await.ok();
                 }
                 self.sleep(backoff.next_delay()).await;
+                // A timer alone may keep step with somebody who offers a drive again and again.
+                self.slots.until(|slots| slots.values().all(Slot::is_decided)).await;
             }
         }
     }

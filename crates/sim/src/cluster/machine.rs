@@ -199,6 +199,13 @@ impl Machine {
         }
     }
 
+    /// Has its node try the drive in `slot` with no such leave, and waits for what comes of it.
+    pub async fn try_drive(&self, slot: usize) {
+        let Some(life) = self.life() else { return };
+        let spec = self.disk_specs(life.process).remove(slot);
+        self.perform(async move |host| host.admit_disk(spec, Format::Never).await).await;
+    }
+
     fn disk_specs(&self, process: Process) -> Vec<DiskSpec> {
         // In production a node is told at its first start that it may format blank drives.
         let asked = if self.starts.borrow().len() > 1 { Format::Never } else { Format::Blank };

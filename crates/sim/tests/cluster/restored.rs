@@ -6,7 +6,7 @@ use cairn_map::{Epoch, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, REGISTRY};
-use cairn_sim::cluster::{Crash, WINDOW_BYTES, ms, simulate_fork, until};
+use cairn_sim::cluster::{Crash, Files, WINDOW_BYTES, ms, simulate_fork, until};
 
 use crate::stage::*;
 
@@ -155,6 +155,33 @@ fn of_two_nodes_that_got_one_id_in_two_histories_one_joins_anew() {
         Ok(())
     });
     assert!(counters.get("identity_lost") > 0);
+}
+
+#[test]
+fn a_node_that_got_two_ids_in_two_histories_does_not_hold_up_the_rebuild() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        let (backup, elders) = (stage.registry.backup(), [A, B, C, WRITER, READER]);
+        let twice = stage.add_machine(0);
+        twice.start();
+        let knows_it =
+            |id| stage.machine(id).host().is_some_and(|it| it.node().map().node(D).is_some());
+        until("all know it", || elders.iter().all(|&it| knows_it(it))).await?;
+        twice.crash(Crash::Power);
+        twice.folder().replace(Files::default());
+
+        let deaf = stage.cut(REGISTRY, elders);
+        stage.registry.restore(backup);
+        let mut apart = Vec::new();
+        for machine in [stage.add_machine(0), twice.clone()] {
+            apart.push(stage.cut(machine.id, elders));
+            machine.start();
+            until("it has joined", || machine.host().is_some()).await?;
+        }
+        assert_ne!(twice.host().expect("it has joined").node().id(), D);
+        drop((apart, deaf));
+        stage.order(REBUILD).await
+    });
 }
 
 #[test]

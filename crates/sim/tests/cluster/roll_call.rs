@@ -1,5 +1,6 @@
 //! A registry that is rebuilt from maps which are older than what the disks hold.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use cairn_cluster::{Error, Operation};
@@ -8,6 +9,7 @@ use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Presence};
 use cairn_sim::cluster::machinery::{executor::sleep, trace};
 use cairn_sim::cluster::{Crash, Files, Machine, ms, until, until_nothing};
+use futures::future::select;
 
 use crate::old_copies::delete_without_trace;
 use crate::stage::*;
@@ -287,5 +289,27 @@ fn a_disk_that_serves_opens_again_if_the_map_has_its_opening_as_stopped() {
         stage.registry.execute(Call::Append { after, delta }).expect("nobody else writes");
         assert_eq!(stage.disk(A).presence, Presence::Silent);
         until("it is up", || stage.disk(A).presence == Presence::Up).await
+    });
+}
+
+/// An operator's script may do that. The drive is being opened whenever a timer looks.
+#[test]
+fn a_useless_drive_that_is_offered_again_and_again_does_not_hold_up_the_roll_call() {
+    holds_in_production(async |stage| {
+        let disk = stage.disk(A).id;
+        stage.wipe(A);
+        until("it is lost", || stage.map().seated(disk).is_lost()).await?;
+        let offers = async {
+            loop {
+                stage.machine(A).try_drive(0).await;
+                sleep(Duration::from_micros(1)).await;
+            }
+        };
+        let roll_call = async {
+            stage.registry.restore(State::default());
+            stage.order(REBUILD).await?;
+            until("all have answered", || stage.map().unheard().next().is_none()).await
+        };
+        select(pin!(offers), pin!(roll_call)).await.factor_first().0
     });
 }
