@@ -65,6 +65,7 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
 | [A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`](a-late-drive-and-dev-without-a-registry.md) | fixed |
 | [`rebuild-registry` overwrites another cluster's registry](a-rebuild-overwrites-another-cluster.md) | fixed |
+| [A rebuild or a drain waits for ever for one full disk, though others have room](a-rebuild-waits-for-a-full-disk.md) | fixed |
 | [A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it](a-repair-waits-for-a-lost-read.md) | fixed |
 | [A part that is sent again makes a completion hang, for minutes if it is large](a-repeated-part-hangs-a-completion.md) | fixed |
 | [After one start on blank drives, a restore never ends](a-restore-after-blank-drives.md) | fixed |

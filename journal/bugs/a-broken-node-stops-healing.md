@@ -25,3 +25,5 @@ and `a_fault_that_strikes_all_nodes_is_a_trouble_and_gives_nobody_up`; and `cair
 ## Cost
 
 A needless rebuild if the fault is mended after `rebuild_after`. A field in the report, and one in `status`.
+
+Attacked: only read. Nothing was found.

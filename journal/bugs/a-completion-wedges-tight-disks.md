@@ -24,3 +24,5 @@ Shared chunks still count up to three times while a completion runs, so on small
 ## Cost
 
 None. The map bounds the number of those records.
+
+Attacked: only read. Nothing was found.

@@ -23,3 +23,5 @@ This works for a drive's own cache too, which dropping the file's pages would no
 ## Cost
 
 One more write and flush at each opening, and after a crash one for each such batch.
+
+Attacked: only read. Nothing was found.

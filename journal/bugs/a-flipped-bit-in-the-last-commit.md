@@ -25,3 +25,5 @@ If a whole sector with those records is lost in the second before the next batch
 ## Cost
 
 None while serving. No format changes.
+
+Attacked: only read. Nothing was found.

@@ -24,3 +24,5 @@ A disk of format 2 has them from its first opening by this release. A device tha
 ## Cost
 
 One or two more reads at each opening. The disk format is now 3; format 2 is still read.
+
+Attacked: only read. Nothing was found.

@@ -21,3 +21,5 @@ After each quorum timeout the caller asks whether the disk is still at work on t
 ## Cost
 
 A new kind of message, sent only while a background read has taken more than a quorum timeout.
+
+Attacked: only read. Nothing was found.

@@ -22,3 +22,5 @@ A stop or a panic waits up to 2 s for the queue.
 ## Cost
 
 Lines that are still in the queue are lost if a signal ends the process.
+
+Attacked: on a real process. A node that failed still hung on writing its error. That now goes through the queue too (`a_node_that_fails_ends_though_its_log_is_not_read`).

@@ -21,3 +21,5 @@ It reads keys of every kind, and names what is damaged. It still exports only ob
 ## Cost
 
 It reads those keys too.
+
+Attacked: only read. Nothing was found.

@@ -21,3 +21,5 @@ It scans past lost leaves, leaves out the older values that those may have repla
 ## Cost
 
 None.
+
+Attacked: only read. Nothing was found.

@@ -21,3 +21,5 @@ After a failed save, every call fails until the whole state has been written ane
 ## Cost
 
 None.
+
+Attacked: only read. Nothing was found.

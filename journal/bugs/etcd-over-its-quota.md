@@ -21,3 +21,5 @@ In `crates/sim/tests/cluster/broken_nodes.rs`: `a_registry_that_takes_no_writes_
 ## Cost
 
 A field in the report.
+
+Attacked: only read. Nothing was found.

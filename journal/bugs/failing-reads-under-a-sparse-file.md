@@ -24,3 +24,5 @@ With buffered I/O the page cache could answer them, so a file drops its cached p
 ## Cost
 
 With buffered I/O, a bad sector empties the file's page cache.
+
+Attacked: only read. Nothing was found.

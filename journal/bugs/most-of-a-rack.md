@@ -21,3 +21,5 @@ A rebuild goes to the right zone up to 90% full, then to any other node up to 90
 ## Cost
 
 Those partitions have two copies in one rack until there is room to spread them, and `status` does not say so.
+
+Attacked: only read. Nothing was found.

@@ -23,3 +23,5 @@ has room for it and its other moves. `status` warns of a disk that has no room f
 ## Cost
 
 What a cancelled move had copied is thrown away. A nearly full disk makes fewer moves at once.
+
+Attacked: staged with one disk that is full though its seats would fit. [Rebuilds and drains still waited for it](a-rebuild-waits-for-a-full-disk.md), which is now mended.

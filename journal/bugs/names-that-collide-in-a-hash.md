@@ -25,3 +25,5 @@ The other uses of an unseeded hash were read, and left: fixed arrays of slots an
 ## Cost
 
 By reasoning, some tens of nanoseconds for each look-up. Not measured.
+
+Attacked: only read. Nothing was found.

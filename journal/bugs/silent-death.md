@@ -23,3 +23,5 @@ A panic was logged already. SIGKILL cannot be.
 ## Cost
 
 A few lines of `unsafe` outside the device layer. A stack overflow is now logged as SIGSEGV, without the name of its thread.
+
+Attacked: only read. Nothing was found.

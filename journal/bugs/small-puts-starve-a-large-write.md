@@ -25,3 +25,5 @@ write, and rounds wait for a flush. On a hard disk each put also kept its body u
 ## Cost
 
 By reasoning: under such load large writes now take their share of the room from small puts. They are still slow, at worst a window for each tick.
+
+Attacked: only read. Nothing was found.

@@ -26,3 +26,5 @@ A stop takes 0.2 s longer, or 1.2 s if a peer does not answer. A peer that is to
 
 Two other reports have no case. Ctrl-C once took 45 s, which is how long `dev` waits for a node that does not stop; [a blocked log](blocked-log.md) could cause that.
 And a command for a node that had been forgotten once hung. `add`, `forget`, `drain`, `wait`, `jobs`, `scrub` and `create-key` were tried for and through a forgotten node of the old build, and all answered within 3 s.
+
+Attacked: only read. Nothing was found.

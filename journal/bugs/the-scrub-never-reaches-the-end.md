@@ -24,3 +24,5 @@ Its reads still have the lowest priority, so a disk that clients saturate all we
 ## Cost
 
 By arithmetic, about 25 MiB/s on a full disk of 16 TB, which is an eighth of its time. The disk format is now 3; format 2 is still read, and 13e223f refuses a disk that this release has opened.
+
+Attacked: only read. Nothing was found.

@@ -23,3 +23,5 @@ The loss of one batch still excuses nothing, and nor does it excuse an object th
 ## Cost
 
 None to the system.
+
+Attacked: only read. The excuse needs a lost tail and hits on both batches, and covers only bytes that were overwritten afterwards. It is kept.

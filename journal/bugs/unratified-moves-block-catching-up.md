@@ -27,3 +27,6 @@ In `crates/sim/tests/cluster/no_majority.rs`: `no_move_starts_without_a_majority
 ## Cost
 
 `Reseat` adds entries to the map until it is ratified. A node that cannot report is not counted towards the majority for moves, though it might vow.
+
+Attacked: staged a catch-up and a put beside an unratified end of a move, and then a registry and folders that lack that end. It held (`what_members_do_while_the_end_of_a_move_is_not_ratified_outlasts_a_restored_registry`).
+Two histories that are both written to were only reasoned about. By reading: a `Reseat` by commit 13e223f puts nobody on probation, so one that is unratified at the upgrade is not waited for. The upgrade's first step rules that out.

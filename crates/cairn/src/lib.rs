@@ -19,6 +19,7 @@ mod setup;
 mod signals;
 mod system;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 pub use admin::api::{
@@ -61,9 +62,9 @@ impl Cli {
         system::allow_many_files();
         let _drain = log_queue::DrainOnDrop;
         match self.program {
-            Program::Dev(args) => dev::run(args)?,
+            Program::Dev(args) => return Ok(log_failure(dev::run(args))),
             Program::Setup(args) => setup::run(args)?,
-            Program::Node(args) => node::run(args)?,
+            Program::Node(args) => return Ok(log_failure(node::run(args))),
             Program::Admin(args) => operator::run(args)?,
             Program::Bench(args) => return cairn_bench::bench(args),
             Program::Verify(args) => return operator::verify(args),
@@ -71,4 +72,11 @@ impl Cli {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// A server's error goes by way of the log's queue, as it must end even if nobody reads that.
+fn log_failure(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let _ = writeln!(log_queue::Line::default(), "error: {error:#}");
+    ExitCode::FAILURE
 }

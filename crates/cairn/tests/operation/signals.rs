@@ -1,7 +1,7 @@
 //! Signals, and a log that nobody reads.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{PipeReader, PipeWriter, Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
 
@@ -14,6 +14,14 @@ fn wait_for_log(cluster: &Cluster, node: usize, words: &str) {
         let log = fs::read_to_string(cluster.folder().join(format!("n{}/log", node + 1))).unwrap();
         if log.contains(words) { Ok(()) } else { Err(log) }
     });
+}
+
+fn full_pipe() -> (PipeReader, PipeWriter) {
+    let (reader, mut pipe) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write(b"\n").is_ok() {}
+    rustix::io::ioctl_fionbio(&pipe, false).unwrap();
+    (reader, pipe)
 }
 
 #[test]
@@ -39,11 +47,7 @@ fn a_node_goes_on_after_sighup_and_names_any_signal_that_ends_it() {
 fn a_node_whose_log_is_not_read_serves_and_stops() {
     let mut cluster = Cluster::dev(&["--disks", "1"]);
     cluster.end(2, Signal::TERM);
-    let (_unread, mut pipe) = std::io::pipe().unwrap();
-    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
-    while pipe.write(b"\n").is_ok() {}
-    rustix::io::ioctl_fionbio(&pipe, false).unwrap();
-
+    let (_unread, pipe) = full_pipe();
     let mut command = cairn();
     command.args(&cluster.manifest.nodes[2].command[1..]).stdout(Stdio::null()).stderr(pipe);
     let mut node = command.spawn().unwrap();
@@ -54,6 +58,14 @@ fn a_node_whose_log_is_not_read_serves_and_stops() {
     s3.put("key", b"value").unwrap();
     cluster.end(2, Signal::TERM);
     assert!(node.wait().unwrap().success());
+}
+
+#[test]
+fn a_node_that_fails_ends_though_its_log_is_not_read() {
+    let (_unread, pipe) = full_pipe();
+    let mut node = cairn().args(["node", "--config", "missing.toml"]).stderr(pipe).spawn().unwrap();
+    let status = eventually("the node to end", || node.try_wait().unwrap().ok_or("it runs".into()));
+    assert_eq!(status.code(), Some(1));
 }
 
 #[test]

@@ -93,6 +93,12 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obs
     Plan { shortfall, ..planner.plan }
 }
 
+/// Why no disk can have a seat.
+enum Lack {
+    Disk,
+    Room,
+}
+
 /// Works out the whole way to a settled layout, and keeps as steps the moves that can start now.
 /// Looking past the first move of each partition is what keeps it from moving a seat twice.
 struct Planner<'a> {
@@ -123,13 +129,22 @@ impl<'a> Planner<'a> {
             // full, and refusing its clients, for ever. Nor may a move that can wait hold on to its
             // room: the seats that the disk is giving up may be waiting for another full disk.
             let overfull = self.obstacles.full.contains(&moving.to)
-                && (self.layout.is_active(from) || !self.fits(to, 0, REBUILD_FILL_PERCENT));
+                && (self.layout.is_active(from)
+                    || !self.fits(to, 0, REBUILD_FILL_PERCENT)
+                    || self.has_room_elsewhere(id, to));
             if !self.layout.fleet.in_service[to] || overfull || self.is_stranded(id, from, to) {
                 self.layout.hand_over(id, to, from);
                 let change = Change::CancelMove { partition: id };
                 self.plan.steps.push(Step { reason: Reason::Cancel, change });
             }
         }
+    }
+
+    /// Whether some disk has the room to join a partition instead of `to`.
+    fn has_room_elsewhere(&self, id: PartitionId, to: DiskIndex) -> bool {
+        let neighbours = beside(self.layout.row(id), to);
+        let able = |disk: DiskIndex| self.layout.fleet.disks[disk].takes(id) && self.has_room(disk);
+        self.choose(neighbours, Reason::Rebuild, able).is_ok()
     }
 
     /// Whether a move cannot end, and had better be given up: it can wait, or another disk could
@@ -227,12 +242,31 @@ impl<'a> Planner<'a> {
         neighbours: impl Iterator<Item = DiskIndex> + Clone,
         reason: Reason,
     ) -> Option<DiskIndex> {
-        let (layout, disks) = (&self.layout, &self.layout.fleet.disks);
         // A rebuild cannot wait for a disk to forget what it once had of the partition.
-        let willing = |disk: DiskIndex| {
-            (reason > Reason::Rebuild || disks[disk].takes(id))
-                && self.reaches(disk, neighbours.clone())
-        };
+        let willing =
+            |disk: DiskIndex| reason > Reason::Rebuild || self.layout.fleet.disks[disk].takes(id);
+        // Partitions differ in size, so a disk can be full though its seats would fit.
+        let has_room = |disk| willing(disk) && (reason > Reason::Drain || self.has_room(disk));
+        let chosen = self
+            .choose(neighbours.clone(), reason, has_room)
+            .or_else(|_| self.choose(neighbours, reason, willing));
+        match chosen {
+            Err(Lack::Room) if reason != Reason::Spread => self.without_room += 1,
+            Err(Lack::Disk) if reason != Reason::Spread => self.without_disk += 1,
+            _ => {}
+        }
+        chosen.ok()
+    }
+
+    /// Of the `willing` disks, the one with the best claim to sit beside `neighbours`.
+    fn choose(
+        &self,
+        neighbours: impl Iterator<Item = DiskIndex> + Clone,
+        reason: Reason,
+        willing: impl Fn(DiskIndex) -> bool,
+    ) -> Result<DiskIndex, Lack> {
+        let (layout, disks) = (&self.layout, &self.layout.fleet.disks);
+        let willing = |disk: DiskIndex| willing(disk) && self.reaches(disk, neighbours.clone());
         let best = layout.best_claim(neighbours.clone(), willing).map(|(_, disk)| disk);
         // Two copies in one zone are better than two in all, or than a disk too full for puts.
         let in_any_zone = || {
@@ -246,23 +280,23 @@ impl<'a> Planner<'a> {
             best.filter(fits)
                 .or_else(|| (reason <= Reason::Rebuild).then(in_any_zone)?.filter(fits))
         };
-        let roomy = within(PLANNED_FILL_PERCENT)
-            .or_else(|| within(REBUILD_FILL_PERCENT).filter(|_| reason != Reason::Spread));
-        if roomy.is_none() && reason != Reason::Spread {
-            *(if best.is_some() { &mut self.without_room } else { &mut self.without_disk }) += 1;
-        }
-        roomy
+        within(PLANNED_FILL_PERCENT)
+            .or_else(|| within(REBUILD_FILL_PERCENT).filter(|_| reason != Reason::Spread))
+            .ok_or(if best.is_some() { Lack::Room } else { Lack::Disk })
     }
 
-    /// Whether `disk` can start a move that is not urgent. It must have the room now, while it still
-    /// holds all that it is giving up.
+    /// Whether `disk` can start a move that is not urgent.
     fn may_join_more(&self, disk: DiskIndex) -> bool {
+        self.joins[disk] < self.joins_per_disk && self.has_room(disk)
+    }
+
+    /// Whether `disk` has room for one more move now, while it still holds all that it is giving up.
+    fn has_room(&self, disk: DiskIndex) -> bool {
         let entry = self.layout.fleet.disks[disk];
         let fill_percent = self.obstacles.fill_percent.get(&entry.id).copied().unwrap_or(0);
         let room_bytes =
             entry.capacity_bytes / 100 * REBUILD_FILL_PERCENT.saturating_sub(fill_percent);
-        self.joins[disk] < self.joins_per_disk
-            && !self.obstacles.full.contains(&entry.id)
+        !self.obstacles.full.contains(&entry.id)
             && (self.joins[disk] as u64 + 1).saturating_mul(self.partition_bytes) <= room_bytes
     }
 

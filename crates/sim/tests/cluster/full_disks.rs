@@ -1,17 +1,20 @@
 //! Gets and deletes go on when disks are full, and unequally so.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
-use cairn_cluster::{Error, key};
+use cairn_cluster::{Error, Operation, key};
 use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, ms, until_nothing};
-use cairn_store::{Attributes, Block, Header, Version};
+use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
+use cairn_store::{Attributes, Block, Geometry, Header, Version};
 
 use crate::stage::*;
 
 /// Fills the disk of `node` as other partitions would, until about `spare_bytes` are left.
-async fn fill(stage: &Stage, node: NodeId, spare_bytes: u64) {
-    let store = stage.machine(node).replicas().remove(0).store.clone();
+async fn fill(world: &World, node: NodeId, spare_bytes: u64) {
+    let store = world.machine(node).replicas().remove(0).store.clone();
     let filling = async move {
         for number in 0_u32.. {
             let stats = store.stats();
@@ -28,7 +31,7 @@ async fn fill(stage: &Stage, node: NodeId, spare_bytes: u64) {
             }
         }
     };
-    stage.machine(node).perform(|_| filling).await;
+    world.machine(node).perform(|_| filling).await;
 }
 
 /// Puts new objects until twenty in a row are refused, and gives the names of the rest.
@@ -186,5 +189,57 @@ fn a_completion_that_takes_the_disks_beyond_their_capacity_while_a_member_is_awa
         until_nothing(async || Some(client.put(KEY, 1000).await.err()?.to_string())).await?;
         get_and_delete(&stage, &["large".into()]).await;
         Ok(())
+    });
+}
+
+const FULL: NodeId = NodeId(5);
+const LEAVING: NodeId = NodeId(6);
+
+/// By the number of its seats, `FULL` seems to have as much room as the others.
+fn among_six_that_have_room(scene: impl AsyncFn(&Rc<World>) -> Played + Copy + Sync + 'static) {
+    let layout = || {
+        let mut layout = Layout::plain(6);
+        layout.geometry = Geometry::tiny(96);
+        (layout.upkeep.partitions_per_disk, layout.upkeep.rebuild_after) = (25, ms(4000));
+        layout
+    };
+    let scene = async move |world: Rc<World>| {
+        world.fill(15).await?;
+        scene(&world).await?;
+        let is_empty = || world.map().disks_of(LEAVING).all(|it| it.partitions.is_empty());
+        until("all its seats have moved", is_empty).await
+    };
+    campaign(4).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+}
+
+#[test]
+fn a_rebuild_passes_over_a_disk_that_is_full() {
+    among_six_that_have_room(async |world| {
+        fill(world, FULL, 0).await;
+        world.machine(LEAVING).crash(Crash::Power);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rebuild_leaves_a_disk_that_fills_up_meanwhile() {
+    among_six_that_have_room(async |world| {
+        let is_copy = |it: &Message| it.from == FULL && (it.text)().starts_with("Open");
+        let copies = world.network.hold(is_copy);
+        world.machine(LEAVING).crash(Crash::Power);
+        until("the rebuild has begun", || world.map().moving().next().is_some()).await?;
+        fill(world, FULL, 0).await;
+        copies.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_drain_passes_over_a_disk_that_is_full() {
+    among_six_that_have_room(async |world| {
+        fill(world, FULL, 0).await;
+        sleep(ms(2000)).await;
+        let drain = Operation::Drain(world.map().disks_of(LEAVING).map(|it| it.id).collect());
+        until_nothing(async || world.operate(A, drain.clone()).await.err()).await
     });
 }

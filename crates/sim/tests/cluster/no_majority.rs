@@ -120,3 +120,33 @@ fn known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away() {
         Ok(())
     });
 }
+
+/// The rebuilt registry lacks that end, and only the disks know of what came after it.
+#[test]
+fn what_members_do_while_the_end_of_a_move_is_not_ratified_outlasts_a_restored_registry() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let rounds = stage.hold_rounds(D);
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        stage.until_caught(&rounds, 1).await?;
+        let (backup, vows) = (stage.registry.backup(), hold_vows(&stage));
+        let folders = Vec::from_iter(stage.machines().iter().map(|it| it.folder().files()));
+        rounds.release();
+        until("the move ends", || !is_moving(&stage)).await?;
+        a_gets_its_vote_back(&stage).await?;
+        stage.put().await?;
+
+        stage.registry.restore(backup);
+        for (machine, files) in stage.machines().iter().zip(folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+            machine.start();
+        }
+        drop(vows);
+        stage.probe().await;
+        stage.order(REBUILD).await?;
+        stage.probe().await;
+        stage.until_whole().await?;
+        until_readable(&stage, READER).await
+    });
+}
