@@ -13,7 +13,8 @@ use cairn_disk::Priority;
 use cairn_map::Presence;
 use cairn_store::{Block, Key, Stat, Version};
 use futures::future::{BoxFuture, MaybeDone};
-use futures::{Stream, stream};
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt, stream};
 use tokio::sync::oneshot;
 
 use crate::counters::Event;
@@ -49,6 +50,8 @@ pub struct Body {
     /// Other members that were asked to hold this version, and when they were last asked.
     standbys: Vec<Source>,
     held_at: Option<Instant>,
+    /// It is yet to be seen whether this node's own disk is a better source.
+    may_prefer_own_disk: bool,
     share: Option<Share>,
     /// Some member's copy is damaged, so it may be that none has the next window whole.
     has_met_damage: bool,
@@ -86,6 +89,7 @@ impl Body {
             source: None,
             standbys: Vec::new(),
             held_at: None,
+            may_prefer_own_disk: true,
             share: None,
             has_met_damage: false,
         }
@@ -143,6 +147,28 @@ impl Body {
         self.bound = true;
         self.keep_leases();
         Ok(())
+    }
+
+    /// Waits briefly until a standby holds the rest of a longer range. True if none does and one
+    /// came too late: the body would then not outlive its source, and is best begun anew.
+    pub(crate) async fn is_too_late_for_standbys(&mut self) -> bool {
+        if self.unread.is_empty() {
+            return false;
+        }
+        let mut answers = FuturesUnordered::from_iter(self.hold_elsewhere());
+        self.keep_leases();
+        let Config { quorum_timeout, min_hedge, .. } = self.node.config;
+        let (mut limit, mut is_too_late) = (quorum_timeout / CHECKS_PER_TIMEOUT, false);
+        while let Some(Some(answer)) = self.node.env.runtime.within(limit, answers.next()).await {
+            match answer {
+                Ok(Ok(_)) => return false,
+                Ok(Err(Refusal::Missing | Refusal::Stale(_))) => is_too_late = true,
+                _ => continue,
+            }
+            // That one may merely lag.
+            limit = min_hedge;
+        }
+        is_too_late
     }
 
     /// A slow client may ask for nothing more for longer than a lease lasts.
@@ -205,9 +231,8 @@ impl Body {
     async fn fetch(&mut self) -> Result<(), Refusal> {
         let timeout = self.node.config.call_timeout(self.priority == Priority::Background);
         if self.unread.end > self.node.config.window_bytes {
-            let is_first = self.held_at.is_none();
             self.hold_elsewhere();
-            if is_first {
+            if std::mem::take(&mut self.may_prefer_own_disk) {
                 self.prefer_own_disk().await;
             }
         }
@@ -326,18 +351,19 @@ impl Body {
 
     /// Has the other members keep this version readable. Otherwise a long or stalling stream could
     /// not outlive its source once the key is overwritten. A round would just copy the newer one.
-    fn hold_elsewhere(&mut self) {
-        let (node, now) = (&self.node, self.node.now());
+    /// Gives their answers, which nobody need wait for.
+    fn hold_elsewhere(&mut self) -> Vec<oneshot::Receiver<Response>> {
+        let (node, now, mut answers) = (&self.node, self.node.now(), Vec::new());
         let due = self.held_at.is_none_or(|at| now - at > node.config.lease / 4);
         let Some(source) =
             self.source.as_ref().filter(|_| due && self.priority == Priority::Foreground)
         else {
-            return;
+            return answers;
         };
         if self.held_at.replace(now).is_none() {
             let (source, Ok(route)) = (source.route.disks[source.seat].disk, node.route(&self.key))
             else {
-                return;
+                return answers;
             };
             let others = route.seats().filter(|&seat| route.disks[seat].disk != source);
             let lease = || LeaseId(node.env.runtime.random());
@@ -347,8 +373,11 @@ impl Body {
         for &Source { ref route, seat, lease, .. } in &self.standbys {
             let hold = Op::Hold { key: self.key.clone(), version: self.version, lease };
             let (asker, route) = (node.clone(), route.clone());
-            node.spawn(async move { drop(asker.ask_once(&route, seat, hold).await) });
+            let (answer, answered) = oneshot::channel();
+            node.spawn(async move { drop(answer.send(asker.ask_once(&route, seat, hold).await)) });
+            answers.push(answered);
         }
+        answers
     }
 
     /// Reads a long body from this node's own flash, if that is a standby. Gets go to a key's home

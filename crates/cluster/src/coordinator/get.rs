@@ -14,6 +14,10 @@ use super::tally::version;
 use crate::message::Refusal;
 use crate::{Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key};
 
+/// How often a get begins anew for want of a standby. A key that is overwritten without a pause must
+/// still be readable, if only from a source that does not fail.
+const FRESH_STARTS: u32 = 3;
+
 /// An object that is being read.
 pub struct Object {
     /// Its version, size, ETag and time.
@@ -55,7 +59,7 @@ impl Coordinator {
 
     /// Nothing has been shown yet, so if the version that was chosen is gone, another will do.
     pub(super) async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
-        let mut attempts = None;
+        let (mut attempts, mut fresh_starts) = (None, 0);
         loop {
             let secured = match self.choose(key.clone(), read).await {
                 Ok(mut object) => object.body.secure().await.map(|()| object),
@@ -63,7 +67,13 @@ impl Coordinator {
                 Err(error) => return Err(error),
             };
             match secured {
-                Ok(object) => return Ok(object),
+                Ok(mut object) => {
+                    if !object.body.is_too_late_for_standbys().await || fresh_starts == FRESH_STARTS
+                    {
+                        return Ok(object);
+                    }
+                    fresh_starts += 1;
+                }
                 Err(refusal) => {
                     let first = || Attempts::new(self, self.node.config.quorum_timeout);
                     Box::pin(attempts.get_or_insert_with(first).retries.recover(refusal)).await?;

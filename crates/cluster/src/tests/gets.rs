@@ -177,6 +177,46 @@ async fn a_get_of_one_window_starts_over_if_its_source_dies_and_its_key_is_overw
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_get_outlives_its_source_however_soon_the_key_is_overwritten() {
+    for head_start in 0..12 {
+        let stage = Stage::new().await;
+        let (old, new) = (body(1, 3 * WINDOW), body(2, 10));
+        stage.put("k", &old).await.unwrap();
+        let source = stage.reader_of("k").await;
+        let slow_hold = |node| (node, "Hold", Fate::Delayed(4 * HOP));
+        stage.obstruct(&[
+            (source, "Read", Fate::Ignored),
+            slow_hold(1),
+            slow_hold(2),
+            slow_hold(3),
+        ]);
+        let overwrite = async {
+            sleep(head_start * HOP).await;
+            stage.put("k", &new).await.unwrap();
+        };
+        let ((got, took), ()) = tokio::join!(timed(stage.get("k")), overwrite);
+        assert!(got == Ok(old) || got == Ok(new), "{head_start}: {:?}", got.map(|it| it.len()));
+        assert!(took < Duration::from_secs(1), "{head_start}: {took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_get_is_served_though_its_key_is_always_overwritten_before_a_standby_holds_it() {
+    let (stage, bytes) = (Stage::new().await, body(1, 3 * WINDOW));
+    stage.put("k", &bytes).await.unwrap();
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Hold", Fate::Delayed(50 * HOP))));
+    let overwrites = async {
+        for _ in 0..100 {
+            stage.put("k", &bytes).await.unwrap();
+        }
+    };
+    tokio::select! {
+        got = stage.get("k") => assert_eq!(got, Ok(bytes.clone())),
+        () = overwrites => panic!("the get has starved"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_loser_of_a_hedge_is_told_to_let_go() {
     let stage = Stage::new().await;
     stage.put("k", &body(1, 9 * WINDOW)).await.unwrap();
@@ -206,10 +246,13 @@ async fn a_stream_outlives_an_overwrite_but_never_goes_on_in_the_new_value() {
     stage.put("k", &body(1, 9 * WINDOW)).await.unwrap();
     let reader = stage.reader_of("k").await;
     let open = || stage.client.get(&stage.bucket, "k", ByteRange::ALL.into());
+    let mut held = open().await.unwrap();
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Hold", Fate::Refused)));
     let (mut steady, mut broken) = (open().await.unwrap(), open().await.unwrap());
     stage.put("k", &body(2, 9 * WINDOW)).await.unwrap();
     assert_eq!(drain(&mut steady.body).await, Ok(body(1, 9 * WINDOW)));
     stage.down(&[reader]);
+    assert_eq!(drain(&mut held.body).await, Ok(body(1, 9 * WINDOW)));
     assert_eq!(drain(&mut broken.body).await, Err(Error::Unavailable));
 }
 
