@@ -11,3 +11,5 @@ Kind: lost data. Status: fixed.
 **Test.** `a_completion_that_has_failed_does_not_undo_a_later_part` and `many_parts_at_once_do_not_each_wait_for_a_turn_and_a_flush`, in `crates/cluster/src/tests/multipart.rs`.
 
 **Cost.** Two more round trips for each part. The first part in each epoch, and one that follows a conditional write of its key, may also wait in the key's queue and flush one record (counted, not timed).
+
+Attacked: only read. `is_claim_settled` was held against rival ballots, withdrawals and changes of epoch, and no fault was found.

@@ -17,3 +17,6 @@ millisecond), and reads the headers and tags that it keeps under its ballot.
 
 **Cost.** A change of tags takes a confirmed ballot and links the body twice: 16 ms in place of 10, as measured on a prototype. It changes the version, so a long get whose source dies
 cannot go on at another member (reasoned). Tags cannot be changed on an object of which no copy is intact.
+
+Attacked: staged. A failed put [could be handed over as a delete](a-failed-put-is-handed-over-as-a-delete.md). And after a read error that passed, it went without a claim and undid tags; now the second try is a claim too
+(`a_failed_put_that_a_former_member_can_read_only_at_the_second_try_does_not_undo_later_tags`). The simulator did not check tags that are acknowledged with no write; it now demands that their object is not read again.

@@ -12,3 +12,5 @@ The completion then looks the parts up again without leaving the queue. With the
 **Test.** `a_completion_goes_on_with_a_repeated_part_and_is_refused_for_a_changed_one`.
 
 **Cost.** A new refusal between nodes, and one more claim for each such race. If the partition changes epoch during the withdrawal, the completion gets 503 at once, and its repeat works (reasoned).
+
+Attacked: only read. No way was found for a withdrawn claim to take effect. The withdrawal is not in the model.

@@ -16,3 +16,5 @@ and does not report success if it finds itself replaced by a write from before i
 
 **Cost.** A rolled-back disk looks up its whole index at its peers before it serves (not timed). If it has a write that they lack and one of two voters is away, that partition gives errors
 until the voter returns or is declared lost; if they have no room for it, the disk waits for room. A put that every disk had lost with no record is dropped when a backup brings it back, if a conditional write has been made since: to keep it would undo that write.
+
+Attacked: staged. The disk [could wait for itself](a-restored-disk-waits-for-itself.md) in two ways, both mended.

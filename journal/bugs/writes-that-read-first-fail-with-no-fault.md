@@ -14,3 +14,5 @@ Kind: hang or crash. Status: fixed.
 **Test.** `writers_that_avoid_different_members_still_take_turns`, `a_write_on_an_absent_key_succeeds_though_the_floor_rises_under_it`, and `no_write_that_reads_first_fails_in_a_whole_cluster`, which allows no error.
 
 **Cost.** One more round trip and two more calls for each write that reads first, and no more flushes. Not timed. A writer can still be outbid, and get 503, if it is silent for 1.25 s or two members do not answer it in time.
+
+Attacked: only read. `lift` was held against the floor and the horizon, and the two queues against deadlock. No fault was found.

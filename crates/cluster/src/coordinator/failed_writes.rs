@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Change, Epoch};
+use cairn_map::{Change, DiskId, Epoch};
 use cairn_store::{Key, Stat, Version};
 
 use super::attempts::{Access, Attempts};
@@ -24,8 +24,9 @@ use crate::{Coordinator, Error, Instant};
 pub(super) enum Sought {
     /// The plain ones that have been answered.
     Puts,
-    /// The commit of a claim from an earlier epoch. Voters know nothing of it, so all must answer.
-    Claim,
+    /// The commit of a claim from an earlier epoch. Voters know nothing of it, so all must answer,
+    /// but for a disk that shows nothing until this search has ended.
+    Claim { hidden: Option<DiskId> },
 }
 
 struct Search<'a> {
@@ -130,7 +131,9 @@ impl Search<'_> {
         let all_answered = route.seats().all(|seat| answers[seat].is_some());
         let is_fenced = self.began_in.is_some_and(|epoch| epoch < route.epoch);
         match self.sought {
-            Sought::Claim => all_answered,
+            Sought::Claim { hidden } => route
+                .seats()
+                .all(|seat| answers[seat].is_some() || Some(route.disks[seat].disk) == hidden),
             Sought::Puts => {
                 is_covered(|answer| answer.elsewhere)
                     || (all_answered && (is_fenced || is_covered(|answer| answer.in_flight)))

@@ -250,3 +250,26 @@ async fn a_completion_goes_on_with_a_repeated_part_and_is_refused_for_a_changed_
         assert!(outcomes.contains(&true) && outcomes.contains(&false) == (etag == 7));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the upload has ended with no object")]
+async fn known_issue_an_upload_is_lost_if_every_copy_of_its_failed_completions_claim_rots() {
+    let (stage, metadata) = (Stage::new().await, body(7, 100));
+    let id = stage.begin("k").await;
+    stage.put_part(id, 1, body(1, 10)).await.unwrap();
+    stage.calls("").await;
+    // The first commit is that of the claim, and no other arrives.
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(500 * HOP))));
+    let (parts, describe) = ([(1, [1; 16])], |_| metadata.clone());
+    let completion =
+        stage.client.complete_upload(&stage.bucket, "k", id, &parts, [0; 16], describe);
+    let (failed, ()) = futures::join!(completion, async {
+        sleep(250 * HOP).await;
+        stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Refused)));
+    });
+    assert_eq!(failed, Err(Error::Unavailable));
+    (1..=3).for_each(|disk| stage.rot(disk, &metadata));
+    stage.obstruct(&[]);
+    stage.complete(id, &[1]).await.ok();
+    assert!(stage.get("k").await.is_ok(), "the upload has ended with no object");
+}

@@ -1,0 +1,14 @@
+# A restored disk never catches up, as a key that it must hand over waits for it
+
+Kind: hang or crash. Status: fixed.
+
+**How it showed.** In staged attacks on [an unreleased fix](a-second-restore-brings-a-failed-put-back.md). The partition stayed with two copies.
+
+**Cause.** A restored disk shows nothing until it has offered, as a claim, each write that the others lack. Two steps of that needed an answer from every member, and so from the disk itself:
+the search for the commit of an expired claim, and the read of a key on which another member has a failed put that has rotted.
+
+**Fix.** The search does without the disk that is handing over, as nobody can have read from that. If a voter has the key damaged, the disk goes by what the voters say under its ballot, with no read repair.
+
+**Test.** `a_restored_disk_with_the_commit_of_an_expired_claim_does_not_wait_for_itself` and `a_restored_disk_does_not_wait_for_a_key_that_waits_for_it`, in `crates/sim/tests/cluster/returning_disks.rs`. Neither step is in the model.
+
+**Cost.** Two more calls for each such write. By reading, the disk still waits if the damaged key also has an unfinished claim, until a client writes the key; and so do a restored member and a restored joiner that have the same such write.
