@@ -9,11 +9,13 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 
 | Bug | Status |
 |---|---|
+| [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **open** |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
 | [With buffered I/O, what a failed flush left in the page cache is acknowledged later](a-failed-flush-leaves-writes-in-the-page-cache.md) | fixed |
+| [A former member hands a failed put over as a delete](a-failed-put-is-handed-over-as-a-delete.md) | fixed |
 | [A put or delete that failed comes back with a disk, and undoes tags that were acknowledged later](a-failed-write-undoes-tags.md) | fixed |
 | [One flipped bit in the last commit of the last current disk turns all its keys into errors](a-flipped-bit-in-the-last-commit.md) | fixed |
 | [A device that has grown is lost with its first superblock area](a-grown-device-loses-its-second-superblock.md) | fixed |
@@ -64,11 +66,15 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
 | [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
 | [A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`](a-late-drive-and-dev-without-a-registry.md) | fixed |
+| [A long get fails after 20 s if its source is cut off just as its key is overwritten](a-long-get-loses-its-source-and-its-version.md) | fixed |
+| [The registry cannot be rebuilt if two histories gave one node different ids](a-node-with-two-ids-blocks-a-rebuild.md) | fixed |
 | [`rebuild-registry` overwrites another cluster's registry](a-rebuild-overwrites-another-cluster.md) | fixed |
 | [A rebuild or a drain waits for ever for one full disk, though others have room](a-rebuild-waits-for-a-full-disk.md) | fixed |
 | [A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it](a-repair-waits-for-a-lost-read.md) | fixed |
 | [A part that is sent again makes a completion hang, for minutes if it is large](a-repeated-part-hangs-a-completion.md) | fixed |
 | [After one start on blank drives, a restore never ends](a-restore-after-blank-drives.md) | fixed |
+| [A restored disk never catches up, as a key that it must hand over waits for it](a-restored-disk-waits-for-itself.md) | fixed |
+| [A node never answers a roll call while somebody keeps offering it a drive that it cannot use](a-roll-call-in-step-with-an-operator.md) | fixed |
 | [A streamed put that begins just after a move has ended fails if one node is away](a-streamed-put-misses-a-ratification.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
 | [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
@@ -94,9 +100,9 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 
 | Bug | Status |
 |---|---|
+| [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | **partly fixed** |
 | [A right that was withdrawn returns when the registry and the nodes' folders are restored](a-withdrawn-right-returns.md) | **open** |
 | [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
-| [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | fixed |
 | [A bucket's owner fills etcd in two minutes, and then no key can be revoked](an-owner-fills-etcd.md) | fixed |
 | [A node at a dead node's address is taken for both](calls-do-not-name-their-callee.md) | fixed |
 | [Listings, and batches of deletes, take memory without bound](listings-take-memory-without-bound.md) | fixed |
