@@ -21,3 +21,5 @@ It signs the bucket's id too, and gives 404 if the name now has another (`cairn/
 ## Cost
 
 None.
+
+Attacked: only read. Nothing was found. The older test of links only signs the id too, and is as strict.

@@ -21,3 +21,5 @@ Case and final dots are ignored. A host under the domain names a bucket or is re
 ## Cost
 
 A node that was reached as `n1.s3.example.com` with the bucket in the path needs a name outside the domain.
+
+Attacked: only read. Nothing was found.

@@ -21,7 +21,8 @@ A presigned upload must sign each stored header, but for the harmless values tha
 `x-amz-*` headers that sort after it. The forgery is the very request that an honest signer would make, so only refusing honest URLs stops it, as `presigned_v2 = false` does. See the [threat model](../../docs/threat-model.md#what-is-left-open).
 
 Attacked: staged four things, all mended. The first fix refused any second override, and so boto3's ordinary link with a disposition and a type. An empty `Content-Type` passed a Version 2 signature and was served, which lets a
-browser guess. And a chosen type with line feeds turned a put of one key into PutObjectTagging of any other, with a later expiry, as a chosen ACL turned it into a copy of any other. Forms were only read.
+browser guess. And a chosen type with line feeds turned a put of one key into PutObjectTagging of any other, with a later expiry, as a chosen ACL turned it into a copy of any other. Attacks on forms were only read.
+The harmless types lacked `image/*` and some plain documents, such as `text/rtf`. In Chromium, presigned puts and a form worked, and a page served under each of twelve harmless types did not run.
 
 ## Test
 

@@ -25,3 +25,6 @@ The map still keeps the id of each removed bucket. As changes get dearer with th
 
 A cluster makes at most 256 changes of buckets a second, and fewer if it has many buckets. One node of 150 makes under two a second, once a key has used up its burst of about 90.
 A key owns at most 65,536 buckets.
+
+Attacked: read each S3 request that changes the map, and found none unpaced. Staged, through one node of three with default boto3: 400 buckets in turn took 4 s, and 1,500 more from 32 threads 28 s, with no retry.
+Both tests of the pacer fail once their rule is changed. The steps in docs/operation.md freed an etcd of one member that was over its quota, and a key was then revoked.

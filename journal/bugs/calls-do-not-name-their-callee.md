@@ -21,3 +21,5 @@ Each call has its callee's id, and each admin call its name. Any other node refu
 ## Cost
 
 The format of calls changed, by one or two bytes each.
+
+Attacked: only read. Nothing was found.

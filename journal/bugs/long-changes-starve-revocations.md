@@ -22,3 +22,5 @@ written once more, under a later epoch, and serve all further tries (`map/src/re
 ## Cost
 
 A record in etcd has one more form, which older builds cannot read. The pieces of a delta that lost stay for up to 1,024 more epochs.
+
+Attacked: only read. Nothing was found.

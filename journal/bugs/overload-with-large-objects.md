@@ -43,3 +43,5 @@ A commit that times out in a full queue still gets `ServiceUnavailable`, because
 ## Cost
 
 While memory for bodies is short, each get makes one more round of calls. A node whose disks are too slow for them may shed writes once 86 large uploads are waiting, where it took 257 small ones.
+
+Attacked: only the changes of its tests were read. They add assertions and remove none.

@@ -22,3 +22,5 @@ and takes `x-cairn-*` from the query as it does `x-amz-*`. A bad date in `If-Mod
 ## Cost
 
 A list of ETags must come in one header, and not in several.
+
+Attacked: only read. Nothing was found, and the tests of boto3, the AWS CLI, s3cmd and the JavaScript SDK pass.

@@ -15,3 +15,5 @@ Kind: security. Status: fixed.
 
 **Cost.** On a nearly full disk an upload can get 507 half way, and one slower than 200 KiB/s can get 503. An upload still reserves its checksums and its index entry at the start, some hundredths of a percent of its size.
 A client that really sends bytes as fast as they are evicted fills the disks, as any client that may write can.
+
+Attacked: read, and staged only an honest upload at 256 KiB/s beside 1,000 listings, which succeeded.

@@ -21,3 +21,5 @@ A 416 passes only if the key's writes allow a value that short at that time. The
 ## Cost
 
 `verify` hashes what it puts. It now reports a store whose ETags are not MD5 digests, as with some kinds of encryption.
+
+Attacked: with the comparison of ETags taken out, `verify_finds_each_flaw` fails for that flaw. The rest was only read. A write's answer is not checked for its ETag.

@@ -190,7 +190,7 @@ class Signatures(WithEarlierValue):
             self.assertEqual(self.s3.head_object(**self.at("key"))["ContentType"], "binary/octet-stream")
 
     def test_the_holder_of_a_presigned_put_cannot_choose_how_browsers_treat_the_object(self):
-        pages = "text/html", "image/svg+xml", "image/png,text/html", "application/unknown", "png"
+        pages = "text/html", "image/svg+xml", "image/png,text/html", "application/unknown", "png", "*/*"
         added = [(self.version_4, {"Content-Type": it}) for it in pages]
         for name in "Content-Disposition", "Content-Encoding", "Cache-Control", "Expires":
             added += [(presigner, {name: "chosen"}) for presigner in (self.s3, self.version_4)]
@@ -198,7 +198,8 @@ class Signatures(WithEarlierValue):
             request = self.presigned(presigner)
             request.headers |= headers
             self.assert_refused(request, 403, "AccessDenied")
-        for signed, sent in ({}, "image/jpeg"), ({"ContentType": "text/html"}, "text/html"):
+        harmless = [({}, it) for it in ("image/jpeg", "image/*", "text/rtf")]
+        for signed, sent in *harmless, ({"ContentType": "text/html"}, "text/html"):
             url = self.version_4.generate_presigned_url("put_object", self.at("key") | signed)
             self.assertEqual(Request("PUT", url, b"new", {"Content-Type": sent}).send().status, 200)
             self.assertEqual(self.s3.head_object(**self.at("key"))["ContentType"], sent)

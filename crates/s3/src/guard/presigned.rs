@@ -9,6 +9,9 @@ use s3s::{S3Result, s3_error};
 use super::Head;
 use crate::metadata::STANDARD_HEADERS;
 
+const INERT_TEXTS: [&str; 8] =
+    ["calendar", "csv", "markdown", "plain", "rtf", "tab-separated-values", "vcard", "vtt"];
+
 /// Refuses a header that would be stored, though whoever signed the URL did not choose it.
 pub fn check_unsigned_headers(head: &Head, is_signed: impl Fn(&str) -> bool) -> S3Result<()> {
     if !head.operation.is_some_and(|operation| operation.stores_headers) {
@@ -40,11 +43,11 @@ fn is_harmless(name: &HeaderName, value: &str) -> bool {
 pub fn is_inert(content_type: &str) -> bool {
     let essence = content_type.split(';').next().unwrap_or_default().trim();
     let Some((kind, subtype)) = essence.split_once('/') else { return false };
-    let is_token = |byte: u8| byte.is_ascii_alphanumeric() || b"+-._".contains(&byte);
+    let is_token = |byte: u8| byte.is_ascii_alphanumeric() || b"+-._*".contains(&byte);
     let is_active = ["", "xml", "unknown", "wasm"].contains(&subtype)
         || ["+xml", "javascript", "ecmascript"].iter().any(|end| subtype.ends_with(end));
     let is_known = match kind {
-        "text" => ["plain", "csv", "markdown"].contains(&subtype),
+        "text" => INERT_TEXTS.contains(&subtype),
         _ => ["application", "audio", "binary", "font", "image", "video"].contains(&kind),
     };
     // Of a list, a browser takes the last.
