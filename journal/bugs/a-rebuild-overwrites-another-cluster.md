@@ -21,3 +21,5 @@ A node reads such a log's map once. If it is another cluster's, `status` says so
 ## Cost
 
 One more read of the map after each rebuild, and a new error, `OtherCluster`.
+
+Attacked: only read. Nothing was found.

@@ -12,7 +12,7 @@ The disks were lost for ever. Each was kept until members had its keys, and stoo
 
 ## Fix
 
-A disk that its node had found blank or damaged is taken back, as rolled back past every floor, if it is sound and can fill a lost seat of a partition that it held and that is in doubt. The doubt stays, so nothing is concluded from it. A disk that an operator declared lost is never taken back. The rule is not in `crates/spec`.
+A disk that its node had found blank or damaged is taken back, as rolled back past every floor, if it is sound and can fill a lost seat of a partition that it held, and that is in doubt or has lost two members. Any doubt stays, so nothing is concluded from it. A disk that an operator declared lost is never taken back. The rule is not in `crates/spec`.
 
 ## Test
 
@@ -21,3 +21,10 @@ The three tests `a_restore_ends_though_…` in `sim/tests/cluster/backups.rs`. A
 ## Cost
 
 A new change to the map, `Readmit`, and one pass over the disk's index before it.
+
+Attacked: two faults were staged and mended, and each test failed before.
+
+- Two of three nodes started once on blank drives. The third had every write, so there was no doubt and nobody was taken back. Nor could the two disks [hand over to one member](erasing-on-one-members-word.md), so nothing healed. `three_nodes_heal_when_two_have_started_once_on_blank_drives`.
+- After a `Reseat` that had left a lost disk in its seat, `Readmit` could make two members of one node. It is now refused then. `a_lost_disk_is_not_taken_back_beside_a_member_of_its_own_node`.
+
+`Readmit` beside floors, horizons and writes in flight was only read, and nothing was found. An `accept-survivors` that comes before the members' rounds have ended succeeds, and the doubt is cast again. That was seen and left, as it gives only errors until the command is repeated.

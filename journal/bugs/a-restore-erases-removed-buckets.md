@@ -14,7 +14,7 @@ The sweep and the hand-over dropped every key of a removed bucket, whatever had 
 
 A disk keeps such keys while it is rolled back, or their partition is in doubt or bound to be. An object in such a partition revives its bucket, as `NAME-recovered-ID`, private and in doubt. That happens before survivors are accepted. If a member remembers more, the keys are swept as before.
 
-By reading, a restored disk that has *left* the partition since still drops its copy if it hands over before the members are known to be rolled back. That costs the object only if all three seats have moved since the backup.
+A restored disk that has *left* the partition since keeps its copy until two members have answered, one of which has not lost its writes.
 
 ## Test
 
@@ -23,3 +23,6 @@ By reading, a restored disk that has *left* the partition since still drops its 
 ## Cost
 
 A new change to the map, `ReviveBucket`. A removed bucket also comes back in this way, with no restore, if the only survivor of a partition had missed its deletes.
+
+Attacked: staged with all three seats moved since the backup, and every copy was erased: first by the sweep, and then on the word of two empty disks. Both are mended, and `a_removed_bucket_comes_back_though_all_its_seats_have_moved_since_the_backup` failed before each.
+By reading, `accept-survivors` would wait without end if a client had already taken the name `NAME-recovered-ID`, until that bucket is removed. Nothing is erased then.

@@ -25,4 +25,7 @@ In `remains.rs`: `a_former_member_does_not_erase_its_copy_on_the_word_of_a_singl
 Each moved object is read twice where it was read once. Not timed. Where one member is left and every other disk still holds old keys of the partition, nothing heals until a disk is added, and the node says so.
 So two of three disks that are declared lost can no longer both be formatted in place. What `Reseat` accepts has grown.
 
-A member that was rolled back past the floor still drops an old value when one settled member has a newer one, which it then copies in its round.
+A member that was rolled back past the floor, and finds a newer object on only one other, copies that in place of its old value. It still drops the value if it has no room for the copy.
+
+Attacked: staged a rolled-back member that dropped its old value for a newer one on a single disk, which then died, and the key was gone. Mended, with `a_restored_member_does_not_erase_an_old_value_for_a_newer_one_that_a_single_member_has`, which failed before.
+The wait for two members also [hung a cluster of three](a-restore-after-blank-drives.md), which is mended too. The partial `Reseat` was read, and staged only beside `Readmit`.

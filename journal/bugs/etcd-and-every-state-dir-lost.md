@@ -21,3 +21,5 @@ Each disk keeps a copy of the map, replaced at most every ten minutes. A node wi
 ## Cost
 
 One object of the map's size on each disk. Access keys must be made anew, and if floors have risen since the copy, partitions are in doubt until `accept-survivors`. A disk of an older release has no copy until it has served under this one.
+
+Attacked: only read. Nothing was found.

@@ -21,3 +21,5 @@ Once its drive has failed every attempt for `rebuild_after`, it is out of reach,
 ## Cost
 
 By reasoning: if the failure would have passed later, a crashed member is believed without that disk. That matters only if the member's whole machine was restored to a moment after its last report, which is the third limit.
+
+Attacked: only read. Nothing was found.

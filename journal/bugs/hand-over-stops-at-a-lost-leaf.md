@@ -22,3 +22,5 @@ The disk still counts as not read in full, so it is formatted only when its part
 ## Cost
 
 None for a sound disk. By reasoning: a key of an older run that a lost leaf's filter matches by chance is given up with that leaf's own.
+
+Attacked: only read. Nothing was found.

@@ -21,3 +21,5 @@ The drive at the path that the map has goes first. The other hands over, and if 
 ## Cost
 
 A disk at a new path waits, for a bounded time, until the device at its old one has been read.
+
+Attacked: only read. Nothing was found.

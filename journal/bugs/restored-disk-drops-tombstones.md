@@ -12,7 +12,7 @@ The map still had a floor above the tombstone, as the other two roll-backs were 
 
 ## Fix
 
-A member that was rolled back drops no tombstone until its round has ended. A former member or a lost disk drops an old tombstone only once members have answered for its key, and the map shows that none has opened again since.
+A member that was rolled back drops no tombstone until its round has ended. A former member or a lost disk drops an old tombstone only once two members have answered for its key, one of which has not lost its writes, and the map shows that none has opened again since.
 
 ## Test
 
@@ -22,3 +22,5 @@ The simulator's check of marks took such a kept tombstone for a missed write. It
 ## Cost
 
 Tombstones take their room a little longer. Not measured.
+
+Attacked: staged with two members replaced by empty disks, while the third was rolled back and not yet on record. The former member took the answers of the empty ones, and dropped its tombstone. Mended, with `a_former_member_keeps_its_tombstones_while_only_new_members_answer`, which failed before.

@@ -23,3 +23,5 @@ Witnesses are now judged as the sources of a round are, by `Map::have_every_writ
 
 None in speed. If two whole machines are restored to a moment after their last reports, and the third copy rots, the value before is now served where there was an error. That is the third limit.
 If one member has crashed and the other is behind, the put may have been acknowledged, and the answer is still an error with the value before salvaged.
+
+Attacked: only read. Nothing new was found. With one member crashed and the other behind, the error remains.

@@ -22,3 +22,5 @@ No version from before a doubt counts as a failed put. Before the doubt is cast,
 ## Cost
 
 By reasoning: a put that truly failed before a doubt, and rots, now reads as an error, with the value before it salvaged.
+
+Attacked: only read. Nothing was found.

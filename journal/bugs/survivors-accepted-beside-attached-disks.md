@@ -21,3 +21,6 @@ Both hand over, as a lost disk does, and the command waits for that. Neither is 
 ## Cost
 
 A misplaced disk is read once from end to end, and its node keeps the device open.
+
+Attacked: staged after a restore of everything, the registry too. The original, attached beside its backup, handed over versions from epochs that the map had yet to reach, and those replaced a put that had been acknowledged since.
+Like any other disk, a second copy now waits for a rebuild of the registry if it has seen a later map. `an_original_that_has_seen_a_later_map_does_not_hand_over_until_the_registry_is_rebuilt` failed before. By reading, the higher version of the two histories still wins after that rebuild.

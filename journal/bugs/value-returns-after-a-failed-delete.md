@@ -23,3 +23,6 @@ The two scenes of `horizon.rs`, and a search of the model of conditional writes.
 
 The map's format changes: eight more bytes for each partition. By reasoning, a tombstone lives one period of `seal_every` longer, about four in all. To keep it to that, a seal is now of the epoch half a period before,
 and so refuses a commit that has taken five minutes, where it was ten.
+
+Attacked: only read, beside a floor that falls, `Readmit`, and the lifting and voiding of claims. Nothing was found in the code.
+The scene `a_newer_map_of_another_history_does_not_undo_a_floor_whose_tombstones_are_gone` had come to restore a registry that already had the floor. It again restores one from before that.

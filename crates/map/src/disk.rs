@@ -33,8 +33,8 @@ pub enum Presence {
     /// It has been away so long that its partitions are rebuilt elsewhere. Its contents are still
     /// trusted if it returns: a timeout never loses a disk.
     GivenUp,
-    /// It will never be a member again, and nobody waits for what it held. Only its own node or an
-    /// operator can say so.
+    /// It is a member no more, unless [readmitted](crate::Map::may_readmit), and nobody waits for
+    /// what it held. Only its own node or an operator can say so.
     Lost(Loss),
 }
 
@@ -139,7 +139,7 @@ impl Disk {
         }
     }
 
-    /// Whether it will never be a member again.
+    /// Whether it is [lost](Presence::Lost).
     pub fn is_lost(&self) -> bool {
         matches!(self.presence, Presence::Lost(_))
     }

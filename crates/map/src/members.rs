@@ -25,7 +25,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// Whether it will never be a member again.
+    /// Whether it is [lost](Presence::Lost).
     pub fn is_lost(&self) -> bool {
         matches!(self.presence, Presence::Lost(_))
     }

@@ -133,6 +133,13 @@ impl Map {
         is_newcomer || self.seated(disk).is_lost() || self.seated(disk).rolled_back.contains(id)
     }
 
+    /// How many members of a partition are new or rolled back, and have yet to catch up.
+    pub fn members_to_refill(&self, id: PartitionId) -> usize {
+        let partition = self.placed(id);
+        let live = partition.seats.into_iter().filter(|&it| !self.seated(it).is_lost());
+        live.filter(|&it| self.has_lost_writes(&partition, id, it)).count()
+    }
+
     /// Whether `disk` is a member, and both others have lost their writes.
     pub(crate) fn stands_alone(&self, id: PartitionId, disk: DiskId) -> bool {
         let partition = self.placed(id);

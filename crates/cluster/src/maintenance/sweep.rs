@@ -37,9 +37,12 @@ impl Maintenance {
     }
 
     /// Whether the bucket of `key`, which is removed, may yet be revived. A disk that was rolled back
-    /// learns in its next round whether its peers remember more than it does.
+    /// learns in its next round whether its peers remember more than it does, or in its hand-over if
+    /// it has left the partition.
     fn may_be_wanted(&self, map: &Map, key: &Key) -> bool {
-        let is_old = |id| map.disk(self.replica.disk).is_some_and(|it| it.rolled_back.contains(id));
+        let disk = map.disk(self.replica.disk);
+        let is_old =
+            |id| disk.is_some_and(|it| it.rolled_back.contains(id) || it.leftover.contains(id));
         key::partition(map, key).is_some_and(|id| is_old(id) || map.is_bound_for_doubt(id))
     }
 

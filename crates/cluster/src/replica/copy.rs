@@ -121,6 +121,14 @@ impl Replica {
         Err(Refusal::Missing)
     }
 
+    /// Copies an object into a partition in which this disk was rolled back and shows nothing yet. No
+    /// floor rises before its next round, so a tombstone that comes meanwhile is there for that.
+    pub(crate) async fn copy_unfenced(&self, key: &Key, stat: Stat) -> Result<(), Refusal> {
+        let body = Body::whole(&self.node, key, stat, Priority::Background);
+        let submit = self.stage(&self.store, key.clone(), stat, None, body).await?;
+        Ok(submit(&self.store).await.map(drop)?)
+    }
+
     pub(super) fn stage_tombstone(key: Key, version: Version) -> Submit {
         Box::new(move |store| store.delete(key, version))
     }

@@ -8,21 +8,25 @@ use crate::{Disk, DiskId, Loss, Map, PartitionId, Presence, REPLICAS, Refusal};
 
 impl Map {
     /// Whether `disk` is lost, though not by an operator's word, and could fill a lost seat in a
-    /// partition that it has held and that is in doubt.
+    /// partition that it has held, and that is in doubt or has too few members to hand over to.
     pub fn may_readmit(&self, disk: DiskId) -> bool {
         self.disk(disk).is_some_and(|disk| {
             let mut held = disk.partitions.iter().chain(disk.leftover.iter());
+            // It gets back all the seats that it still has, and a reseating may have passed it by.
+            let mut peers = self.partitions_of(disk).flat_map(|(_, it)| it.seats);
             matches!(disk.presence, Presence::Lost(Loss::Blank | Loss::Failed))
                 && held.any(|id| self.vacancy_for(disk, id).is_some())
+                && peers.all(|it| self.seated(it).is_lost() || self.seated(it).node != disk.node)
         })
     }
 
-    /// The lost seat that `disk` could have in partition `id`, if that is in doubt.
+    /// The lost seat that `disk` could have in partition `id`, if that needs it.
     fn vacancy_for(&self, disk: &Disk, id: PartitionId) -> Option<usize> {
         let partition = self.placed(id);
         let member = |seat: usize| self.seated(partition.seats[seat]);
         let is_apart = |seat| (0..REPLICAS).all(|it| it == seat || member(it).node != disk.node);
-        let is_open = partition.doubt.is_some() && partition.moving.is_none();
+        let is_open =
+            (partition.doubt.is_some() || self.losses(id) > 1) && partition.moving.is_none();
         (0..REPLICAS).find(|&seat| is_open && member(seat).is_lost() && is_apart(seat))
     }
 

@@ -157,3 +157,59 @@ fn a_restore_ends_though_the_disks_were_lost_for_their_damage() {
         Ok(())
     });
 }
+
+/// C has every write, so there is no doubt. Neither of the others can hand over to it alone.
+#[test]
+fn three_nodes_heal_when_two_have_started_once_on_blank_drives() {
+    holds_in_production(async |stage| {
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+        stage.until_whole().await?;
+        let originals = [A, B].map(|node| (node, stage.snapshot(node)));
+        stage.wipe_a_and_b();
+        until("both are lost", || stage.map().losses(PARTITION) == 2).await?;
+
+        originals.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+        let have_seats = || {
+            [A, B].into_iter().for_each(|node| stage.machine(node).offer_drives());
+            stage.map().losses(PARTITION) == 0
+        };
+        until("both nodes have a member again", have_seats).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}
+
+/// The disks that have the seats now are not in the backup, and their loss is the last on record.
+#[test]
+fn a_removed_bucket_comes_back_though_all_its_seats_have_moved_since_the_backup() {
+    holds(async |stage| {
+        let (bucket, value, backup) = remove_a_bucket(&stage).await?;
+        let old = stage.holders(KEY);
+        for _ in MEMBERS {
+            stage.add_newcomer().await?;
+        }
+        stage.order(Operation::Drain(old.to_vec())).await?;
+        let has_left =
+            |disk: &Disk| disk.partitions.is_empty() && disk.leftover.is_empty() || !disk.draining;
+        until("they have left", || stage.map().disks().all(has_left)).await?;
+        stage.until_whole().await?;
+        let new = Vec::from_iter(stage.holders(KEY).iter().map(|&it| stage.map().seated(it).node));
+
+        let late = Vec::from_iter(new.iter().map(|&node| stage.hold_change(node, "LoseDisk")));
+        new.into_iter().for_each(|node| stage.wipe(node));
+        restore(&stage, backup).await;
+        // After the second, two empty disks take the seats, and answer that they have nothing.
+        for hold in late {
+            sleep(ms(3000)).await;
+            assert_eq!(holders_of_the_object(&stage, &bucket), 3);
+            drop(hold);
+        }
+        until("it is back", || stage.map().bucket(bucket.id).is_some()).await?;
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        accept_once_nothing_else_is_wrong(&stage).await?;
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
+}

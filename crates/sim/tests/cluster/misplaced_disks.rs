@@ -130,3 +130,41 @@ fn known_issue_a_clone_with_the_same_ip_address_has_a_healthy_disk_recorded_as_l
         Ok(())
     });
 }
+
+/// Everything is restored, the registry too, so the original's versions are from epochs yet to come.
+#[test]
+fn an_original_that_has_seen_a_later_map_does_not_hand_over_until_the_registry_is_rebuilt() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        let registry = stage.registry.backup();
+        let folders = Vec::from_iter(stage.machines().iter().map(|it| it.folder().files()));
+        let drives = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        for _ in 0..10 {
+            stage.restart(A);
+            stage.until_whole().await?;
+        }
+        stage.put().await?;
+        let original = stage.snapshot(A);
+
+        for (machine, files) in stage.machines().into_iter().zip(folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        drives.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        stage.registry.restore(registry);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.until_whole().await?;
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+
+        attach(&stage, A, original);
+        until("it is read", || matches!(state(&stage, A, 1), Some(DiskState::Unused(_)))).await?;
+        sleep(ms(2000)).await;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        let advice = state(&stage, A, 1).expect("it is attached").to_string();
+        assert!(advice.ends_with("rebuild the registry"), "{advice}");
+        stage.machine(A).crash(Crash::Power);
+        stage.roll_back(A, 1, Image::default());
+        stage.machine(A).start();
+        Ok(())
+    });
+}

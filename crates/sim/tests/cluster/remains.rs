@@ -110,6 +110,28 @@ fn a_former_member_keeps_its_tombstones_while_the_members_do_not_answer() {
     });
 }
 
+/// The same, but two members are replaced by empty disks, which do answer.
+#[test]
+fn a_former_member_keeps_its_tombstones_while_only_new_members_answer() {
+    holds(async |stage| {
+        let with_the_value = stage.snapshot(B);
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        stage.add_newcomer().await?;
+        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        stage.raise_the_floor().await?;
+        let late = stage.hold_change(B, "RollBack");
+        stage.bring_back(B, with_the_value);
+        lose(&stage, [C, D]).await?;
+        until("new disks have the seats", || stage.map().losses(PARTITION) == 0).await?;
+        drop(away);
+        sleep(ms(3000)).await;
+        drop(late);
+        expect_to_be_left(&stage, None).await
+    });
+}
+
 /// Flips the same bit in both copies of a leaf of A's index that has names with `mark`, and not the key.
 fn rot_a_leaf_at_a(stage: &Stage, mark: &str) {
     let (drive, geometry) = (stage.machine(A).drives()[0].clone(), stage.layout.geometry);
@@ -247,4 +269,32 @@ fn a_lost_disk_whose_reads_all_fail_is_not_waited_for_without_end() {
             Ok(())
         },
     );
+}
+
+/// A goes back past the floor. C is lost, and a put that failed has replaced the value on B, which
+/// dies before A has copied that.
+#[test]
+fn a_restored_member_does_not_erase_an_old_value_for_a_newer_one_that_a_single_member_has() {
+    holds(async |stage| {
+        let value = stage.client(READER).get(KEY).await.expect("all are well");
+        let old = stage.snapshot(A);
+        stage.raise_the_floor().await?;
+        let lost = stage.hold(WRITER, [A, C], "Commit");
+        assert!(stage.client(WRITER).put(KEY, 200).await.is_err());
+        stage.machine(WRITER).crash(Crash::Power);
+        drop(lost);
+        stage.machine(C).crash(Crash::Power);
+        let rounds = stage.hold_rounds(A);
+        stage.bring_back(A, old);
+        let is_vetted = |it: cairn_map::Disk| !it.rolled_back.is_empty() && it.leftover.is_empty();
+        until("A has gone through its keys", || is_vetted(stage.disk(A))).await?;
+        lose(&stage, [B, C]).await?;
+        drop(rounds);
+        stage.machine(WRITER).start();
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        let left = stage.client(READER).get(KEY).await;
+        assert!(matches!(left, Ok(Some(_))), "{left:?} is left, though A had {value:?}");
+        Ok(())
+    });
 }

@@ -299,10 +299,12 @@ fn a_newer_map_of_another_history_does_not_undo_a_floor_whose_tombstones_are_gon
         stage.client(WRITER).delete(KEY).await.expect("all are well");
         let deleted_at = stage.map().epoch();
         let mut backup = stage.registry.backup();
-        while stage.map().partition(PARTITION).is_some_and(|it| it.horizon <= deleted_at) {
+        let partition = || stage.map().partition(PARTITION).expect("it is placed");
+        while partition().floor <= deleted_at {
             backup = stage.registry.backup();
             stage.registry.next_change().await;
         }
+        until("the horizon has passed the tombstone", || partition().horizon > deleted_at).await?;
         sleep(stage.layout.upkeep.seal_every * 2).await;
 
         // The one node that has not heard of the floor takes the restored registry further.
