@@ -116,6 +116,27 @@ async fn a_run_outlasts_a_rolling_restart_but_no_restart_of_all_members_and_no_r
     }
 }
 
+/// The client lists two members of three. One is left over from before the restore, with no peers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_was_left_running_does_not_hide_that_the_others_were_restored() {
+    let (mut old, mut restored) = (EtcdCluster::start(), EtcdCluster::start());
+    let registry = client(&old);
+    founded(&*registry).await;
+    let before = registry.check_run().await.unwrap();
+    old.save_snapshot();
+    (1..MEMBERS).for_each(|member| old.kill(member));
+    std::fs::copy(old.file("snapshot.db"), restored.file("snapshot.db")).unwrap();
+    restored.restore_snapshot();
+    eventually("it to miss its peers", || match gauge(&old, "etcd_server_has_leader") {
+        0.0 => Ok(()),
+        _ => Err("it has a leader".to_owned()),
+    });
+
+    let endpoints = [&restored, &old].map(|etcd| etcd.endpoints()[0].clone()).into();
+    let registry = Etcd::new(&EtcdConfig { endpoints, ..old.config("/cairn") }).unwrap();
+    expect_a_new_run(&registry, before).await;
+}
+
 /// Passes on gRPC to `member`, and knows no other page.
 async fn hide_metrics(member: &str) -> String {
     let member = member.trim_start_matches("http://").to_owned();

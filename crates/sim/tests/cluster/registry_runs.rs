@@ -145,6 +145,65 @@ fn restored_members_do_not_merge_without_a_third_that_has_only_agreed_with_the_r
     });
 }
 
+#[test]
+fn nor_do_they_if_the_third_has_only_answered_the_roll_call() {
+    holds_uncached(async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.put().await?;
+        backup.restore(&stage);
+        let uncompared = [B, C].map(|node| stage.hold(node, [A], "Compare"));
+        stage.registry.restore(State::default());
+        start(&stage, FOUNDERS);
+        stage.order(REBUILD).await?;
+        until("all have answered", || serves(&stage, A) && stage.map().unheard().next().is_none())
+            .await?;
+        stage.machine(A).crash(Crash::Power);
+        drop(uncompared);
+        sleep(ms(10_000)).await;
+        expect_not(&stage, old).await
+    });
+}
+
+/// Each start opens their stores, and the operator speaks the truth.
+#[test]
+fn old_disks_are_found_out_however_often_their_nodes_restart_while_they_wait() {
+    holds_uncached(async |stage| {
+        let (old, images) = (value(&stage).await, [B, C].map(|node| (node, stage.snapshot(node))));
+        stage.put().await?;
+        cut_all_power(&stage);
+        images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        start(&stage, [B, C, WRITER, READER]);
+        for _ in 0..8 {
+            sleep(ms(500)).await;
+            [B, C].into_iter().for_each(|node| stage.restart(node));
+        }
+        stage.order(Operation::TrustRegistry).await?;
+        expect_not(&stage, old).await
+    });
+}
+
+/// The second restore takes back the marks, and the reports that agreed.
+#[test]
+fn a_registry_that_is_restored_again_at_any_step_of_the_vouching_is_not_believed() {
+    for delay in [0, 20, 100, 300, 600, 1200] {
+        holds_uncached(async move |stage| {
+            let (old, backup) =
+                (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+            stage.put().await?;
+            let again = backup.registry.clone();
+            backup.restore(&stage);
+            let uncompared = [B, C].map(|node| stage.hold(node, [A], "Compare"));
+            start(&stage, FOUNDERS);
+            sleep(ms(delay)).await;
+            stage.machine(A).crash(Crash::Power);
+            stage.registry.restore(again);
+            drop(uncompared);
+            sleep(ms(6000)).await;
+            expect_not(&stage, old).await
+        });
+    }
+}
+
 /// They would need no round at all.
 #[test]
 fn members_that_are_restored_to_a_clean_stop_wait_too() {
@@ -349,6 +408,42 @@ fn known_issue_a_restored_cluster_serves_without_a_node_that_joined_after_the_ba
     });
 }
 
+/// Nothing that is left knows of A's second drive.
+#[test]
+#[should_panic(expected = "went back on an acknowledged write")]
+fn known_issue_a_restored_cluster_serves_without_a_disk_that_was_added_after_the_backup() {
+    holds_uncached(async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[A, B, C]).await);
+        let leaver = stage.disk(A).id;
+        stage.machine(A).add_drive();
+        until("it serves", || stage.machine(A).replicas().len() == 2).await?;
+        stage.order(Operation::Drain(vec![leaver])).await?;
+        until("it has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        stage.put().await?;
+        backup.restore(&stage);
+        stage.machine(A).drives()[1]
+            .disk()
+            .set_faults(Faults { failed: true, ..Faults::default() });
+        start(&stage, FOUNDERS);
+        expect_not(&stage, old).await
+    });
+}
+
+/// It is as if only the nodes had lost power, after which they do not wait for A.
+#[test]
+#[should_panic(expected = "went back on an acknowledged write")]
+fn known_issue_a_registry_that_is_turned_back_with_its_memory_is_believed() {
+    holds_uncached(async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.put_without(C).await?;
+        let with_memory = backup.registry.clone();
+        backup.restore(&stage);
+        stage.registry.turn_back(with_memory);
+        start(&stage, [B, C, WRITER, READER]);
+        expect_not(&stage, old).await
+    });
+}
+
 #[test]
 #[should_panic(expected = "went back on an acknowledged write")]
 fn known_issue_a_value_returns_when_its_tombstones_are_destroyed_and_the_registry_is_restored() {
@@ -366,26 +461,42 @@ fn known_issue_a_value_returns_when_its_tombstones_are_destroyed_and_the_registr
 
 /// The simulator cannot copy a process. Four machines that hear nothing after some moment are in
 /// the state that they would be turned back to, so they stand in for those.
+async fn turn_back_former_members(stage: Stage, registry_is_restored: bool) -> Played {
+    for _ in 0..3 {
+        stage.add_newcomer().await?;
+    }
+    stage.until_whole().await?;
+    let (old, former) = (value(&stage).await, stage.holders(KEY));
+    let members = former.iter().filter_map(|&disk| Some(stage.map().disk(disk)?.node));
+    let frozen: Vec<_> = members.chain([READER]).collect();
+    let others: Vec<_> = stage.addresses().filter(|it| !frozen.contains(it)).collect();
+    let apart: Vec<_> = frozen.iter().map(|&node| stage.cut(node, others.clone())).collect();
+    let backup = stage.registry.backup();
+
+    let replace = Operation::DeclareLost(former);
+    until_nothing(async || stage.operate(WRITER, replace.clone()).await.err()).await?;
+    let put = || stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 100);
+    until_nothing(async || Some(put().await.err()?.to_string())).await?;
+    if registry_is_restored {
+        let away = stage.machines().into_iter().filter(|it| others.contains(&it.id));
+        away.for_each(|machine| machine.crash(Crash::Power));
+        stage.registry.restore(backup);
+        drop(apart);
+    }
+    expect_not(&stage, old).await
+}
+
 #[test]
 #[should_panic(expected = "went back on an acknowledged write")]
 fn known_issue_former_members_that_are_turned_back_with_their_memory_serve_an_old_value() {
-    holds_uncached(async |stage| {
-        for _ in 0..3 {
-            stage.add_newcomer().await?;
-        }
-        stage.until_whole().await?;
-        let (old, former) = (value(&stage).await, stage.holders(KEY));
-        let members = former.iter().filter_map(|&disk| Some(stage.map().disk(disk)?.node));
-        let frozen: Vec<_> = members.chain([READER]).collect();
-        let others = stage.addresses().filter(|it| !frozen.contains(it));
-        let _apart: Vec<_> = frozen.iter().map(|&node| stage.cut(node, others.clone())).collect();
+    holds_uncached(async |stage| turn_back_former_members(stage, false).await);
+}
 
-        let replace = Operation::DeclareLost(former);
-        until_nothing(async || stage.operate(WRITER, replace.clone()).await.err()).await?;
-        let put = || stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 100);
-        until_nothing(async || Some(put().await.err()?.to_string())).await?;
-        expect_not(&stage, old).await
-    });
+/// They seem to have run through a restart of the registry, so they do not wait.
+#[test]
+#[should_panic(expected = "went back on an acknowledged write")]
+fn known_issue_nodes_that_are_turned_back_with_their_memory_believe_a_restored_registry() {
+    holds_uncached(async |stage| turn_back_former_members(stage, true).await);
 }
 
 #[test]

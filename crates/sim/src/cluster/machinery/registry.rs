@@ -180,13 +180,17 @@ impl SimRegistry {
 
     /// Makes it hold `state` instead. The default one is what a loss of its data leaves.
     pub fn restore(&self, state: State) {
+        self.turn_back(state);
+        self.restart();
+    }
+
+    /// The same, but with its memory, so it is in the run of `state`.
+    pub fn turn_back(&self, state: State) {
         let mut contents = self.0.contents.lock();
         contents.has_jumped |= contents.state.head() != state.head();
         contents.amnesia |= contents.has_jumped;
         contents.restorations.push(executor::now());
         contents.state = state;
-        drop(contents);
-        self.restart();
     }
 
     /// Ends its run, and loses nothing.
