@@ -20,3 +20,6 @@ the promise that the cluster heals by itself. So never restore the registry with
 ## Test
 
 `known_issue_a_restored_cluster_serves_without_a_node_that_joined_after_the_backup`, in `crates/sim/tests/cluster/registry_runs.rs`.
+For a disk, `known_issue_a_restored_cluster_serves_without_a_disk_that_was_added_after_the_backup`.
+
+Attacked: the case of a disk was staged, and serves the old value too.

@@ -37,3 +37,14 @@ machines; the oracle's excuse for this fault is gone. On real etcd: `a_run_outla
   peers, even after a clean stop, and the start takes a second or two longer (by the timers; not measured). The first start after an upgrade from a release with no runs is such a start.
 - **Load.** Each node reads one more key of the registry a second. The controller reads each etcd member's metrics, some 150 KB, every 4 s.
 - **Formats.** A field in each report and in each disk of the map, two kinds of change, two calls to the registry, and a key in etcd.
+
+## Attacks
+
+Attacked: on real processes, with etcd 3.4 over TLS: a copied folder and `snapshot restore`, each with two machines; a rolling restart, paused members, power cuts, and each way out in the guide. `cairn dev` was restarted with disks deleted, old, cut short or overwritten.
+In the simulator: a second restore during the vouching, a rebuild after which the third member dies, and old disks whose nodes keep restarting while they wait. Those held. These did not:
+
+- **An old value was served** when the nodes listed two of etcd's three members, and one of those was left running while the others were restored. Its process was on record, so the run went on. A member with no leader now does not count
+  (`a_member_that_was_left_running_does_not_hide_that_the_others_were_restored`). So a node does not start during an election, when it could not read the map either.
+- **The guide's upgrade never ended** with a node that was given up or had never started. It now has a step for that.
+- **Setting the clock looks like a restart**, as etcd works out its start time anew for each page. Seen when a step of the clock moved all three by a second. It errs on the safe side, and the run was vouched a second later, so it is left.
+- A disk file of `cairn dev` that is overwritten with a copy of another counts as a disk that stays away. Nothing is served until an operator acts.

@@ -21,3 +21,5 @@ A stream that lacks a quorum while a seat is on probation also waits for the map
 ## Cost
 
 None outside that moment.
+
+Attacked: only read. The new route is taken only if it has the same disks in the same seats, and only once it gives a quorum, so the wait cannot spin. Nothing was found.

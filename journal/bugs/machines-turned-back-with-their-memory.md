@@ -17,7 +17,15 @@ A lease is no help, as their clocks and timers go back too. Likewise, a registry
 Only a call to somebody else, on every read, tells the two runs apart. So a fix is not strictly impossible, but each get would wait for the registry, and none could be served while
 that is down, which breaks another promise. [Hearing the third member](../hearing-the-third-member.md) closed the cases in which fewer machines go back.
 
+## With the registry
+
+Only a node that went down together with the registry [waits for the others](a-restored-registry-is-believed.md). A registry that is turned back with its memory keeps its run, so to restored machines it is as if they alone
+had lost power. By reasoning, so does an etcd whose keys are put back while it runs. Nodes that are turned back with their memory seem to have run through a restart of the registry. Service is promised in both cases, with a node away.
+
 ## Test
 
 `known_issue_former_members_that_are_turned_back_with_their_memory_serve_an_old_value`, in `crates/sim/tests/cluster/registry_runs.rs`. The simulator cannot copy a
 process. It cuts the four off at t instead, which leaves them in the same state, and has the partition replaced without them.
+`known_issue_a_registry_that_is_turned_back_with_its_memory_is_believed` and `known_issue_nodes_that_are_turned_back_with_their_memory_believe_a_restored_registry` are beside it.
+
+Attacked: the two cases with the registry had no test. Both were staged, and serve the old value.

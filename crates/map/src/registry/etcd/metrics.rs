@@ -60,11 +60,14 @@ impl Metrics {
         self.members.len().div_ceil(2)
     }
 
-    /// For each member that answers, its process, if it shows that.
+    /// For each member that answers, its process, if it shows that. One with no leader is passed
+    /// over: it may have been left running while the others were restored.
     pub async fn processes(&self) -> Vec<Option<Process>> {
         let ask = |member| async move {
             let page = tokio::time::timeout(MEMBER_TIMEOUT, self.page(member)).await.ok()?.ok()?;
-            Some(Process::on_page(&String::from_utf8_lossy(&page)))
+            let page = String::from_utf8_lossy(&page);
+            let is_alone = page.lines().any(|line| line == "etcd_server_has_leader 0");
+            (!is_alone).then(|| Process::on_page(&page))
         };
         join_all(self.members.iter().map(ask)).await.into_iter().flatten().collect()
     }
