@@ -12,6 +12,11 @@ def rebuild_registry(rig):
     rig.wait_for("the registry is rebuilt", lambda: rig.order("rebuild-registry"))
 
 
+def trust_by_mistake(rig, node):
+    """A node that went down with the registry would otherwise open no disk, and so put nothing else to the test."""
+    rig.wait_for("the restored registry is trusted", lambda: rig.order("trust-registry", via=node))
+
+
 def wait_for_a_second_history(rig, node, backed_up_at):
     rig.wait_for("the restored registry is written to", lambda: (rig.epoch(node) or 0) > backed_up_at)
 
@@ -52,6 +57,7 @@ def the_backup_takes_the_survivor_of_two_wiped_disks_for_current(rig, client, _s
     """Just short of limit 6: only the folders of A and B tell that C has missed anything."""
 
     def second_history():
+        trust_by_mistake(rig, C)
         with rig.alone(C):
             probe(rig, client, WITNESSES, rig.nodes, rig.rebuild_after_s + 8)
         rig.heal()

@@ -3,7 +3,7 @@
 import json
 
 from client import BUCKET, Client
-from forks import rebuild_registry, wait_for_a_second_history
+from forks import rebuild_registry, trust_by_mistake, wait_for_a_second_history
 from rig import REGISTRY
 from scenarios import KEPT, A, B, C, conclude, first_writes, insist, scenario
 
@@ -72,6 +72,7 @@ def a_backup_brings_back_a_revoked_key(rig, client, _seconds):
     """C has missed the revocation, and follows the restored registry. A and B lose power just after it."""
 
     def second_history():
+        trust_by_mistake(rig, C)
         wait_for_a_second_history(rig, C, backed_up_at)
         expect_nothing(rig, thief, [A, B])
         rebuild_registry(rig)

@@ -5,7 +5,7 @@ use std::fs;
 use cairn::WHOLE_PATH;
 use cairn_bench::Probe;
 
-use crate::harness::EtcdCluster;
+use crate::harness::{EtcdCluster, eventually};
 use crate::isolation::isolated;
 use crate::rig::{A, ALL, B, C, FEW, Rig};
 
@@ -25,6 +25,12 @@ fn fork(etcd: &mut EtcdCluster) -> Rig {
     etcd.restore_snapshot();
     rig.start_nodes(&[C]);
     rig.cluster.wait_until_started(C);
+    // An operator's mistake. Without it C would wait, and write nothing.
+    rig.cluster.admin(&["trust-registry", "--yes"]).unwrap();
+    eventually("C to stop waiting", || {
+        let status = rig.cluster.admin(&["status"]).unwrap_or_else(|output| output);
+        if status.contains("went down together") { Err(status) } else { Ok(()) }
+    });
     rig
 }
 
@@ -32,7 +38,7 @@ fn notice_and_rebuild(rig: &mut Rig) {
     rig.start_nodes(&[A, B]);
     rig.nodes()
         .into_iter()
-        .for_each(|it| rig.cluster.wait_for_complaint(it, WHOLE_PATH, "restore"));
+        .for_each(|it| rig.cluster.wait_for_complaint(it, WHOLE_PATH, "after a restore"));
     rig.attempt(C, Probe::Get, FEW);
     rig.cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
 }

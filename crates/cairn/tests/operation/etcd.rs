@@ -104,7 +104,7 @@ fn an_old_backup_is_noticed_even_by_nodes_that_restart_and_nothing_goes_back() {
     (0..3).for_each(|node| cluster.end(node, Signal::KILL));
     etcd.restore();
     (0..3).for_each(|node| cluster.spawn(node, &[]));
-    cluster.wait_for_complaint(0, WHOLE_PATH, "restore");
+    cluster.wait_for_complaint(0, WHOLE_PATH, "after a restore");
     cluster.wait_for_status("every node to answer", |status| {
         status.nodes.iter().all(|node| node.answers)
     });
