@@ -17,9 +17,6 @@ use crate::{
     Partition, PartitionId, PartitionSet, Presence, REPLICAS, Rule, disk_table, partition_table,
 };
 
-/// The rules for changing the map that its deltas did not have.
-pub const LATER_RULES: [Rule; 2] = [Rule::RestoredWritesAreVetted, Rule::Horizon];
-
 /// Declares an old struct, and copies its fields into `$blank`, which has those that came later.
 macro_rules! old_struct {
     ($old:ident => $new:ty = $blank:expr; $($field:ident: $type:ty,)*) => {

@@ -7,13 +7,15 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_table::DiskTable;
-use crate::format_7::LATER_RULES;
 use crate::history::{Landmark, Trail};
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
     PartitionId, PartitionSet, Partitioner, Rule,
 };
+
+/// The rules for changing the map that the deltas of format 7 did not have.
+const LATER_RULES: [Rule; 2] = [Rule::RestoredWritesAreVetted, Rule::Horizon];
 
 /// The whole cluster at one epoch.
 ///
