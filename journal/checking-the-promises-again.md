@@ -1,0 +1,176 @@
+# Checking the promises again
+
+At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), another such reader checked commit 70c47bb against
+that list, and against seven promises that it lacked. **Of these 93, 71 hold and 22 are broken. The check found no new bug.** "Holds" means only that no breach was seen.
+
+## The runs
+
+The *history check* starts clusters of real processes, breaks them under load, records every request and answer, and judges the record by twelve rules. It shares no code with Cairn or its audit.
+The *staged cases* each play one known bug or one promise on real processes. Neither is in this repository.
+
+| Build | Check | Result |
+|---|---|---|
+| 13e223f | History, seed 696310 | 131 findings, all of known bugs |
+| Part way through the fixes | History, seed 435702: 219 episodes of faults, 1.27 million requests | 8 findings, all from [the restored registry][power cut], since fixed |
+| 70c47bb | History, seed 121222: 235 episodes, 926 faults, 1.67 million requests | No finding. The judge refused all 72 doctored copies of the histories. |
+| 70c47bb | 79 of the 80 staged cases, once each | 75 pass. Three fail, for the known issues [survivor behind], [survivor alone] and [no registry]. One could not be staged. |
+
+- `overload` was left out, as the machine had three times as much work as processors.
+- `secrets` [can no longer be staged](bugs/strangers-fill-the-log.md#cost) as written. With `rustls` named in `CAIRN_LOG`, it passes.
+- `rebuild-over-other-cluster` passed for the wrong reason: its command is now refused for naming no nodes. With the nodes named, it is refused for the right one.
+
+**A clean run is weak evidence.** Neither check reaches the other known issues, nor a deadlock that the simulator found in the same build: a lost disk with a key of a removed bucket and
+its restored members waited for each other. The verdicts below leave that deadlock out.
+
+## The verdicts
+
+A *rule* is one of the history check's, a *case* is a staged one, and an *experiment* was run once on real processes for this entry. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
+Where a promise is broken, a test or one of the three failing cases shows it; the other checks in its row passed. The restores that give old values would also mislead listings, conditions and tags; those rows do not repeat them.
+
+Two of the links are not among the README's [known issues](../README.md#known-issues). [Power cut] is what a fix cost: the documents now promise less than the list does. [Excuses] is a fault of the tests.
+
+### The brief
+
+| Promise | Verdict | Check |
+|---|---|---|
+| A put is acknowledged only once two replicas have flushed it | holds | rule `quorum`; test `what_a_failed_flush_left_only_in_the_page_cache_is_not_acknowledged_later` |
+| It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
+| Puts, gets and deletes of a key are linearizable | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
+| A get never mixes two values | holds | rule `bytes` |
+| An acknowledged delete stays | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
+| An unacknowledged put shows whole or not at all | holds | rules `bytes`, `order` |
+| Corrupt bytes are never returned | holds | rule `bytes` |
+| Too few replicas mean a refused write | holds | rule `quorum`; case `wrong-node` |
+| Crashes and failing disks lose and corrupt nothing | holds | rules `order`, `readable`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
+| Garbage collection at 85% full is safe in a crash | holds | rules `order`, `readable` |
+| A crash with 20,000 writes in flight leaves nothing stale or torn | holds | case `crash-in-flight` |
+| A failed disk is rebuilt under load, never from a stale copy | holds | rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
+| A kill, pause, cut or restart costs no right answer | holds | rule `order`; case `failed-put-undoes-tags` |
+| An old or empty disk catches up before it answers | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
+| Confirmed data is never lost | **broken**: [late node], [rotten claim] | its known issue's test; rules `order`, `upload`, `readable` |
+| The cluster works on when machines fail | **broken**: [no registry], [unratified move], [no room] | its known issue's test; rule `service` |
+| Objects of 4 KB to 2 GB are served | holds | rule `bytes`; cases `large-put`, `large-multipart` |
+| The real store is tested against a plain map, under faults | holds | test `any_scenario_conforms` |
+| Crash safety comes from the order of writes to extents | holds | test `leaving_out_any_kind_of_edge_is_caught` |
+| One command starts real processes that a client can use | holds | every cluster here began with `cairn dev` |
+
+### Answers
+
+| Promise | Verdict | Check |
+|---|---|---|
+| Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
+| Heads too are linearizable, through any node | **broken**: [late node], [memory restored] | its known issue's test; rules `order`, `bytes` |
+| Deletes stay, and failed puts are all or nothing | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
+| A refused write has done nothing | holds | rule `order` |
+| A failed write never undoes a later, acknowledged one | holds | rules `order`, `upload`; cases `failed-put-returns`, `failed-untagging-returns` |
+| Damage never passes for absence or an older value | holds | rules `bytes`, `order`; test `a_rotten_copy_is_not_taken_for_a_failed_put_while_the_partition_is_in_doubt` |
+| With one disk in reach, no read or write succeeds | holds | rule `quorum`; case `wrong-node` |
+| A node that returns, even with an old disk, gives no wrong answer | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
+| A write is not denied while a disk has it, but for three limits | **broken**: [late node], [memory restored] | its known issue's test; rule `order`; case `restored-registry` |
+| A listing shows all acknowledged writes and deletes, or fails | holds | rules `order`, `bytes` |
+| Only an empty bucket is removed | holds | case `bucket-removal` |
+| No answer depends on a clock | holds | rule `date`; case `wrong-clock` |
+| A restored registry alone undoes no write | holds | rule `order`; case `restored-registry` |
+| A possible last copy is never erased | holds | rule `readable`; test `a_former_member_does_not_erase_its_copy_on_the_word_of_a_single_member` |
+| Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor]. How soon: not checked | its known issue's test; rule `order` |
+| An object gives errors only in the listed cases | holds, but the list has [grown][power cut] | rules `error`, `readable`; case `failed-put-rots` |
+
+### Service and healing
+
+| Promise | Verdict | Check |
+|---|---|---|
+| Service goes on with one node away | **broken**: [unratified move], [full disk] | its known issue's test; rule `service` |
+| Service goes on with the registry down | holds | rule `service` |
+| After a power cut, one node may stay away | **broken** if the registry went down too: [power cut] | test `nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator`; case `one-never-returns` |
+| Full disks serve gets and deletes, and reuse freed room | holds | case `complete-wedges`; test `a_full_disk_refuses_puts_serves_gets_and_takes_puts_again_after_deletes` |
+| The cluster heals in minutes with no operator | **broken**: [power cut], [survivor alone] | rule `heals`; case `survivor-alone` |
+| Failed and silent disks are given up and rebuilt | holds | rule `heals`; cases `hung-disk`, `etcd-quota`, `no-majority` |
+| A current last disk restores everything; one that is behind gives errors | holds | rule `readable`; case `last-commit-rots`; the experiment on doubt, below |
+| Nothing hangs, and background work ends under load | holds | rule `hang`; case `memory` |
+| A request with no quorum ends; none is silent for a minute | holds. The 5 s for a step: not checked | rule `hang`; case `late-part` |
+| A long get outlives an overwrite | holds | case `slow-get` |
+| Weekly scrubs and gets repair damage | holds | case `rotten-blocks`; test `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` |
+| Rot in a commit, the index or the superblocks costs at most that commit | holds | cases `last-commit-rots`, `check-disk-sectors`; test `a_device_that_has_grown_survives_a_torn_first_superblock_area` |
+| A failed flush acknowledges nothing; passing read errors destroy nothing | holds | rule `quorum`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
+| Bad bytes and bad disks end no node | holds | rule `died`; case `first-disk-added` |
+| Memory is bounded | holds | rule `memory`; cases `memory`, `list-memory`, `large-put` |
+| An overloaded node says `SlowDown` and keeps serving | **broken**: [overload] | its known issue's test |
+| Copies lie on three nodes and zones, and leave a lost zone | holds | case `most-of-a-rack` |
+
+### S3
+
+| Promise | Verdict | Check |
+|---|---|---|
+| A request is honoured in full or refused | holds | case `passed-over` |
+| Conditional writes are in order with all other requests | holds | rule `order` |
+| One of several racing conditions wins, with no needless 503 | holds | rules `order`, `error`; test `conditional_writes_of_two_keys_do_not_make_each_other_fail` |
+| A copy onto itself undoes nothing | holds | rule `order`; test `a_copy_onto_itself_is_not_given_the_tags_of_an_earlier_object` |
+| Tags belong to one object and undo nothing | holds | rule `order`; cases `failed-put-undoes-tags`, `failed-put-returns-over-tags` |
+| An upload is completed or aborted, once | **broken**: [rotten claim] | its known issue's test; rule `upload`; case `lost-upload` |
+| A failed condition leaves the upload open; parts stay until it ends | holds | rule `upload`; case `failed-completion-undoes-part` |
+| Bytes, ranges, parts and metadata are of one put | holds | rule `bytes`; case `one-put` |
+| Conditions on reads are honoured | holds | rule `date`; case `wrong-clock` |
+| Digests are verified, and a cut body stores nothing | holds | case `digests` |
+| A copy has its source's bytes of one moment | holds | rule `bytes`; case `copies` |
+| Abandoned uploads go, and never early | holds. That their room is freed: not checked | case `upload-lifetime` |
+| Common clients work unchanged | holds | tests `boto3_can_use_buckets_objects_and_listings`, `the_aws_cli_works`, `the_javascript_sdk_works`, `rclone_and_restic_work`, `s3cmd_works`, `delta_lake_takes_appends_from_concurrent_writers` |
+
+### Operation
+
+| Promise | Verdict | Check |
+|---|---|---|
+| A clean stop lets requests end, and keeps all data | holds | cases `clean-stop`, `ctrl-c-grace` |
+| `status` and the health checks tell the truth | holds | cases `etcd-quota-unseen`, `hung-disk` |
+| A drain keeps three copies; commands touch only the disks named | holds. The copies during a drain were not counted | rule `heals`; cases `shared-path`, `severed-node` |
+| Disks that are restored from a backup serve again | holds, but for the deadlock above | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
+| A lost or restored registry is noticed, and can be rebuilt | **broken**: [late node], [memory restored] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
+| `accept-survivors` gives up only what is out of reach | holds | case `original-beside-its-backup` |
+| A node can move, has no double, and formats only blank disks | **broken**: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
+| Neither etcd's size of requests nor one lost member stops the map | holds | rule `service`; cases `etcd-starved`, `etcd-full` |
+| The embedded registry keeps what it has answered | holds | case `registry-disk-full`; test `a_file_cut_anywhere_keeps_every_whole_flush` |
+| `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks`, `export-beyond-lost-leaf` |
+| A bad setting stops the start | holds | case `bad-settings` |
+| The oracles excuse only the three limits | **broken**: [excuses] | by reading; no test shows it |
+
+### Security
+
+| Promise | Verdict | Check |
+|---|---|---|
+| A key reaches only its buckets, and a stranger none that is private | holds | cases `rights`, `host-spelling`, `bucket-made-again` |
+| A signed link or form does only what was signed | **broken**: [Version 2 links] | its known issue's test; cases `presigned`, `forms`, `presign-overrides` |
+| Grants hold at once, and revocations for ever | **broken**: [withdrawn right] | its known issue's test; cases `revocation`, `etcd-full` |
+| The admin port needs its token, and the console runs no object's script | holds | cases `admin-port`, `console-script`, `console-link-outlives-bucket` |
+| Nodes talk in secret, and no secret is logged or left readable | holds | cases `wrong-node`, `secrets` |
+| No input ends a node, or costs it far more than the sender | holds | cases `list-memory`, `delete-echo`, `hash-flood` |
+| Clients that hang shut nobody out | holds | cases `declared-space`, `declared-space-gone` |
+| No stranger can fill the log | holds | case `log-flood` |
+
+### Added to the list this time
+
+| Promise | Verdict | Check |
+|---|---|---|
+| Every port can speak TLS | holds | experiment: with `--tls`, none of ten listening ports answered in the clear; test `both_clients_and_our_own_commands_work_over_tls` |
+| A `possibly-stale` read gives what is left | holds | experiment: a get, a head and a listing failed without the header and worked with it; test `the_value_before_a_lost_one_can_be_had_as_possibly_stale_until_the_key_is_written` |
+| Doubt stays in its partition | holds | experiment: after one missed write and two lost disks, only that key's partition of 104 gave errors; test `a_missed_write_puts_only_its_own_partition_in_doubt_and_each_is_accepted_by_itself` |
+| With `memory_snapshots = false`, two members serve reads with no registry | holds for versions that the node has seen; for others see [no registry] | experiment: 48 of 48 gets were right, and none was served with the default |
+| A node that has started accepts no key and finds no bucket until most nodes confirm the catalog | holds | experiment: alone it gave 503, and with a peer it served; test `a_restored_registry_does_not_bring_a_revoked_key_back_while_the_disks_are_closed` |
+| A recovered bucket is private | holds | experiment: a public bucket was removed and its disks restored. Strangers and a former guest were refused |
+| `cairn dev` restarts with its data | holds | experiment: after Ctrl-C, and after a kill of everything; test `a_restart_keeps_the_data_and_the_keys_and_may_grow_the_cluster` |
+
+[survivor behind]: bugs/a-survivor-that-is-behind.md
+[survivor alone]: bugs/a-survivor-that-is-alone.md
+[no registry]: bugs/two-members-and-no-registry.md
+[late node]: bugs/a-node-that-joined-after-the-backup.md
+[memory restored]: bugs/machines-turned-back-with-their-memory.md
+[tombstones gone]: bugs/every-tombstone-gone-and-the-registry-restored.md
+[forgotten floor]: bugs/accepting-after-a-forgotten-floor.md
+[rotten claim]: bugs/a-rotten-claim-ends-an-upload.md
+[unratified move]: bugs/errors-until-a-move-is-ratified.md
+[no room]: bugs/no-room-after-a-node-returns.md
+[full disk]: bugs/too-full-to-catch-up.md
+[overload]: bugs/overload-with-large-objects.md
+[twin]: bugs/a-twin-with-the-same-address.md
+[excuses]: bugs/oracle-excuses.md
+[Version 2 links]: bugs/a-presigned-url-does-more-than-was-signed.md
+[withdrawn right]: bugs/a-withdrawn-right-returns.md
+[power cut]: bugs/a-restored-registry-is-believed.md#cost
