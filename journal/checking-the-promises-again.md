@@ -20,7 +20,7 @@ The *staged cases* each play one known bug or one promise on real processes. Nei
 - `rebuild-over-other-cluster` passed for the wrong reason: its command is now refused for naming no nodes. With the nodes named, it is refused for the right one.
 
 **A clean run is weak evidence.** Neither check reaches the other known issues, nor a deadlock that the simulator found in the same build: a lost disk with a key of a removed bucket and
-its restored members waited for each other. The verdicts below leave that deadlock out.
+its restored members waited for each other. The verdicts below leave that deadlock out. It has [since been fixed](bugs/a-lost-disk-and-a-round-wait-for-each-other.md).
 
 ## The verdicts
 

@@ -14,7 +14,7 @@ The sweep and the hand-over dropped every key of a removed bucket, whatever had 
 
 A disk keeps such keys while it is rolled back, or their partition is in doubt or bound to be. An object in such a partition revives its bucket, as `NAME-recovered-ID`, private and in doubt. That happens before survivors are accepted. If a member remembers more, the keys are swept as before.
 
-A restored disk that has *left* the partition since keeps its copy until two members have answered, one of which has not lost its writes.
+A restored disk that has *left* the partition since keeps its copy of an object until two members have answered, one of which has not lost its writes.
 
 ## Test
 

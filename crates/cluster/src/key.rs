@@ -225,12 +225,15 @@ pub(crate) fn is_in_removed_bucket(map: &Map, key: &[u8]) -> bool {
     bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket))
 }
 
-/// Whether this is an object of a removed bucket, in a partition that has lost what came after it.
+/// Whether this is an object of a removed bucket, and not its tombstone.
+pub(crate) fn may_revive_its_bucket(map: &Map, key: &[u8], stat: &cairn_store::Stat) -> bool {
+    is_in_removed_bucket(map, key) && is_object(key) && stat.object.is_some()
+}
+
+/// Whether it is one, in a partition that has lost what came after it.
 /// It may be from a backup that was put back for its sake, so it is no garbage.
 pub(crate) fn revives_its_bucket(map: &Map, key: &[u8], stat: &cairn_store::Stat) -> bool {
-    is_in_removed_bucket(map, key)
-        && is_object(key)
-        && stat.object.is_some()
+    may_revive_its_bucket(map, key, stat)
         && partition(map, key).is_some_and(|id| map.is_bound_for_doubt(id))
 }
 

@@ -183,3 +183,27 @@ fn a_read_shows_no_object_in_a_closed_bucket_until_the_reopening_is_ratified() {
         Ok(())
     });
 }
+
+/// The members' round waits for the lost disk, so that must not wait for their round.
+#[test]
+fn a_lost_disk_with_a_removed_buckets_tombstone_does_not_hold_up_two_members_that_went_back() {
+    holds(async |stage| {
+        for request in [Request::Create, Request::Put, Request::Delete] {
+            assert_eq!(ask(&stage, WRITER, request).await, Ok(()));
+        }
+        sleep(ms(100)).await;
+        stage.machine(C).crash(Crash::Power);
+        let old = [A, B].map(|node| (node, stage.snapshot(node)));
+        assert_eq!(ask(&stage, WRITER, Request::Remove).await, Ok(()));
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        stage.put().await?;
+        old.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        let rounds = [A, B].map(|node| stage.hold_rounds(node));
+        [A, B].into_iter().for_each(|node| stage.machine(node).start());
+        until("both are old", || stage.map().members_to_refill(PARTITION) == 2).await?;
+        stage.machine(C).start();
+        sleep(ms(1000)).await;
+        drop(rounds);
+        until("it is in doubt", || stage.map().doubted().count() == 1).await
+    });
+}
