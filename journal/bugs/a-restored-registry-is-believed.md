@@ -49,4 +49,4 @@ In the simulator: a second restore during the vouching, a rebuild after which th
 - **Setting the clock looks like a restart**, as etcd works out its start time anew for each page. Seen when a step of the clock moved all three by a second. It errs on the safe side, and the run was vouched a second later, so it is left.
 - A disk file of `cairn dev` that is overwritten with a copy of another counts as a disk that stays away. Nothing is served until an operator acts.
 - **Older tests of a second history no longer made one**, as their lone node now waited: two in `faults/restored.rs` and two of the audit. An operator now trusts the registry in them by mistake. Three also took the advice about `trust-registry` for the complaint of a restore.
-- **Random runs do not guard this fix.** With `Rule::RegistryRuns` left out, none of 4,593 failed. Only the scenes and the audit do.
+- **Random runs did not guard this fix.** With `Rule::RegistryRuns` left out, none of 4,593 failed. Ordinary runs seldom stage it, and the oracle could take it for the third limit. Now 9 of 300 runs of `cairn-sim restores` fail without the rule, and `seeds.rs` demands one. None of 3,000 runs of `cluster` does.

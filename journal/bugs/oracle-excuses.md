@@ -15,33 +15,32 @@ Each was added to let a run pass in which Cairn seemed unable to do better.
 
 | | Now |
 |---|---|
-| 1 | Removed, with [the restored registry's](a-restored-registry-is-believed.md) fix. |
+| 1 | Removed, with [the restored registry's](a-restored-registry-is-believed.md) fix. The third limit could still hide that fault where two machines went back. It is now withheld if they went back together with the registry, and a member has the write. |
+| 2 | Narrowed. Harmed drives may hide only a write that a client has sent. An answer is bound by every higher version that an earlier answer named, and no longer only by acknowledged ones. It still lapses with any seen write that explains it, as a scene in `excuses.rs` needs that; such a write is no lower than any that was named before. |
 | 3 | Removed. A damaged entry on a member is a record of the write, whether or not that member has been away. |
 | 4 | Narrowed. A disk that is reported as failed holds the write for as long as an autopsy finds it there. One that its node found blank is still excused. |
+| 5 | Narrowed. A disk that was declared lost is not given up if it has been in reach since just before two members last had the write. Any absence still counts if the disk was harmed or the registry was lost. |
+| 6 | Narrowed. A write binds again once it is read while two members have it, except during a move. Tags are versions of their object, so that covers them. |
 | 7 | Narrowed. An autopsy lists the keys beyond a lost leaf, so their erasure is checked. Damaged entries, salvaged values and drives that do not open are still not. |
 | 8 | Narrowed. Two members must have had the copy, so [no single loss takes the last](erasing-on-one-members-word.md). They need not have had it at the same time, and a member whose log is cut short by rot is still believed. |
+| 9 | Narrowed. A harmed drive is believed to have flushed a later write only if an answer named that, or no autopsy can see the drive's last flush. The rest is sound: what is erased had been replaced on two drives. |
+| 10 | Narrowed. An upload's record counts as named once its creation is acknowledged, and two drives must have flushed it by then. Tags are named as versions of their object. What is left is sound: if a 404 or an unmet condition showed a write, the history holds later answers to that. |
+| 11 | Sound. A store cannot know what was put under it while it ran, and the excuse ends when it opens again. |
 | 12 | Narrowed. Only the drives that have had a seat for the key count as harmed. Two members that were declared lost excuse nothing. |
+| 13 | Narrowed. In a bucket that has come back in doubt, the check of marks covers each write that began after the last map which had it removed. Erasing is sound, as the bucket was empty. |
 
 The check of marks has also lost its excuse for a conditional write whose tombstone was dropped first.
 
 Two fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` in `last_copy.rs`, and a rolled-back disk that shows nothing yet in `versions.rs`.
 
-These are left as they were.
-
-| | What it could hide | What to do |
-|---|---|---|
-| 2 | A false 404 or 412. Three runs needed it. | Keep only "a harmed drive may hide a write". |
-| 5 | Lost data, after an operator's command. No run needed it. | Allow it only until the disk could have handed over. |
-| 6 | A read that is taken back, after a limit has applied. No run needed it. | Have the write bind again once two members have it. |
-| 9 | Lost data, where harmed drives count as having flushed anything. No run needed that part. | Count only flushes that were seen. |
-| 10 | A lost record of an upload, as no answer names those. No run needed it. | Enter them in the history. |
-| 11, 13 | Nothing, by reading, but for the writes to a removed bucket that has returned in doubt. | Compare those writes. |
-
 Any doubt also passes once a rebuild has [lost a floor](accepting-after-a-forgotten-floor.md).
 
 ## Test
 
-Every random run and every scene is judged by the narrower oracle. No test is expected to fail for what is left, as no run is known in which it hides a fault.
+Every random run and every scene is judged by the narrower oracle. `planted_faults.rs` plants a wrong answer or an erasure beside each of 1, 2, 5, 6, 9, 10 and 13, and demands that it is caught. In 24,306 runs that were thick with restores and harmed drives, the narrowings of these six found no fault of Cairn's.
+No test is expected to fail for what is left of 4, 7 and 8, as no run is known in which it hides a fault.
+
+In the other direction, two of those runs were false alarms. A write had failed on its way to a second drive, and was rightly dropped below the floor, but a harmed drive passed for a second holder.
 
 ## Cost
 

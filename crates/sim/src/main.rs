@@ -17,6 +17,7 @@ const SIMULATIONS: &[(&str, Simulation)] = &[
     ("store", cairn_sim::store::simulate),
     ("cluster", cairn_sim::cluster::simulate),
     ("forks", cairn_sim::cluster::simulate_fork),
+    ("restores", cairn_sim::cluster::simulate_restore),
     ("swarm", cairn_sim::cluster::simulate_swarm),
     ("healing", cairn_sim::cluster::simulate_healing),
     ("large", cairn_sim::cluster::simulate_large),

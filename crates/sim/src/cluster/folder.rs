@@ -74,9 +74,10 @@ impl Folder {
         saves.iter().rfind(|(at, _)| *at <= time).map(|&(_, it)| it).unwrap_or_default()
     }
 
-    /// Whether it was lost or rolled back between two times.
-    pub(super) fn was_replaced(&self, from: Duration, until: Duration) -> bool {
-        self.0.lock().replaced_at.iter().any(|at| (from..=until).contains(at))
+    /// When it was lost or rolled back, between two times.
+    pub(super) fn replacements(&self, from: Duration, until: Duration) -> Vec<Duration> {
+        let replaced_at = &self.0.lock().replaced_at;
+        replaced_at.iter().copied().filter(|at| (from..=until).contains(at)).collect()
     }
 
     pub(super) fn flush_counts(&self) -> FlushCounts {

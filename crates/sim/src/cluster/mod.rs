@@ -70,6 +70,16 @@ pub fn simulate_fork(run: Run) -> Result<Counters, Violation> {
     weather(None, run, USUAL, Storm::rage_across_a_fork).map(|passed| passed.counters)
 }
 
+/// One seed of `cairn-sim restores`, in which all machines but one go back with the registry.
+pub fn simulate_restore(run: Run) -> Result<Counters, Violation> {
+    simulate_restore_without(None, run)
+}
+
+/// The same, but with a rule of the protocol left out if one is given.
+pub fn simulate_restore_without(omit: Option<Rule>, run: Run) -> Result<Counters, Violation> {
+    weather(omit, run, USUAL, Storm::rage_across_a_restore).map(|passed| passed.counters)
+}
+
 /// One seed of `cairn-sim swarm`, in which a few kinds of fault are aimed at busy clients.
 pub fn simulate_swarm(run: Run) -> Result<Counters, Violation> {
     simulate_swarm_without(None, run)

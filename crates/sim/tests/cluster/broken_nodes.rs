@@ -4,12 +4,12 @@ use std::rc::Rc;
 
 use cairn_cluster::{Diagnosis, Operation};
 use cairn_map::{Change, NodeId, Presence};
-use cairn_sim::Campaign;
 use cairn_sim::cluster::machinery::Hang;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{
     Ailment, Crash, Layout, World, ms, script, simulate_healing, until, until_nothing,
 };
+use cairn_sim::{Campaign, Run};
 
 use crate::stage::*;
 
@@ -159,6 +159,19 @@ fn a_registry_that_takes_no_writes_is_a_trouble() {
         world.registry.set_full(false);
         until_nothing(async || diagnose(&world).await.troubles.pop()).await
     });
+}
+
+#[test]
+fn a_run_fails_if_healing_stands_still() {
+    let never_rebuilds = || Layout::plain(5);
+    let scene = async |world: Rc<World>| {
+        let member = world.machine_of(world.map().seated(world.holders(KEY)[0])).id;
+        let _affliction = world.afflict(member, Ailment::HungDrive(Hang::All));
+        sleep(ms(20_000)).await;
+        world.until_settled().await
+    };
+    let violation = script(Run::quiet(0), never_rebuilds, scene).expect_err("nothing is rebuilt");
+    assert!(violation.0.contains("healing stands still"), "{violation}");
 }
 
 #[test]

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use cairn_map::Rule;
 use cairn_sim::cluster::{
-    Excuse, simulate, simulate_fork, simulate_swarm, simulate_swarm_without, simulate_without,
+    Excuse, simulate, simulate_fork, simulate_restore, simulate_restore_without, simulate_swarm,
+    simulate_swarm_without, simulate_without,
 };
 use cairn_sim::{Campaign, Counters, Run, Simulation};
 
@@ -72,6 +73,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     const RUNS: u64 = 600;
     let counters = Campaign::new(0, RUNS).run(simulate).expect_no_violation();
     let rare_paths = [
+        "aborts that raced a completion",
         "acknowledged aborts",
         "acknowledged copies",
         "acknowledged multipart uploads",
@@ -80,22 +82,30 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "an operator had to accept survivors",
         "behind_waits",
         "buckets removed",
+        "copies after a failed write",
         "crashes with requests in order",
         "destroyed entries checked",
         "disk-failed",
         "entry-forgotten",
         "fault: disk_restored_twice",
+        "fault: failing_folders",
+        "fault: hung_disk",
+        "fault: old_machines_and_registry",
+        "fault: registry_restart",
+        "fault: registry_restore",
         "fetched_parts",
         "handed_over",
         "marks checked",
         "redirected_reads",
         "old-disk",
+        "parts that raced a completion",
         "proposal-relayed",
         "registry-rebuilt",
         "round-caught-up",
         "round-doubtful",
         "sealed_commits",
         "short-index-pass",
+        "tags after a failed write",
         "tags read",
         "vouched",
         "read_repairs",
@@ -116,6 +126,17 @@ fn swarms_keep_every_promise_and_notice_at_once_if_behind_records_are_left_out()
     let rule = Rule::BehindRecords;
     let unrecorded = Campaign::new(0, 20).run(|run| simulate_swarm_without(Some(rule), run));
     expect_broken_promise(rule, &unrecorded);
+}
+
+#[test]
+fn restores_keep_every_promise_and_notice_if_a_restarted_registry_is_believed() {
+    Campaign::new(0, 100).run(simulate_restore).expect_no_violation();
+    let rule = Rule::RegistryRuns;
+    let only_broken_promises = |run| match simulate_restore_without(Some(rule), run) {
+        Err(violation) if breaks_a_promise(&violation) => Err(violation),
+        _ => Ok(Counters::default()),
+    };
+    expect_broken_promise(rule, &Campaign::new(0, 2000).run(only_broken_promises));
 }
 
 #[test]

@@ -177,6 +177,16 @@ impl Copies {
         self.second_highest(|it| if hides(it) { Some(UNSEEN) } else { it.highest(time) })
     }
 
+    /// As [`highest_on_two`](Self::highest_on_two), but only drives that are `blind` may hide theirs.
+    pub fn highest_on_two_if(
+        &self,
+        blind: impl Fn(&Drive) -> bool,
+        time: Duration,
+    ) -> Option<Version> {
+        let hides = |it: &Timeline| it.may_have_hidden(time) && blind(&it.drive);
+        self.second_highest(|it| if hides(it) { Some(UNSEEN) } else { it.highest(time) })
+    }
+
     /// The highest version that two drives are seen to have reached by `time`.
     pub fn highest_seen_on_two(&self, time: Duration) -> Option<Version> {
         self.second_highest(|it| it.highest(time))

@@ -1,6 +1,7 @@
 //! Invariant: a multipart upload is completed or aborted, but not both.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use cairn_cluster::key;
@@ -20,15 +21,30 @@ pub enum Ending {
     Aborted,
 }
 
-/// Every ending of one upload that was acknowledged, and when.
+/// How one upload is ending.
 #[derive(Debug, Default)]
-pub struct Endings(RefCell<Vec<(Ending, Duration)>>);
+pub struct Endings {
+    /// Every ending that was acknowledged, and when.
+    told: RefCell<Vec<(Ending, Duration)>>,
+    /// Each completion that is under way holds a clone.
+    completions: Rc<()>,
+}
 
 impl Endings {
+    /// A completion is under way for as long as the result is kept.
+    pub fn begin_completion(&self) -> Rc<()> {
+        self.completions.clone()
+    }
+
+    /// Whether one is.
+    pub fn is_being_completed(&self) -> bool {
+        Rc::strong_count(&self.completions) > 1
+    }
+
     /// Enters an ending of the upload whose key is `record`, and checks it against those before it.
     pub fn acknowledge(&self, world: &World, record: &Key, ending: Ending) {
         let is_abort = |it| matches!(it, Ending::Aborted);
-        let mut endings = self.0.borrow_mut();
+        let mut endings = self.told.borrow_mut();
         for &(earlier, told) in endings.iter().filter(|it| is_abort(it.0) != is_abort(ending)) {
             match earlier.excuses(world, record, told) {
                 Some(excuses) => excuses.into_iter().for_each(Excuse::invoke),

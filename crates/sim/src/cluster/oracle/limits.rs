@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cairn_cluster::Operation;
-use cairn_map::{Change, Loss};
+use cairn_map::{Change, Loss, REPLICAS};
 use cairn_store::{Key, Version};
 
 use super::Excuse;
@@ -61,6 +61,25 @@ impl<'a> Limits<'a> {
         Self { world, key, copies: Copies::of(world, key), revisions }
     }
 
+    /// The same, for a write that came back after any survivor that was accepted before `time`.
+    pub fn since(&self, time: Duration) -> Self {
+        let accepts = |it: &Change| matches!(it, Change::AcceptSurvivor { .. });
+        let mut since = Self::of(self.world, self.key);
+        since.revisions.retain(|it| it.at >= time || !it.changes.iter().any(accepts));
+        since
+    }
+
+    /// Whether every quorum had `write` when it was told.
+    pub fn is_back(&self, write: Write) -> bool {
+        let map = self.world.registry.map_at(write.told);
+        self.world.disks_for(&map, self.key).len() == REPLICAS
+            && self.is_on_two_members(write, write.told)
+    }
+
+    fn is_on_two_members(&self, write: Write, time: Duration) -> bool {
+        self.holders(write, time).filter(|it| self.is_member(it, time)).count() > 1
+    }
+
     /// From when, and why, answers may be as if `write` had not happened.
     pub fn lapse(&self, write: Write) -> Option<(Duration, Excuse)> {
         let starts = self.world.machines().into_iter().flat_map(|it| it.starts()).map(|it| it.at);
@@ -78,23 +97,27 @@ impl<'a> Limits<'a> {
         let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now));
         let silent: BTreeSet<_> = silent.map(|it| it.machine.id).collect();
         let is_unrecorded = !silent.is_empty() || self.records_are_lost(write, now);
+        let is_given_up =
+            |it: &&Timeline| self.is_given_up(it, now) && !self.was_at_hand(it, write, now);
         if is_unrecorded && holders.is_empty() && !self.is_on_record_as_damaged(write, now) {
             Some(Excuse::LostWithoutRecord)
-        } else if (is_unrecorded
-            && !holders.is_empty()
-            && holders.iter().all(|holder| self.is_given_up(holder, now)))
+        } else if (is_unrecorded && !holders.is_empty() && holders.iter().all(is_given_up))
             || self.survivor_was_accepted(write, now)
         {
             Some(Excuse::GivenUp)
         } else {
             // Whole machines that are restored to after their last reports, as a drive alone is not.
-            let is_turned_back =
-                |&&id: &&_| self.world.machine(id).folder().was_replaced(write.began, now);
+            let restores = |&id: &_| self.world.machine(id).folder().replacements(write.began, now);
             let is_unheard = |it: &&Timeline| {
                 !self.is_member(it, now) || self.world.was_away(&it.drive, write.told, now)
             };
-            let turned_back = silent.iter().filter(is_turned_back).count();
-            (turned_back > 1 && holders.iter().all(is_unheard)).then_some(Excuse::TurnedBack)
+            let turned_back = silent.iter().filter(|id| !restores(id).is_empty()).count();
+            // Those that go back together with the registry must wait for a member, however long.
+            let with_registry = |at| self.world.registry.was_lost(at, at);
+            let must_wait = silent.iter().flat_map(restores).all(with_registry)
+                && holders.iter().any(|it| self.is_member(it, now) && !self.is_given_up(it, now));
+            (turned_back > 1 && !must_wait && holders.iter().all(is_unheard))
+                .then_some(Excuse::TurnedBack)
         }
     }
 
@@ -185,7 +208,8 @@ impl<'a> Limits<'a> {
     fn records_are_lost(&self, write: Write, now: Duration) -> bool {
         let mut flushers = self.copies.0.iter().filter(|it| it.had_flushed(write.version, now));
         let is_lost = |it: &Timeline| {
-            it.machine.folder().was_replaced(write.began, now) || self.is_given_up(it, now)
+            !it.machine.folder().replacements(write.began, now).is_empty()
+                || self.is_given_up(it, now)
         };
         self.world.registry.was_lost(write.began, now) && flushers.all(is_lost)
     }
@@ -206,6 +230,19 @@ impl<'a> Limits<'a> {
         let orders = self.world.orders();
         let mut orders = orders.iter().filter(|order| order.at <= now);
         orders.any(|order| order.has_missed(&timeline.drive, now) && names_it(order))
+    }
+
+    /// Whether a disk that was declared lost has been within reach ever since two members last had
+    /// `write`. Then it could have handed over again, and no earlier absence makes it given up.
+    fn was_at_hand(&self, timeline: &Timeline, write: Write, now: Duration) -> bool {
+        let faults = self.copies.0.iter().flat_map(|it| it.until(now)).filter(|it| it.by_fault);
+        let eves = faults.map(|it| it.since.saturating_sub(Duration::from_nanos(1)));
+        let last_safe = eves.filter(|&at| self.is_on_two_members(write, at)).max();
+        // Its peers may take a while to notice that it is back.
+        let since = last_safe.map(|at| at.saturating_sub(self.world.layout.upkeep.silent_after));
+        since.is_some_and(|since| !self.world.was_away(&timeline.drive, since, now))
+            && !timeline.drive.is_harmed()
+            && !self.world.registry.was_lost(write.began, now)
     }
 
     /// Whether an operator accepted the key's partition when no drive within reach had the write.

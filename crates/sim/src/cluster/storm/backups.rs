@@ -10,7 +10,7 @@ use futures::future::join_all;
 
 use super::Storm;
 use crate::cluster::machinery::{Drive, dice, executor};
-use crate::cluster::{Crash, Files, Machine, operator};
+use crate::cluster::{Crash, Files, Machine, ms, operator};
 
 /// Every node's folder at one moment. The drives remember their own past.
 #[derive(Clone)]
@@ -118,13 +118,22 @@ impl Storm {
 
     /// The same, and the registry with them. The others are often away for a while.
     pub(super) async fn old_machines_and_registry(&self) {
+        self.restore_with_the_registry(self.is_reckless && dice::chance(0.5)).await;
+    }
+
+    /// The worst case is that much was written since, and that one node alone knows, and is away.
+    pub(super) async fn restore_with_the_registry(&self, is_worst_case: bool) {
         let (world, registry) = (&self.world, &self.world.registry);
         let (state, restorations, before) =
             (registry.backup(), registry.restorations(), world.map());
         let (at, machines) = (executor::now(), world.machines());
         let folders: Vec<_> = machines.iter().map(|it| it.folder().files()).collect();
         let was_sound = !registry.has_amnesia();
-        self.endure().await;
+        let witness = is_worst_case.then(|| world.any_machine().id);
+        match witness {
+            Some(_) => self.lull(dice::within(ms(300)..ms(1500))).await,
+            None => self.endure().await,
+        }
         // Nothing would know to wait for a node or a disk that was added since: a known issue.
         let adds = |it: &Change| matches!(it, Change::PutNode { .. } | Change::AddDisk { .. });
         let has_grown =
@@ -136,9 +145,11 @@ impl Storm {
 
         let first = self.doom().machine.id;
         let share = if self.is_reckless { dice::one_of([0.0, 0.5, 1.0]) } else { 0.0 };
+        let is_struck =
+            |id| witness.map_or_else(|| id == first || dice::chance(share), |it| id != it);
         let (struck, others): (Vec<_>, Vec<_>) =
-            machines.iter().zip(folders).partition(|(it, _)| it.id == first || dice::chance(share));
-        let away = others.iter().filter(|_| dice::chance(0.5));
+            machines.iter().zip(folders).partition(|(it, _)| is_struck(it.id));
+        let away = others.iter().filter(|_| witness.is_some() || dice::chance(0.5));
         let away: Vec<_> = away.map(|(machine, _)| world.isolate(machine.id)).collect();
         self.put_back(state);
         join_all(struck.into_iter().map(|(it, files)| self.restore(it, files, Some(at)))).await;

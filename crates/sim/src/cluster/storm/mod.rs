@@ -148,6 +148,17 @@ impl Storm {
         futures::join!(Self::rage(world, duration), fork.registry_fork(), stir);
     }
 
+    /// Likewise, while the registry and all machines but one are restored together.
+    pub async fn rage_across_a_restore(world: Rc<World>) {
+        let duration = ms(8000);
+        let storm = Self::new(world.clone(), duration);
+        let restore = async {
+            storm.lull(dice::within(ms(0)..ms(2000))).await;
+            storm.restore_with_the_registry(true).await;
+        };
+        futures::join!(Self::rage(world, duration), restore);
+    }
+
     /// Likewise, but only over `node`, which the clients of the others should hardly notice.
     pub async fn rage_over(node: NodeId, world: Rc<World>, duration: Duration) {
         let storm = Self { scapegoat: Some(node).into(), ..Self::new(world, duration) };

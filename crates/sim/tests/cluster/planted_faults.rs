@@ -1,0 +1,205 @@
+//! The oracle itself: a wrong answer or an erasure is planted just beside an excuse, and is caught.
+
+use cairn_cluster::key::{self, Kind, Parsed};
+use cairn_cluster::{ObjectInfo, Operation};
+use cairn_disk::Image;
+use cairn_map::NodeId;
+use cairn_map::registry::State;
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
+use cairn_store::{Key, Version};
+
+use crate::excuses::{undo, undo_a_put};
+use crate::stage::*;
+
+fn as_in_production(layout: &mut Layout) {
+    (layout.config.cache_bytes, layout.formats_unasked) = (0, false);
+}
+
+/// The scene passes as it is, and fails with `words` once it is told to plant its fault.
+fn is_caught(words: &str, scene: impl AsyncFn(Stage, bool) -> Played + Copy + Sync + 'static) {
+    holds_with(as_in_production, async move |stage| scene(stage, false).await);
+    let summary = play(as_in_production, async move |stage| scene(stage, true).await);
+    let caught = summary.violations.iter().filter(|(_, Violation(it))| it.contains(words));
+    // Now and then the cluster mends what was planted, or a drive does hide its last flush.
+    assert!(caught.count() as u64 * 2 > summary.runs, "{summary}");
+}
+
+/// What `node` has of [`KEY`], once all that is under way has been flushed.
+async fn object_at(stage: &Stage, node: NodeId) -> Option<ObjectInfo> {
+    sleep(ms(100)).await;
+    let autopsy = stage.machine(node).drives()[0].contents().autopsy();
+    ObjectInfo::of(&autopsy.stat(&stage.store_key(KEY))?)
+}
+
+/// Enters a get that no node has answered.
+fn make_up_an_answer(stage: &Stage, found: Option<ObjectInfo>) {
+    let start = stage.history.begin_read(KEY);
+    stage.history.read(READER, &stage.store_key(KEY), start, found.as_ref());
+}
+
+/// Has the store of `node` drop `key` for no reason.
+async fn erase(stage: &Stage, node: NodeId, key: &Key) {
+    let store = stage.machine(node).replicas()[0].store.clone();
+    let stat = store.stat(key.clone()).await.expect("it is well").expect("it has the key");
+    store.forget(key.clone(), stat.version).await.expect("it is well");
+    store.flush().await.expect("it is well");
+}
+
+/// Gives the key of its record.
+async fn begin_an_upload(stage: &Stage) -> Key {
+    stage.client(WRITER).create_upload(KEY, 100).await.expect("all are well");
+    sleep(ms(100)).await;
+    // An autopsy would draw the oracle's eye to it.
+    let page = stage.machine(A).replicas()[0].store.scan(Key::new(), None, 64).await;
+    let mut keys = page.expect("it is well").entries.into_iter().map(|(key, _)| key);
+    let is_record = |key: &Key| Parsed::of(key).is_some_and(|it| it.kind == Kind::Upload);
+    keys.find(is_record).expect("it was flushed")
+}
+
+#[test]
+fn two_machines_that_go_back_with_the_registry_are_not_the_third_limit() {
+    is_caught("is not linearizable", async |stage, plants| {
+        let (old, registry) = (object_at(&stage, A).await, stage.registry.backup());
+        undo_a_put(&stage, &[A, B], false).await?;
+        stage.registry.restore(registry);
+        let _away = stage.isolate(C);
+        stage.probe().await;
+        if plants {
+            make_up_an_answer(&stage, old);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lost_delete_does_not_excuse_a_404_after_a_later_value_was_read() {
+    is_caught("is not linearizable", async |stage, plants| {
+        let delete = async {
+            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            Ok(())
+        };
+        undo(&stage, &[A, B, C], false, delete).await?;
+        stage.probe().await;
+        let _commits = stage.hold(WRITER, [B, C], "Commit");
+        assert!(stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 200).await.is_err());
+        let _cut = stage.cut(READER, [C]);
+        let found = stage.client(READER).get(KEY).await.expect("two answer");
+        assert_eq!(found.map(|it| it.size_bytes), Some(200));
+        if plants {
+            make_up_an_answer(&stage, None);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lapsed_put_binds_again_once_it_is_back_and_has_been_read() {
+    is_caught("went back on", async |stage, plants| {
+        let old = object_at(&stage, A).await;
+        let no_rounds = [A, B].map(|node| stage.cut(C, [node]));
+        undo_a_put(&stage, &[A, B], false).await?;
+        let away = stage.isolate(C);
+        stage.probe().await;
+        drop((no_rounds, away));
+        stage.until_whole().await?;
+        stage.probe().await;
+        assert_ne!(object_at(&stage, A).await, old);
+        if plants {
+            make_up_an_answer(&stage, old);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_that_was_declared_lost_is_not_given_up_for_an_absence_that_is_long_over() {
+    is_caught("is not linearizable", async |stage, plants| {
+        let old = object_at(&stage, A).await;
+        let put_and_declare = async {
+            stage.put().await?;
+            stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+            let away = stage.isolate(C);
+            sleep(ms(200)).await;
+            drop(away);
+            until("it is handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+            sleep(ms(5000)).await;
+            Ok(())
+        };
+        undo(&stage, &[A], false, put_and_declare).await?;
+        stage.wipe(B);
+        sleep(ms(10)).await;
+        if plants {
+            make_up_an_answer(&stage, old);
+        }
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn the_record_of_an_upload_may_not_be_erased() {
+    is_caught("which the members lack", async |stage, plants| {
+        let _missed = stage.cut(C, [A, B, WRITER]);
+        let record = begin_an_upload(&stage).await;
+        for node in [A, B].into_iter().filter(|_| plants) {
+            erase(&stage, node, &record).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn drives_that_were_harmed_and_hide_nothing_have_not_flushed_a_delete() {
+    is_caught("which the members lack", async |stage, plants| {
+        let record = begin_an_upload(&stage).await;
+        let _apart = [stage.cut(A, [B, C]), stage.cut(B, [C])];
+        let (store, epoch) = (stage.machine(A).replicas()[0].store.clone(), stage.map().epoch().0);
+        let later = Version { epoch, born: epoch, counter: u64::MAX, ..Version::default() };
+        store.delete(record.clone(), later).await.expect("it has room");
+        store.flush().await.expect("it is well");
+        stage.roll_back(A, 0, Image::default());
+        for node in [B, C] {
+            let drive = stage.machine(node).drives().remove(0);
+            let offset = drive.disk().random_written_offset().expect("it is formatted");
+            let before = stage.snapshot(node);
+            drive.disk().flip_bit(offset);
+            drive.disk().swap_medium(before);
+        }
+        for node in [B, C].into_iter().filter(|_| plants) {
+            erase(&stage, node, &record).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_bucket_that_has_come_back_in_doubt_keeps_what_is_put_into_it() {
+    is_caught("has no mark, and lacks", async |stage, plants| {
+        let bucket =
+            stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        stage.let_reports_pass().await;
+        let folders: Vec<_> = stage.machines().iter().map(|it| it.folder().files()).collect();
+        client.remove_bucket().await.expect("it is empty");
+        for (machine, files) in stage.machines().into_iter().zip(folders) {
+            machine.crash(Crash::Power);
+            machine.folder().replace(files);
+        }
+        stage.registry.restore(State::default());
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        assert!(stage.map().bucket(bucket.id).is_some_and(|it| it.in_doubt));
+        until_nothing(async || Some(client.put(KEY, 100).await.err()?.to_string())).await?;
+        stage.until_whole().await?;
+        let _no_repair = stage.cut(A, [B, C]);
+        if plants {
+            erase(&stage, A, &key::object(&bucket, KEY).expect("it is short")).await;
+        }
+        sleep(ms(200)).await;
+        Ok(())
+    });
+}
