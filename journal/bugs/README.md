@@ -5,6 +5,19 @@ One file for each bug that was known at commit 13e223f or has been found since: 
 A bug that is still open has a row under [Known issues](../../README.md#known-issues), and a test that is *expected to fail*. Such a test has a name that begins with `known_issue`, asserts the right behaviour,
 and is marked `#[should_panic(expected = "…")]` with the words of that assertion. So it runs with all the others, passes only while it fails for its bug's reason, and fails the build once the bug is gone.
 
+## Why the checks missed them
+
+All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, and each mechanism had been tested alone.
+
+| Family | Why it was missed |
+|---|---|
+| A failed write returns; an upload is destroyed | Random runs seldom or never changed tags after a failed write, raced a completion against a part, or restored a disk twice. The model leaves out tags and uploads. |
+| The last copy is erased; a past is taken for the present | The oracle [excused](oracle-excuses.md) several such losses. The rest need three or four faults in one order, which scenes find at once and random runs almost never. |
+| Damage costs too much | An error is always an allowed answer, and was excused wherever drives had been harmed. The simulator has no page cache, sparse file or device that grows. |
+| Healing stands still | Each run lifted its faults before it asked for healing, so it could not see a wait on something that stays broken. Disks were seldom well filled. |
+| A runbook does not end | Tests took the path that their author had in mind, with no false start, new address or second cluster. The simulator runs neither the commands nor etcd. |
+| One client hurts the others | Bounds were tested on bodies and connections, and not on listings, names, the log or the registry. The simulator does not run the S3 frontend. |
+
 ## Lost data
 
 | Bug | Status |
@@ -40,7 +53,9 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | [A copy onto itself shows the tags of an earlier object](a-copy-shows-the-tags-of-an-earlier-object.md) | fixed |
 | [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
 | [A virtual host in another case, or with a final dot, acts on another bucket](a-host-in-another-spelling.md) | fixed |
+| [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | fixed |
+| [Members go on serving old values after they have learned that their registry was restored](a-restored-registry-bears-members-out.md) | fixed |
 | [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
 | [A failed put that a second restore brings back undoes an acknowledged conditional write](a-second-restore-brings-a-failed-put-back.md) | fixed |
 | [After an overwrite through a node with a slow clock, the new value passes for the old](a-slow-clock-dates-an-overwrite.md) | fixed |
@@ -90,6 +105,7 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | [A signal ends a node with nothing in its log, and SIGHUP is one of them](silent-death.md) | fixed |
 | [A slow get is cut off when its key is overwritten](slow-get-cut-off-by-an-overwrite.md) | fixed |
 | [On a nearly full disk small puts starve a large write, so that no flush ends and memory grows without bound](small-puts-starve-a-large-write.md) | fixed |
+| [Four steps of the guide do not work as written](steps-of-the-guide-that-did-not-work.md) | fixed |
 | [Stopping all nodes at once cuts short the requests under way](stopping-together.md) | fixed |
 | [Reading the tags of a salvaged value never ends](tags-of-a-salvaged-value-loop.md) | fixed |
 | [`status` does not say which lost disk the members are waiting for](the-awaited-disk-is-not-named.md) | fixed |
@@ -118,6 +134,7 @@ and is marked `#[should_panic(expected = "…")]` with the words of that asserti
 | Bug | Status |
 |---|---|
 | [The cluster's oracle lets pass more than the three limits allow](oracle-excuses.md) | **partly fixed** |
+| [A small step of etcd's clock counts as a restart, and can fail a test by chance](a-step-of-the-clock-ends-a-run.md) | fixed |
 | [The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit](the-oracle-finds-no-version-for-tags.md) | fixed |
 | [The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo](the-store-oracle-and-a-lost-batch-of-moves.md) | fixed |
 | [Three earlier fixes had no test](three-fixes-had-no-test.md) | fixed |

@@ -43,10 +43,13 @@ machines; the oracle's excuse for this fault is gone. On real etcd: `a_run_outla
 Attacked: on real processes, with etcd 3.4 over TLS: a copied folder and `snapshot restore`, each with two machines; a rolling restart, paused members, power cuts, and each way out in the guide. `cairn dev` was restarted with disks deleted, old, cut short or overwritten.
 In the simulator: a second restore during the vouching, a rebuild after which the third member dies, and old disks whose nodes keep restarting while they wait. Those held. These did not:
 
-- **An old value was served** when the nodes listed two of etcd's three members, and one of those was left running while the others were restored. Its process was on record, so the run went on. A member with no leader now does not count
-  (`a_member_that_was_left_running_does_not_hide_that_the_others_were_restored`). So a node does not start during an election, when it could not read the map either.
+- **An old value was served** when the nodes listed two of etcd's three members, and one of those was left running while the others were restored. Its process was on record, so the run went on. A member with no leader was then passed over
+  (`a_member_that_was_left_running_does_not_hide_that_the_others_were_restored`), which [was not enough](a-left-over-member-hides-a-restore.md).
 - **The guide's upgrade never ended** with a node that was given up or had never started. It now has a step for that.
-- **Setting the clock looks like a restart**, as etcd works out its start time anew for each page. Seen when a step of the clock moved all three by a second. It errs on the safe side, and the run was vouched a second later, so it is left.
+- **Setting the clock looks like a restart**, as etcd works out its start time anew for each page. Seen when a step of the clock moved all three by a second. That [has since been mended](a-step-of-the-clock-ends-a-run.md).
 - A disk file of `cairn dev` that is overwritten with a copy of another counts as a disk that stays away. Nothing is served until an operator acts.
 - **Older tests of a second history no longer made one**, as their lone node now waited: two in `faults/restored.rs` and two of the audit. An operator now trusts the registry in them by mistake. Three also took the advice about `trust-registry` for the complaint of a restore.
 - **Random runs did not guard this fix.** With `Rule::RegistryRuns` left out, none of 4,593 failed. Ordinary runs seldom stage it, and the oracle could take it for the third limit. Now 9 of 300 runs of `cairn-sim restores` fail without the rule, and `seeds.rs` demands one. None of 3,000 runs of `cluster` does.
+
+Attacked again, on real processes with etcd. These held: a node that was paused through it all, a lost folder, three newcomers on the restored registry, `give-up` of the node that knew better, and a member of etcd left over with all three listed.
+Two did not: [a paused member of etcd](a-left-over-member-hides-a-restore.md), and [members that had been told of the restore](a-restored-registry-bears-members-out.md).

@@ -21,7 +21,8 @@ use tokio::time::{sleep, timeout};
 use crate::offline::Overlay;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A copy is replaced at most so often. The map of a large cluster takes megabytes.
+/// A copy is replaced at most so often, as the map of a large cluster takes megabytes. But it is at once
+/// after a rebuild of the registry, since a rebuild from an earlier map would not lead past that one.
 const REPLACE_EVERY: Duration = Duration::from_secs(600);
 const RETRY_EVERY: Duration = Duration::from_secs(10);
 /// A drive that hangs must not keep the others from giving their copies.
@@ -36,13 +37,16 @@ pub async fn keep_on_each_disk(host: Arc<Host>) {
     let mut due = BTreeMap::new();
     loop {
         let map = host.node().map();
-        if map.partition_count() > 0 && map.placed_at() <= map.ratified() {
+        if map.partition_count() > 0 && map.placed_at().max(map.rebuilt_at()) <= map.ratified() {
             let mut encoded = None;
             for replica in host.replicas() {
-                let due = due.entry(replica.disk).or_insert_with(Instant::now);
+                let due = due.entry((replica.disk, map.rebuilt_at())).or_insert_with(Instant::now);
                 if *due <= Instant::now() {
                     let saved = timeout(RETRY_EVERY, save(&replica.store, &map, &mut encoded));
                     let is_saved = matches!(saved.await, Ok(Ok(true)));
+                    if is_saved {
+                        tracing::info!("{} has a copy of the map at {}", replica.disk, map.epoch());
+                    }
                     *due = Instant::now() + if is_saved { REPLACE_EVERY } else { RETRY_EVERY };
                 }
             }

@@ -6,7 +6,7 @@ mod verify;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -21,6 +21,8 @@ use crate::manifest::Manifest;
 const POLL_EVERY: Duration = Duration::from_secs(1);
 /// The controller starts moves in waves, so one quiet look does not mean that it has finished.
 const QUIET_LOOKS: u32 = 3;
+/// How long `wait` gives nodes that have only just been started to answer at all.
+const START_TIME: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct AdminArgs {
@@ -150,10 +152,23 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
             manifest.nodes.iter().map(|node| AdminClient::of(&manifest, node)).collect()
         }
     };
+    let began = Instant::now();
+    let mut found = first_to_answer(&clients);
+    if let (Action::Wait, Err(error)) = (&args.action, &found) {
+        eprintln!("{error}\nTrying again for {START_TIME:?}.");
+        while found.is_err() && began.elapsed() < START_TIME {
+            std::thread::sleep(POLL_EVERY);
+            found = first_to_answer(&clients);
+        }
+    }
+    found
+}
+
+fn first_to_answer(clients: &[AdminClient]) -> Result<(AdminClient, Status)> {
     let mut failures = Vec::new();
     for client in clients {
         match client.status() {
-            Ok(status) => return Ok((client, status)),
+            Ok(status) => return Ok((client.clone(), status)),
             Err(error) => failures.push(format!("{error:#}")),
         }
     }

@@ -21,6 +21,14 @@ fn start_without_a_registry(cluster: &mut Cluster) {
     (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
 }
 
+fn lose_every_state_dir(cluster: &Cluster) {
+    for node in &cluster.manifest.nodes {
+        let files = fs::read_dir(node.disks[0].parent().unwrap()).unwrap();
+        let state = files.map(|it| it.unwrap().path()).filter(|it| !node.disks.contains(it));
+        state.for_each(|file| fs::remove_file(file).unwrap());
+    }
+}
+
 #[test]
 fn the_registry_is_rebuilt_when_every_node_has_a_new_address() {
     let mut etcd = EtcdCluster::start();
@@ -85,11 +93,7 @@ fn the_disks_alone_bring_back_a_cluster_that_has_lost_etcd_and_every_state_dir()
     let secret = cluster.manifest.secret_key.as_bytes();
     let disk = fs::read(&cluster.manifest.nodes[0].disks[0]).unwrap();
     assert!(!disk.windows(secret.len()).any(|it| it == secret), "a drive has an access key");
-    for node in &cluster.manifest.nodes {
-        let files = fs::read_dir(node.disks[0].parent().unwrap()).unwrap();
-        let state = files.map(|it| it.unwrap().path()).filter(|it| !node.disks.contains(it));
-        state.for_each(|file| fs::remove_file(file).unwrap());
-    }
+    lose_every_state_dir(&cluster);
     start_without_a_registry(&mut cluster);
 
     cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
@@ -99,4 +103,30 @@ fn the_disks_alone_bring_back_a_cluster_that_has_lost_etcd_and_every_state_dir()
     cluster.admin(&["grant", &key.id, "read", "*"]).unwrap();
     let s3 = cluster.s3(0, "photos").with_key(&key.id, &key.secret);
     assert_eq!(eventually("a get", || s3.get("key")), Some(b"value".into()));
+}
+
+#[test]
+fn one_rebuild_from_the_disks_is_enough_just_after_other_rebuilds() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    for _ in 0..2 {
+        etcd.wipe();
+        cluster.wait_for_complaint(0, WHOLE_PATH, "holds no map");
+        cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+        cluster.wait_until_whole();
+    }
+    eventually("a disk to get a copy of the rebuilt map", || {
+        let has_one = |(_, log): &(_, String)| {
+            log.rsplit_once("RebuildRegistry")
+                .is_some_and(|it| it.1.contains("has a copy of the map"))
+        };
+        cluster.logs().iter().any(has_one).then_some(()).ok_or_else(String::new)
+    });
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    etcd.wipe();
+    lose_every_state_dir(&cluster);
+    start_without_a_registry(&mut cluster);
+
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    cluster.wait_until_whole();
 }

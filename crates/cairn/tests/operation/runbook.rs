@@ -8,7 +8,7 @@ use cairn::WHOLE_PATH;
 
 use crate::NO_FAILURES;
 use crate::disks::wait_until_in_service;
-use crate::harness::{Cluster, EtcdCluster, Load, S3, Signal, eventually};
+use crate::harness::{Cluster, EtcdCluster, Load, Process, S3, Signal, cairn, eventually};
 
 type Answer = Result<Option<Vec<u8>>, String>;
 
@@ -54,6 +54,23 @@ fn a_rolling_restart_fails_no_request_from_a_client_that_tries_the_next_node() {
     restart_in_turn(&mut cluster, &load, "retried");
     // These clients stay with their node, so some requests fail. None may be answered wrongly.
     load.finish(&cluster, 0);
+}
+
+#[test]
+fn wait_waits_for_nodes_that_are_still_starting() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    let mut wait = cairn();
+    wait.args(["admin", "wait", "--cluster"]).arg(cluster.manifest_path());
+    let log = cluster.folder().join("wait.log");
+    let mut wait = Process::spawn(&mut wait, &log);
+    eventually("it to find no node", || {
+        let said = fs::read_to_string(&log).unwrap();
+        if said.contains("no node gave its status") { Ok(()) } else { Err(said) }
+    });
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    assert!(eventually("it to end", || wait.status().ok_or_else(String::new)).success());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cairn_map::NodeId;
 use cairn_map::registry::{Entry, Error, Etcd, EtcdConfig, Position, Registry};
-use tokio::io::{AsyncWriteExt, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::contract::{append_many, expect_a_new_run, follow, founded, snapshot};
@@ -137,22 +137,76 @@ async fn a_member_that_was_left_running_does_not_hide_that_the_others_were_resto
     expect_a_new_run(&registry, before).await;
 }
 
-/// Passes on gRPC to `member`, and knows no other page.
-async fn hide_metrics(member: &str) -> String {
-    let member = member.trim_start_matches("http://").to_owned();
+/// The same, but it has been paused, and has yet to miss its leader. The client may list it twice.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_one_that_still_believes_in_its_leader() {
+    let mut etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    founded(&*registry).await;
+    let before = registry.check_run().await.unwrap();
+    let page = metrics(&etcd.endpoints()[0]);
+    etcd.save_snapshot();
+
+    for times_listed in [1, 2] {
+        etcd.restore_snapshot();
+        let (mut endpoints, page) = (etcd.endpoints(), page.clone());
+        let left_over = relay(&endpoints[0], move || page.clone()).await;
+        endpoints.splice(..2, vec![left_over; times_listed]);
+        let registry = Etcd::new(&EtcdConfig { endpoints, ..etcd.config("/cairn") }).unwrap();
+        expect_a_new_run(&registry, before).await;
+    }
+}
+
+/// A client to which every member says that it started at `time`.
+async fn client_seeing(etcd: &EtcdCluster, time: f64) -> Etcd {
+    const START_TIME: &str = "process_start_time_seconds ";
+    let set = move |line: &str| match line.starts_with(START_TIME) {
+        true => format!("{START_TIME}{time}\n"),
+        false => format!("{line}\n"),
+    };
+    let mut endpoints = Vec::new();
+    for url in etcd.endpoints() {
+        endpoints.push(relay(&url.clone(), move || metrics(&url).lines().map(set).collect()).await);
+    }
+    Etcd::new(&EtcdConfig { endpoints, ..etcd.config("/cairn") }).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_small_step_of_the_clock_is_no_restart_and_hides_none() {
+    let mut etcd = EtcdCluster::start();
+    let check = async |registry: Etcd| patiently(async || registry.check_run().await).await.0;
+    let founder = client_seeing(&etcd, 1000.0).await;
+    founded(&founder).await;
+    let run = check(founder).await.unwrap();
+    for time in [1001.0, 1000.0, 999.0] {
+        assert_eq!(check(client_seeing(&etcd, time).await).await, Ok(run));
+    }
+    etcd.back_up();
+    let run = expect_a_new_run(&client_seeing(&etcd, 1000.0).await, run).await;
+    // As when machines are turned back with their memory, and their clocks are then set.
+    expect_a_new_run(&client_seeing(&etcd, 1060.0).await, run).await;
+}
+
+/// Passes on gRPC to `member`, and answers for its metrics with `page`.
+async fn relay(member: &str, page: impl Fn() -> String + Send + Sync + 'static) -> String {
+    let (member, page) = (member.trim_start_matches("http://").to_owned(), Arc::new(page));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let relay = async |mut client: TcpStream, member: String| {
+    let relay = async move |mut client: TcpStream, member: String| {
         let mut first = [0];
         client.peek(&mut first).await?;
         if &first == b"G" {
-            return client.write_all(b"HTTP/1.0 404 Not Found\r\n\r\n").await;
+            // To hang up with the request unread would reset the connection.
+            let _request = client.read(&mut [0; 1024]).await?;
+            let page = tokio::task::block_in_place(&*page);
+            return client.write_all(format!("HTTP/1.0 200 OK\r\n\r\n{page}").as_bytes()).await;
         }
         copy_bidirectional(&mut client, &mut TcpStream::connect(member).await?).await.map(drop)
     };
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            tokio::spawn(relay(client, member.clone()));
+            let (relay, member) = (relay.clone(), member.clone());
+            tokio::spawn(async move { relay(client, member).await });
         }
     });
     url
@@ -161,7 +215,7 @@ async fn hide_metrics(member: &str) -> String {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_etcd_that_hides_its_start_times_is_taken_to_have_restarted_once_by_each_client() {
     let etcd = EtcdCluster::start();
-    let endpoints = vec![hide_metrics(&etcd.endpoints()[0]).await];
+    let endpoints = vec![relay(&etcd.endpoints()[0], String::new).await];
     let config = EtcdConfig { endpoints, ..etcd.config("/cairn") };
     let [founder, first, second] = [(); 3].map(|()| Etcd::new(&config).unwrap());
     founded(&founder).await;
@@ -174,10 +228,13 @@ async fn an_etcd_that_hides_its_start_times_is_taken_to_have_restarted_once_by_e
     assert_eq!(first.check_run().await, Ok(later));
 }
 
+fn metrics(member: &str) -> String {
+    String::from_utf8(body(agent().get(format!("{member}/metrics")).call()).unwrap()).unwrap()
+}
+
 /// One of etcd's gauges.
 fn gauge(etcd: &EtcdCluster, name: &str) -> f64 {
-    let url = format!("{}/metrics", etcd.endpoints()[0]);
-    let text = String::from_utf8(body(agent().get(url).call()).unwrap()).unwrap();
+    let text = metrics(&etcd.endpoints()[0]);
     text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
 }
 

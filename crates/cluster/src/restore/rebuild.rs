@@ -1,7 +1,7 @@
 //! Founding the registry: for a new cluster, or anew from the nodes when it has lost its data.
 
 use cairn_map::registry::{Error, Position, Snapshot};
-use cairn_map::{Epoch, Map, NodeId};
+use cairn_map::{Epoch, Map, Node, NodeId};
 use futures::future::join_all;
 
 use crate::message::{Answer, Question, Roster};
@@ -67,6 +67,17 @@ impl RestoreGuard {
         Ok(())
     }
 
+    /// Asks twice, since calls to a node that has only just started fail until it has been redialed.
+    async fn ask_for_standing(&self, node: &Node) -> Option<Answer> {
+        let question = || Question::Standing { name: node.name.clone() };
+        let ask = || self.node.ask_within(self.upkeep.work_timeout(), node.id, question());
+        if let Some(answer) = ask().await {
+            return Some(answer);
+        }
+        self.node.env.runtime.sleep(self.upkeep.peer_timeout).await;
+        ask().await
+    }
+
     /// The node whose map is ratified furthest, and then the newest. If there are two histories,
     /// nobody has acted on a change of shape that this one lacks. Also gives the latest epoch of any
     /// node, which may be another's: a node follows only a map that was rebuilt beyond its own.
@@ -74,8 +85,7 @@ impl RestoreGuard {
         let map = self.node.map();
         let asked = map.nodes().filter(|node| !without.contains(&node.name));
         let standings = join_all(asked.map(|node| async move {
-            let question = Question::Standing { name: node.name.clone() };
-            match self.node.ask_within(self.upkeep.work_timeout(), node.id, question).await {
+            match self.ask_for_standing(node).await {
                 Some(Answer::Standing { level, ratified, epoch }) => {
                     // Ties go by name, on which two histories agree.
                     Ok((ratified, epoch, &node.name, node.id, level))

@@ -187,8 +187,9 @@ impl Host {
         let name = map.node(self.id()).map_or("NODE", |node| &node.name);
         let problem = |Disk { id, path, .. }: &Disk| {
             format!(
-                "{id} has not been read since the registry restarted; bring it back, or if it is \
-                 destroyed run `cairn admin declare-lost {name} {path}`"
+                "{id} ({path}) has not been read since the registry restarted; bring it back, or if \
+                 it is destroyed run `cairn admin declare-lost {name} {}`",
+                id.0
             )
         };
         self.unread(map).into_iter().map(problem).collect()

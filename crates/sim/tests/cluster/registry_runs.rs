@@ -274,7 +274,9 @@ fn a_disk_that_fails_or_is_foreign_is_waited_for_as_an_absent_node_is() {
             start(&stage, FOUNDERS);
             expect_not(&stage, old).await?;
             assert!(!serves(&stage, B));
-            assert!(troubles(&stage).await.contains("`cairn admin declare-lost n1 0`"));
+            // By its number: the map has it as up, so its path would be refused.
+            let advice = format!("`cairn admin declare-lost n1 {}`", stage.disk(A).id.0);
+            assert!(troubles(&stage).await.contains(&advice));
             drive.disk().set_faults(Faults::default());
             stage.bring_back(A, with_the_put);
             Ok(())
@@ -388,6 +390,42 @@ fn the_registry_is_not_trusted_while_a_node_that_answers_knows_better() {
         let refusal = OperationError::RegistryIsRestored.to_string();
         assert_eq!(stage.operate(READER, Operation::TrustRegistry).await, Err(refusal));
         Ok(())
+    });
+}
+
+/// An operator has trusted the registry by mistake. Once A has said so, it bears nobody out.
+#[test]
+fn members_that_are_told_of_a_restore_deny_no_key_without_the_third() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        stage.put_without(C).await?;
+        stage.client(WRITER).put("new", 100).await.expect("all are well");
+        stage.machine(A).crash(Crash::Power);
+        backup.restore_only(&stage, &[B, C, WRITER, READER]);
+        start(&stage, [B, C, WRITER, READER]);
+        stage.order(Operation::TrustRegistry).await?;
+        until("they serve", || serves(&stage, B) && serves(&stage, C)).await?;
+        sleep(ms(4000)).await;
+        stage.machine(A).start();
+        sleep(ms(4000)).await;
+        match stage.client(READER).hanging_up_after(ms(2000)).get("new").await {
+            Ok(None) => Err(Violation("the cluster went back on an acknowledged write".into())),
+            _ => Ok(()),
+        }
+    });
+}
+
+#[test]
+fn a_rebuild_asks_again_when_a_call_to_a_node_that_is_starting_fails() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        stage.machine(A).stop().await;
+        stage.registry.restore(State::default());
+        let start_late = async {
+            sleep(ms(50)).await;
+            stage.machine(A).start();
+        };
+        futures::join!(stage.operate(READER, REBUILD), start_late).0.map_err(Violation)
     });
 }
 

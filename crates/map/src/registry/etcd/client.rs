@@ -14,12 +14,14 @@ use tonic_prost::ProstCodec;
 
 use super::EtcdConfig;
 use super::messages::{
-    Compare, KeyValue, Operation, Range, RangeReply, Transaction, TransactionReply,
+    Compare, KeyValue, MemberList, Operation, Range, RangeReply, Transaction, TransactionReply,
 };
 use crate::registry::Error;
 
 /// Longer than an election, which takes etcd one to two seconds by default.
 pub(super) const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
+
+const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 
 pub(super) struct Client {
     members: Vec<(String, Channel)>,
@@ -67,7 +69,7 @@ impl Client {
                 Err(status) => {
                     failures.push(format!("{url}: {}", root_cause(&status)));
                     if matches!(status.code(), Code::OutOfRange | Code::NotFound) {
-                        break; // About the request, so every member would voter_role the same.
+                        break; // About the request, so every member would say the same.
                     }
                 }
             }
@@ -91,7 +93,8 @@ impl Client {
     ) -> Result<Replied<R>, Error> {
         let request = &request;
         self.on_any_member(|channel| async move {
-            let mut replies = open(channel, method, stream::iter([request.clone()])).await?;
+            let request = Request::new(stream::iter([request.clone()]));
+            let mut replies = open(channel, method, request).await?;
             let reply = replies.message().await?.ok_or_else(|| Status::unknown("no reply"))?;
             // Leaving before the trailers would reset the stream.
             replies.trailers().await?;
@@ -106,12 +109,31 @@ impl Client {
         method: &'static str,
         request: impl Message + Clone + 'static,
     ) -> Result<Streaming<R>, Error> {
-        let requests = || stream::iter([request.clone()]).chain(stream::pending());
+        let requests = || Request::new(stream::iter([request.clone()]).chain(stream::pending()));
         Ok(self.on_any_member(|channel| open(channel, method, requests())).await?.reply)
     }
 
     pub(super) async fn range(&self, range: Range) -> Result<RangeReply, Error> {
         Ok(self.call("/etcdserverpb.KV/Range", range).await?.reply)
+    }
+
+    /// How many members vote, whether or not this client has been told of them.
+    pub(super) async fn count_members(&self) -> Result<usize, Error> {
+        let MemberList { members } = self.call(MEMBER_LIST, ()).await?.reply;
+        Ok(members.iter().filter(|it| !it.is_learner).count())
+    }
+
+    /// Tries once to leave `mark` in the memory of one member's process. etcd counts calls by the
+    /// version that their client gives, and shows each version among its metrics until it ends.
+    pub(super) async fn mark(&self, member: usize, mark: &str) {
+        let mut request = Request::new(stream::iter([()]));
+        request.metadata_mut().insert("client-api-version", mark.parse().expect("it is ASCII"));
+        let call = async {
+            let channel = self.members[member].1.clone();
+            open::<_, MemberList>(channel, MEMBER_LIST, request).await?.trailers().await
+        };
+        // Its metrics will show whether that worked.
+        let _ = tokio::time::timeout(MEMBER_TIMEOUT, call).await;
     }
 
     /// All of `keys` as they were at `revision`, or if that is zero at one instant of now. One
@@ -156,11 +178,10 @@ impl Client {
 async fn open<Q: Message + 'static, R: Message + Default + 'static>(
     channel: Channel,
     method: &'static str,
-    requests: impl Stream<Item = Q> + Send + 'static,
+    mut request: Request<impl Stream<Item = Q> + Send + 'static>,
 ) -> Result<Streaming<R>, Status> {
     let mut grpc = tonic::client::Grpc::new(channel).max_decoding_message_size(1 << 30);
     grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
-    let mut request = Request::new(requests);
     // A member that is cut off from the others then refuses, where it would hang.
     request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
     let path = PathAndQuery::from_static(method);

@@ -13,6 +13,18 @@ pub struct Header {
 }
 
 #[derive(Clone, PartialEq, Message)]
+pub struct Member {
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberList {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, PartialEq, Message)]
 pub struct KeyValue {
     #[prost(string, tag = "1")]
     pub key: String,

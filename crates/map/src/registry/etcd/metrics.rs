@@ -1,4 +1,4 @@
-//! Asking each member of etcd when its process started, which only its page of metrics says.
+//! Asking each member of etcd which process it is in, which only its page of metrics says.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -14,17 +14,27 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName}
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 use tonic::codegen::http::Uri;
 
-use super::client::MEMBER_TIMEOUT;
+use super::client::{Client, MEMBER_TIMEOUT};
 use super::{EtcdConfig, EtcdTls};
 
 /// The page is some 150 KB long.
 const MAX_PAGE_BYTES: u64 = 16 << 20;
 
-/// One life of one member. Both fields are only ever compared.
+/// etcd works out its start time anew for each page, from a time of boot in whole seconds. So the
+/// least step of its clock can move that by a second. A long step is what follows when a machine is
+/// turned back with its memory, and counts as a restart.
+const MAX_CLOCK_STEP_MS: u64 = 2000;
+
+/// How every [mark](Client::mark) begins.
+const MARK_PREFIX: &str = "cairn-";
+
+/// One life of one member.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Process {
     pub member: String,
-    started_at: String,
+    started_at_ms: u64,
+    /// A random number that this process was sent, and no other.
+    mark: Option<u64>,
 }
 
 impl Process {
@@ -32,9 +42,20 @@ impl Process {
         // The last line may have been cut short.
         let (page, _) = page.rsplit_once('\n')?;
         let after = |name| page.lines().find_map(|line| line.strip_prefix(name)).map(String::from);
-        let (member, started_at) =
-            (after("etcd_server_id{")?, after("process_start_time_seconds ")?);
-        Some(Self { member, started_at })
+        let started_at: f64 = after("process_start_time_seconds ")?.parse().ok()?;
+        let marked = page.split_once(&format!("client_api_version=\"{MARK_PREFIX}"));
+        Some(Self {
+            member: after("etcd_server_id{")?,
+            started_at_ms: (started_at * 1000.0).round() as u64,
+            mark: marked.and_then(|(_, rest)| rest.split_once('"')?.0.parse().ok()),
+        })
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        let has_its_mark = self.mark.is_some() && self.mark == other.mark;
+        let allowed_ms = if has_its_mark { MAX_CLOCK_STEP_MS } else { 0 };
+        self.member == other.member
+            && self.started_at_ms.abs_diff(other.started_at_ms) <= allowed_ms
     }
 }
 
@@ -55,21 +76,27 @@ impl Metrics {
         })
     }
 
-    /// So many members have one in common with every majority.
-    pub fn half(&self) -> usize {
-        self.members.len().div_ceil(2)
+    /// How many members this client has been told of.
+    pub fn listed(&self) -> usize {
+        self.members.len()
     }
 
-    /// For each member that answers, its process, if it shows that. One with no leader is passed
-    /// over: it may have been left running while the others were restored.
-    pub async fn processes(&self) -> Vec<Option<Process>> {
-        let ask = |member| async move {
+    /// For each member that answers, its process, if it shows that.
+    pub async fn processes(&self, client: &Client) -> Vec<Option<Process>> {
+        let look = |member| async move {
             let page = tokio::time::timeout(MEMBER_TIMEOUT, self.page(member)).await.ok()?.ok()?;
-            let page = String::from_utf8_lossy(&page);
-            let is_alone = page.lines().any(|line| line == "etcd_server_has_leader 0");
-            (!is_alone).then(|| Process::on_page(&page))
+            Some(Process::on_page(&String::from_utf8_lossy(&page)))
         };
-        join_all(self.members.iter().map(ask)).await.into_iter().flatten().collect()
+        let ask = |(index, member)| async move {
+            match look(member).await? {
+                Some(Process { mark: None, .. }) => {
+                    client.mark(index, &format!("{MARK_PREFIX}{}", rand::random::<u64>())).await;
+                    look(member).await
+                }
+                process => Some(process),
+            }
+        };
+        join_all(self.members.iter().enumerate().map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn page(&self, member: &Uri) -> io::Result<Vec<u8>> {

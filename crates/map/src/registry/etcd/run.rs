@@ -1,10 +1,11 @@
 //! Telling etcd's runs apart.
 //!
 //! A restore brings back every key, lease and counter, so only the members' processes show it. One
-//! key names the run and those processes. The run goes on for as long as at least half of the members
-//! are in a process that it names, which is so through an election or a rolling restart.
+//! key names the run and those processes. The run goes on for as long as most of the members
+//! are in a process that it names, which is so through an election or a rolling restart. That is most
+//! of all that etcd has, since any fewer may be left over from before a restore.
 //!
-//! If the members do not show their processes, each client takes etcd to have restarted before its
+//! If too few members are listed, or show their processes, each client takes etcd to have restarted before its
 //! own first check, and begins a run.
 
 use serde::{Deserialize, Serialize};
@@ -23,13 +24,29 @@ struct Record {
     run: Run,
     /// The last that was seen of each member.
     processes: Vec<Process>,
+    /// How many members etcd had. It may be restored with fewer.
+    members: usize,
     /// The runs that led up to this one and that nobody vouched for, the latest first. Clients that
     /// see no processes would otherwise end each other's runs for ever.
     forerunners: Vec<RunId>,
 }
 
+/// What the members have said of themselves.
+struct Census {
+    /// How many etcd has, or are listed if that is more.
+    members: usize,
+    answers: usize,
+    /// At most one for each member.
+    seen: Vec<Process>,
+}
+
 impl Record {
-    fn note(&mut self, seen: &[Process]) {
+    fn has(&self, process: &Process) -> bool {
+        self.processes.iter().any(|it| it.is(process))
+    }
+
+    fn note(&mut self, Census { seen, members, .. }: &Census) {
+        self.members = *members;
         for process in seen {
             match self.processes.iter_mut().find(|it| it.member == process.member) {
                 Some(known) => *known = process.clone(),
@@ -52,17 +69,21 @@ impl Etcd {
         loop {
             // First, so that the processes are known to have lasted through this reading.
             let (recorded, unchanged) = self.record().await?;
-            let (answers, half) = (self.metrics.processes().await, self.metrics.half());
-            let seen: Vec<_> = answers.iter().flatten().cloned().collect();
-            let goes_on = if seen.len() >= half {
-                seen.iter().filter(|it| recorded.processes.contains(it)).count() >= half
-            } else if answers.len() >= half {
+            let census = self.census().await?;
+            let can_tell = census.seen.len() > census.members / 2;
+            let goes_on = if can_tell {
+                let known = census.seen.iter().filter(|it| recorded.has(it));
+                known.count() > census.members.max(recorded.members) / 2
+            } else if census.answers >= self.metrics.listed().div_ceil(2) {
                 self.drawn.lock().is_some_and(|run| recorded.began_with_or_after(run))
             } else {
                 return Err(Error::Unavailable("most of etcd's members do not answer".into()));
             };
             let mut record = if goes_on { recorded.clone() } else { self.successor(&recorded) };
-            record.note(&seen);
+            // Otherwise a restored member would be put on record under the run before.
+            if can_tell || !goes_on {
+                record.note(&census);
+            }
             if record == recorded {
                 return Ok(record.run);
             }
@@ -70,12 +91,12 @@ impl Etcd {
                 Err(Error::Conflict) => continue,
                 saved => saved?,
             }
-            match (goes_on, seen.len() >= half) {
+            match (goes_on, can_tell) {
                 (true, _) => {}
                 (false, true) => tracing::info!("etcd has restarted"),
                 (false, false) => tracing::warn!(
-                    "etcd's members do not show their start times at /metrics, so it is taken to \
-                     have restarted"
+                    "too few of etcd's members are listed in `registry.etcd`, or show their start \
+                     times at /metrics, so it is taken to have restarted"
                 ),
             }
             return Ok(record.run);
@@ -99,9 +120,18 @@ impl Etcd {
     /// What goes with the founding of a log.
     pub(super) async fn begin_vouched_run(&self) -> Result<Operation, Error> {
         let mut record = self.successor(&self.record().await?.0);
-        record.note(&Vec::from_iter(self.metrics.processes().await.into_iter().flatten()));
+        record.note(&self.census().await?);
         record.run.is_vouched = true;
         Ok(self.put(&record))
+    }
+
+    async fn census(&self) -> Result<Census, Error> {
+        let members = self.client.count_members().await?.max(self.metrics.listed());
+        let answers = self.metrics.processes(&self.client).await;
+        let mut seen: Vec<_> = answers.iter().flatten().cloned().collect();
+        seen.sort_by(|a, b| a.member.cmp(&b.member));
+        seen.dedup_by(|a, b| a.member == b.member);
+        Ok(Census { members, answers: answers.len(), seen })
     }
 
     fn successor(&self, earlier: &Record) -> Record {
@@ -110,8 +140,8 @@ impl Etcd {
         let kept = if earlier.run.is_vouched { 0 } else { MAX_FORERUNNERS };
         Record {
             run: Run { id, is_vouched: false },
-            processes: earlier.processes.clone(),
             forerunners: forerunners.take(kept).collect(),
+            ..earlier.clone()
         }
     }
 
