@@ -131,6 +131,9 @@ pub enum Change {
     MarkUnvouched { disk: DiskId, opened_at: Epoch },
     /// An operator says that the registry was not restored, so an unvouched disk has only crashed.
     ClearUnvouched { disk: DiskId },
+    /// A disk has left these partitions in a history that the map has forgotten. What it lacks below
+    /// their floors need not have been deleted.
+    RecallLeaving { disk: DiskId, partitions: Vec<PartitionId> },
 }
 
 impl Change {

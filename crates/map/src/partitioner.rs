@@ -19,6 +19,11 @@ impl Partitioner {
         self.count
     }
 
+    /// What it would be with `count` partitions.
+    pub fn split_to(self, count: u32) -> Self {
+        Self { count, ..self }
+    }
+
     /// The partition of the keys of `bucket` that are grouped under `group`; `None` before the
     /// first placement. When the count doubles from n, partition p becomes p and p + n.
     pub fn partition_of(&self, bucket: BucketId, group: &[u8]) -> Option<PartitionId> {

@@ -33,7 +33,7 @@ impl Map {
     }
 
     /// Whether some node may have keys of partition `id` that the map knows nothing of.
-    pub(crate) fn awaits_roll_call(&self, id: PartitionId) -> bool {
+    pub fn awaits_roll_call(&self, id: PartitionId) -> bool {
         self.roll_call.values().any(|awaited| awaited.as_ref().is_none_or(|it| it.contains(id)))
     }
 

@@ -31,11 +31,35 @@ pub struct Version {
     /// replaces and raises this one, so that no plain write can sort between the two.
     pub step: u64,
     /// The epoch in which it was written, which for a plain write is `epoch`, unless it is a
-    /// delete that was sent again in a later one.
+    /// delete that was sent again in a later one. Its top bit marks a value as
+    /// [disputed](Self::disputed).
     pub born: u64,
 }
 
 impl Version {
+    const DISPUTED: u64 = 1 << 63;
+
+    /// The same write, marked as one that has probably been deleted. It replaces an unmarked copy,
+    /// and gives way to every later write.
+    pub fn disputed(self) -> Self {
+        Self { born: self.born | Self::DISPUTED, ..self }
+    }
+
+    /// Whether it is [disputed](Self::disputed).
+    pub fn is_disputed(self) -> bool {
+        self.born & Self::DISPUTED != 0
+    }
+
+    /// The epoch in which it was written.
+    pub fn born_in(self) -> u64 {
+        self.born & !Self::DISPUTED
+    }
+
+    /// The same write, born in `epoch`. It stays disputed if it is.
+    pub fn reborn_in(self, epoch: u64) -> Self {
+        Self { born: epoch | self.born & Self::DISPUTED, ..self }
+    }
+
     /// Whether both are of one write. Whoever finishes an interrupted conditional write gives it
     /// a new `born`.
     pub fn is_same_write(self, other: Self) -> bool {

@@ -50,7 +50,7 @@ impl Committed {
 impl Coordinator {
     /// Whether a read may show `version` on the word of a quorum alone.
     pub(super) fn knows_committed(&self, route: &Route, key: &[u8], version: Version) -> bool {
-        version.born < route.floor.0
+        version.born_in() < route.floor.0
             || self.committed.contains(key, version)
             || ![Rule::ReadRepair, Rule::ReadsNeedEverySeat]
                 .iter()

@@ -10,7 +10,7 @@ use cairn_store::{Key, Stat};
 
 use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
-use super::tally::version;
+use super::tally::{Holding, version};
 use crate::message::Refusal;
 use crate::{Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key};
 
@@ -228,7 +228,18 @@ impl Finding {
         let written = version(&self.holding).map_or(0, |version| version.epoch);
         match self.route.doubt {
             Some(doubt) if written < doubt.0 && !possibly_stale => Err(Error::PossiblyStale),
-            _ => Ok(self.holding.as_ref().and_then(ObjectInfo::of)),
+            _ => undisputed(&self.holding, possibly_stale),
         }
+    }
+}
+
+/// The object in `holding`. One that is disputed is known neither to exist nor to be deleted.
+pub(super) fn undisputed(
+    holding: &Holding,
+    possibly_stale: bool,
+) -> Result<Option<ObjectInfo>, Error> {
+    match holding.as_ref().and_then(ObjectInfo::of) {
+        Some(info) if info.version.is_disputed() && !possibly_stale => Err(Error::PossiblyStale),
+        info => Ok(info),
     }
 }

@@ -12,6 +12,7 @@ use cairn_store::Key;
 use futures::StreamExt;
 
 use super::attempts::{Access, Attempts};
+use super::get::undisputed;
 use super::quorum_scan::{QuorumScan, page_limit};
 use crate::key::{self, HEAD_BYTES, Kind, Parsed};
 use crate::message::{Folding, Scan};
@@ -242,7 +243,7 @@ impl Coordinator {
         let mut resolved = futures::stream::iter(candidates)
             .map(|(settled, key, is_witness)| async move {
                 let info = match settled {
-                    Some(holding) => holding.as_ref().and_then(ObjectInfo::of),
+                    Some(holding) => undisputed(&holding, scope.possibly_stale)?,
                     None => Box::pin(self.stat(&key, scope.possibly_stale)).await?,
                 };
                 Ok::<_, Error>((key, info, is_witness))

@@ -147,6 +147,8 @@ pub(crate) enum Op {
     /// What a former member has and this one lacks: a tombstone, or a streamed object. Like a copy,
     /// and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
     HandOver { key: Key, version: Version, content: Content },
+    /// Marks this version as [disputed](Version::disputed), if the disk has it.
+    Dispute { key: Key, version: Version },
     /// Whether it is at work on a background `Open` of the key. Gives [`Reply::Done`] if it is.
     IsOpening { key: Key },
 }

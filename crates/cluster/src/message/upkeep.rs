@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use cairn_map::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, registry};
-use cairn_store::{Key, Stat};
+use cairn_store::{Key, Stat, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Digest, NodeReport, Root, Selection};
+use crate::restore::Floors;
 
 /// The answer has up to 2 KiB for each.
 const FEW_ROOTS: usize = 8;
@@ -51,6 +52,11 @@ pub(crate) enum Question {
     Standing { name: String },
     /// Rebuild the registry from this node's map. Gives [`Answer::Refounded`].
     Refound(Roster),
+    /// Note these floors, below which this opening of the disk has been given all that there is.
+    /// Gives [`Answer::Done`].
+    NoteFloors { disk: DiskId, opened_at: Epoch, floors: Floors },
+    /// Whether the disk would dispute a copy of this value. Gives [`Answer::Disputed`].
+    Judge { disk: DiskId, key: Key, version: Version },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,6 +80,7 @@ pub(crate) enum Answer {
         epoch: Epoch,
     },
     Refounded(Result<(), OperationError>),
+    Disputed(bool),
 }
 
 impl Question {

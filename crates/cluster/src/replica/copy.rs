@@ -150,6 +150,7 @@ impl Replica {
             Some(metadata) => metadata,
             None => body.open().await?,
         };
+        let version = self.version_of_copy(&key, version).await?;
         let header = Header { key, version, attributes: object.attributes, metadata };
         if object.size_bytes <= self.node.config.window_bytes {
             let mut whole = Vec::new();

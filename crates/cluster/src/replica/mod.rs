@@ -2,6 +2,7 @@
 
 mod copy;
 mod damage;
+mod dispute;
 mod fence;
 mod leases;
 mod locks;
@@ -27,7 +28,7 @@ use crate::counters::Event;
 use crate::entry::counts;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::policy::{CopyThrottle, Direction, DiskQueue};
-use crate::restore::{Catalog, DiskVow};
+use crate::restore::{Catalog, DiskVow, FloorNotes};
 use crate::route::Route;
 use crate::turns::Turns;
 use crate::{Node, RestoreGuard, key};
@@ -41,6 +42,7 @@ pub struct Replica {
     node: Arc<Node>,
     guard: Arc<RestoreGuard>,
     pub(crate) catalog: Catalog,
+    pub(crate) floors: FloorNotes,
     vow: DiskVow,
     fence: fence::Fence,
     noted_flush_count: AtomicU64,
@@ -69,6 +71,7 @@ impl Replica {
         Self {
             disk,
             catalog: Catalog::new(node.clone(), store.clone()),
+            floors: FloorNotes::new(node.clone(), store.clone()),
             store,
             node: node.clone(),
             guard: guard.clone(),
@@ -230,6 +233,7 @@ impl Handler<'_> {
                 )
                 .await?
             }
+            Op::Dispute { key, version } => Box::pin(self.dispute(key, version)).await?,
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
         if writes {

@@ -10,7 +10,7 @@ use cairn_store::{
 use futures::StreamExt;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use super::{Handler, Replica};
+use super::{Handler, Replica, dispute};
 use crate::counters::Event;
 use crate::entry::holds;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
@@ -185,9 +185,11 @@ impl Handler<'_> {
     }
 
     pub(super) async fn take_over(&self, key: Key, version: Version, content: Content) -> Response {
+        let judged = self.replica.floors.judge(&key, version).await?;
         let submit = |_: &Route| match content {
             Content::Tombstone => Some(self.replica.store.delete(key.clone(), version)),
             Content::Object { attributes, metadata, body: Source::Streamed(lease) } => {
+                let version = dispute::reported(&key, version, judged());
                 let header = Header { key: key.clone(), version, attributes, metadata };
                 Some(self.take_upload(lease)?.commit(header))
             }
@@ -220,7 +222,7 @@ impl Handler<'_> {
         let submit = |route: &Route| {
             // Tombstones from before the seal may be dropped at any time, and with them the only
             // evidence that this version has been superseded, or that it superseded another.
-            if version.born < route.seal.0 {
+            if version.born_in() < route.seal.0 {
                 return Err(Refusal::Sealed);
             }
             submit(&self.replica.store).ok_or(Refusal::Missing)

@@ -10,12 +10,13 @@
 //! buckets. A node [confirms](confirm) its own catalog with most others before it first uses it, and
 //! before it says that there is no such bucket.
 //!
-//! A disk that goes back is found out by the notes of `flush_notes.rs`.
+//! Each disk also notes its partitions' [floors](floor_notes). A disk that goes back is found out by the notes of `flush_notes.rs`.
 
 mod archive;
 mod catalog;
 mod confirm;
 mod disk_vow;
+mod floor_notes;
 mod flush_notes;
 mod monitor;
 mod ratifier;
@@ -33,6 +34,7 @@ use tokio::sync::Mutex;
 pub use self::archive::{Archive, FlushCounts};
 pub(crate) use self::catalog::Catalog;
 pub(crate) use self::disk_vow::DiskVow;
+pub(crate) use self::floor_notes::{FloorNotes, Floors};
 use self::flush_notes::FlushNotes;
 use self::monitor::MonitoredArchive;
 pub(crate) use self::ratifier::NO_MAJORITY;

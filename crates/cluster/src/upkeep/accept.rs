@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cairn_map::{Change, DiskId, Map, NodeId, PartitionId, Presence};
+use cairn_map::{Change, DiskId, Epoch, Map, NodeId, PartitionId, Presence};
 use futures::future::join_all;
 
 use super::Host;
@@ -27,11 +27,7 @@ impl Host {
         let mut backoff = self.upkeep.backoff();
         let merged_under = loop {
             let map = self.follower().refresh().await?;
-            let busy = match self.any_handing_over(&partitions).await {
-                None => self.any_unmerged(&map, &partitions).await,
-                busy => busy,
-            };
-            let Some(disk) = busy else { break map };
+            let Some(disk) = self.any_ungathered(&map, &partitions).await else { break map };
             if self.node.now() >= deadline {
                 return Err(OperationError::HandingOver(disk));
             }
@@ -52,6 +48,21 @@ impl Host {
             is_same.then_some(()).ok_or(cairn_map::Refusal::Overtaken)
         };
         Ok(self.follower().propose_together(changes, is_the_same).await??)
+    }
+
+    /// Names a node or a disk within reach that may have something which a member lacks.
+    async fn any_ungathered(&self, map: &Map, partitions: &[PartitionId]) -> Option<String> {
+        if partitions.iter().any(|&id| map.awaits_roll_call(id)) {
+            return map.unheard().next().map(String::from);
+        }
+        let mut busy = self.any_handing_over(partitions).await;
+        // A member may dispute what it copies after a rebuild, and the others must then copy that.
+        for _ in 0..1 + usize::from(map.rebuilt_at() > Epoch(0)) {
+            if busy.is_none() {
+                busy = self.any_unmerged(map, partitions).await;
+            }
+        }
+        busy
     }
 
     /// Has each member within reach copy what the others have, and names one that could not. A disk

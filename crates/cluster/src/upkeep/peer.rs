@@ -95,6 +95,22 @@ impl Host {
                 let level = level && !self.disks_have_seen_more_than(&map) && !self.trust().waits();
                 Ok(Answer::Standing { level, ratified: map.ratified(), epoch: map.epoch() })
             }
+            Question::NoteFloors { disk, opened_at, floors } => {
+                let (serving, map) = (serving(disk)?, self.node.map());
+                let is_member = |id| map.partition(id).is_some_and(|it| it.seat_of(disk).is_some());
+                if serving.opened_at != opened_at
+                    || !floors.partitions(&map).into_iter().all(is_member)
+                {
+                    return Err(Refusal::Unreachable);
+                }
+                serving.replica.floors.raise(floors).await?;
+                serving.replica.drain().await?;
+                Ok(Answer::Done)
+            }
+            Question::Judge { disk, key, version } => {
+                let judged = serving(disk)?.replica.floors.judge(&key, version).await?();
+                Ok(Answer::Disputed(judged.is_disputed()))
+            }
             Question::Refound(roster) => Ok(Answer::Refounded(self.guard.refound(&roster).await)),
         }
     }

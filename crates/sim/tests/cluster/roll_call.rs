@@ -162,18 +162,6 @@ fn a_floor_that_every_saved_map_lacks_puts_older_keys_in_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted value is back")]
-fn known_issue_accepting_survivors_after_a_forgotten_floor_brings_a_deleted_value_back() {
-    holds(async |stage| {
-        rebuild_without_a_floor(&stage).await?;
-        stage.order(Operation::AcceptSurvivors).await?;
-        let found = stage.client(READER).get(KEY).await;
-        assert!(!matches!(found, Ok(Some(_))), "the deleted value is back");
-        Ok(())
-    });
-}
-
-#[test]
 fn a_floor_that_the_saved_maps_have_casts_no_doubt() {
     holds(async |stage| {
         delete_without_trace(&stage).await?;

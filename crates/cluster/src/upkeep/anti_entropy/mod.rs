@@ -23,6 +23,7 @@ mod round;
 mod seal;
 mod search;
 mod source;
+mod witness;
 
 pub(super) use digests::Digests;
 pub(super) use hand_over::HandOver;

@@ -1,4 +1,4 @@
-//! The only three reasons for which a key may still give errors once the faults have been lifted.
+//! The only four reasons for which a key may still give errors once the faults have been lifted.
 //!
 //! The simulated operator gives up an object or a bucket, or accepts a survivor, only for these. Any
 //! other error stays, and the run fails as stuck.
@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use cairn_cluster::Operation;
-use cairn_map::{Bucket, Disk, Epoch, Map, Partition, PartitionId};
-use cairn_store::Key;
+use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
+use cairn_store::{Key, Version};
 
 use super::Excuse;
 use super::copies::{Copies, Timeline};
@@ -94,11 +94,35 @@ fn has_lost_a_floor(world: &World) -> bool {
     })
 }
 
+/// Whether the doubt that `partition` is in now is the very one that was cast for such a floor.
+fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
+    let doubt = world.map().partition(partition).and_then(|it| it.doubt);
+    // If there were no partitions at the time, it is cast when they are placed.
+    let casts_it = |it: &Change| matches!(it, Change::RecallFloor { .. } | Change::Place { .. });
+    let revisions = world.registry.revisions();
+    revisions.iter().any(|it| Some(it.map.epoch()) == doubt && it.changes.iter().any(casts_it))
+        && has_lost_a_floor(world)
+}
+
+/// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild.
+/// It must not be the last that was acknowledged, unless there has been a second history.
+pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
+    let map = world.map();
+    let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
+    let newest = world.disks_for(&map, key).into_iter().filter_map(version).max();
+    let Some(disputed) = newest.filter(|it| it.is_disputed()) else { return false };
+    let acknowledged = world.history.newest_acknowledged().get(key).map(|write| write.version);
+    let is_live = acknowledged.is_some_and(|it| it.is_same_write(disputed));
+    map.rebuilt_at() > Epoch(0)
+        && world.was_below_floor(key, Version { born: disputed.epoch, ..disputed })
+        && (!is_live || world.registry.has_forked())
+}
+
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and
 /// the third had too or was on record as behind. A crash or a timeout is neither. The only other
 /// cause is a floor that a rebuild has lost.
 pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
-    if has_lost_a_floor(world) {
+    if is_doubted_for_a_floor(world, partition) {
         return true;
     }
     let is_declared = |disk: &Disk| {

@@ -18,7 +18,9 @@ use std::rc::Rc;
 
 pub use copies::Timelines;
 pub use endings::{Ending, Endings};
-pub use errors::{harmed_drives_of, is_beyond_repair, is_rightly_doubted, may_be_in_doubt};
+pub use errors::{
+    harmed_drives_of, is_beyond_repair, is_rightly_disputed, is_rightly_doubted, may_be_in_doubt,
+};
 pub use flushed::check_acknowledgement;
 pub use history::History;
 pub use last_copy::check_destructions;

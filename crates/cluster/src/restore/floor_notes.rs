@@ -1,0 +1,269 @@
+//! What a disk remembers of its partitions' floors, in case the map forgets them.
+//!
+//! A member that has settled a floor has all that was born below it, or something newer. It notes
+//! that floor before it drops a tombstone, and is then a *witness*: a value from below the floor that
+//! it lacks has been deleted. The note lies on the disk that it describes, so it stays true if that
+//! is rolled back. The disk takes it back before it forgets the partition.
+//!
+//! That holds within one history, and a version does not name its history. So a value that a witness
+//! lacks is never dropped on its word. It is kept as [disputed](Version::disputed).
+//!
+//! Notes are kept in tombstones, as those can be written to a full disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cairn_map::{Disk, Epoch, Map, PartitionId};
+use cairn_store::{Error, Handle, Key, Version};
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use crate::Node;
+use crate::key::{self, Kind, Parsed};
+
+const PREFIX: &[u8] = b"floors/";
+const PAGE_ENTRIES: usize = 1024;
+
+/// The floors of some partitions, which may have split further than in the map.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Floors {
+    pub partition_count: u32,
+    pub floors: BTreeMap<PartitionId, Epoch>,
+}
+
+impl Floors {
+    /// The partitions of `map` that they are of, or of a piece of.
+    pub fn partitions(&self, map: &Map) -> BTreeSet<PartitionId> {
+        self.floors.keys().map(|&id| whole_of(map, id)).collect()
+    }
+
+    /// Those that lie in the `wanted` partitions of `map`.
+    pub fn within(&self, map: &Map, wanted: impl Fn(PartitionId) -> bool) -> Self {
+        let floors = self.floors.iter().filter(|(id, _)| wanted(whole_of(map, **id)));
+        Self { floors: floors.map(|(&id, &floor)| (id, floor)).collect(), ..*self }
+    }
+
+    /// Whether this is a write of an object, or a claim to one, from below its floor.
+    pub fn cover(&self, map: &Map, key: &[u8], version: Version) -> bool {
+        let floor = piece_of(map, self.partition_count, key).and_then(|id| self.floors.get(&id));
+        floor.is_some_and(|floor| version.born_in() < floor.0)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Note {
+    Settled(Epoch),
+    /// The disk began to forget the partition while the map had this stamp for it.
+    Left {
+        stamp: u64,
+    },
+}
+
+/// The latest note on each partition, as split as they have ever been.
+#[derive(Default)]
+struct Table {
+    partition_count: u32,
+    notes: BTreeMap<PartitionId, Note>,
+    /// The number of the latest. Epochs would not do, as two histories may use the same.
+    sequence: u64,
+}
+
+impl Table {
+    fn split_to(&mut self, count: u32) {
+        if count > self.partition_count {
+            let from = std::mem::replace(&mut self.partition_count, count);
+            for (id, note) in std::mem::take(&mut self.notes) {
+                self.insert(from, id, note);
+            }
+        }
+    }
+
+    fn pieces(&self, count: u32, id: PartitionId) -> impl Iterator<Item = PartitionId> + use<> {
+        (id.0..self.partition_count).step_by(count as usize).map(PartitionId)
+    }
+
+    fn insert(&mut self, count: u32, id: PartitionId, note: Note) {
+        self.split_to(count);
+        self.notes.extend(self.pieces(count, id).map(|piece| (piece, note)));
+    }
+
+    fn floor(&self, piece: PartitionId) -> Epoch {
+        match self.notes.get(&piece) {
+            Some(&Note::Settled(floor)) => floor,
+            _ => Epoch(0),
+        }
+    }
+
+    /// The floor of `piece`, if it is from before the last rebuild and `map` lacks it.
+    fn forgotten(&self, map: &Map, piece: PartitionId) -> Option<Epoch> {
+        let (noted, known) = (self.floor(piece), map.partition(whole_of(map, piece))?.floor);
+        (known < noted && noted < map.rebuilt_at()).then_some(noted)
+    }
+}
+
+/// The notes on one disk.
+pub(crate) struct FloorNotes {
+    node: Arc<Node>,
+    store: Handle,
+    table: OnceCell<RwLock<Table>>,
+    writing: tokio::sync::Mutex<()>,
+}
+
+impl FloorNotes {
+    pub fn new(node: Arc<Node>, store: Handle) -> Self {
+        Self { node, store, table: OnceCell::new(), writing: Default::default() }
+    }
+
+    /// Notes the floors of `map` that `disk` has settled.
+    pub async fn settle(&self, map: &Map, disk: &Disk) -> Result<(), Error> {
+        let is_settled =
+            |id| map.settled_members(id).any(|it| it == disk.id) && !disk.rolled_back.contains(id);
+        let settled = map.partitions_of(disk).filter(|&(id, _)| is_settled(id));
+        let floors = settled.map(|(id, partition)| (id, partition.floor)).collect();
+        self.raise(Floors { partition_count: map.partition_count(), floors }).await
+    }
+
+    /// The disk must have all that was born below `floors`. None of its notes is lowered.
+    pub async fn raise(&self, Floors { partition_count, floors }: Floors) -> Result<(), Error> {
+        self.write(partition_count, |table| {
+            let pieces = floors.iter().flat_map(|(&id, &floor)| {
+                table.pieces(partition_count, id).map(move |piece| (piece, floor))
+            });
+            let risen = pieces.filter(|&(piece, floor)| table.floor(piece) < floor);
+            risen.map(|(piece, floor)| (piece, Note::Settled(floor))).collect()
+        })
+        .await
+    }
+
+    /// Done when `disk` may forget the keys of `partitions`, which it is not in.
+    pub async fn leave(
+        &self,
+        map: &Map,
+        disk: &Disk,
+        partitions: &BTreeSet<PartitionId>,
+    ) -> Result<(), Error> {
+        let (count, note) = (map.partition_count(), Note::Left { stamp: disk.stamp });
+        self.write(count, |table| {
+            let pieces = partitions.iter().flat_map(|&id| table.pieces(count, id));
+            pieces.filter(|it| table.notes.get(it) != Some(&note)).map(|it| (it, note)).collect()
+        })
+        .await
+    }
+
+    /// The partitions in which `map` takes `disk` for a settled member, though that has left them
+    /// since. To join again it would have raised its stamp.
+    pub async fn left_since(&self, map: &Map, disk: &Disk) -> Result<Vec<PartitionId>, Error> {
+        let table = self.table(map.partition_count()).await?.read();
+        let has_left =
+            |it| matches!(table.notes.get(&it), Some(&Note::Left { stamp }) if stamp >= disk.stamp);
+        let left = map.partitions_of(disk).filter(|&(id, ref partition)| {
+            partition.floor > Epoch(0)
+                && map.settled_members(id).any(|it| it == disk.id)
+                && table.pieces(map.partition_count(), id).any(has_left)
+        });
+        Ok(left.map(|(id, _)| id).collect())
+    }
+
+    /// The floors that the disk has settled, and that a rebuild has cost `map`.
+    pub async fn forgotten(&self, map: &Map) -> Result<Floors, Error> {
+        let table = self.table(map.partition_count()).await?.read();
+        let floors = table.notes.keys().filter_map(|&it| Some((it, table.forgotten(map, it)?)));
+        Ok(Floors { partition_count: table.partition_count, floors: floors.collect() })
+    }
+
+    /// What gives the version under which the disk is to store a copy of a value.
+    pub async fn judge(&self, key: &Key, version: Version) -> Result<impl Fn() -> Version, Error> {
+        let (rebuilt_at, count) = {
+            let map = self.node.peek_map();
+            (map.rebuilt_at(), map.partition_count())
+        };
+        let mut table = None;
+        if version.born_in() < rebuilt_at.0 {
+            let held = self.store.stat(key.clone()).await?.map(|it| it.version);
+            if held < Some(version) || held == Some(version.disputed()) {
+                table = Some(self.table(count).await?);
+            }
+        }
+        Ok(move || {
+            let floor = table.and_then(|table| {
+                let (map, table) = (self.node.map(), table.read());
+                table.forgotten(&map, piece_of(&map, table.partition_count, key)?)
+            });
+            match floor.is_some_and(|floor| version.born_in() < floor.0) {
+                true => version.disputed(),
+                false => version,
+            }
+        })
+    }
+
+    /// The notes, split into `count` partitions or more.
+    async fn table(&self, count: u32) -> Result<&RwLock<Table>, Error> {
+        let table = self.table.get_or_try_init(|| Box::pin(self.read())).await?;
+        table.write().split_to(count);
+        Ok(table)
+    }
+
+    async fn write(
+        &self,
+        count: u32,
+        changes: impl FnOnce(&Table) -> Vec<(PartitionId, Note)>,
+    ) -> Result<(), Error> {
+        let _turn = self.writing.lock().await;
+        let table = self.table(count).await?;
+        let (count, sequence, notes) = {
+            let mut table = table.write();
+            table.sequence += 1;
+            (table.partition_count, table.sequence, changes(&table))
+        };
+        let write = |&(id, note): &(PartitionId, Note)| {
+            let (counter, writer) = match note {
+                Note::Settled(floor) => (floor.0, 0),
+                Note::Left { stamp } => (0, stamp),
+            };
+            let key = key::local(&[PREFIX, &count.to_be_bytes(), &id.0.to_be_bytes()].concat());
+            let version = Version { epoch: sequence, counter, writer, step: 0, born: sequence };
+            self.store.delete_when_full(key, version)
+        };
+        try_join_all(notes.iter().map(write)).await?;
+        let mut table = table.write();
+        notes.into_iter().for_each(|(id, note)| table.insert(count, id, note));
+        Ok(())
+    }
+
+    async fn read(&self) -> Result<RwLock<Table>, Error> {
+        let prefix = key::local(PREFIX);
+        let (mut entries, mut next) = (Vec::new(), Some(prefix.clone()));
+        while let Some(start) = next {
+            let page =
+                self.store.scan_readable(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
+            entries.extend(page.entries);
+            next = page.next;
+        }
+        entries.sort_by_key(|(_, stat)| stat.version);
+        let mut table = Table::default();
+        for (key, stat) in entries {
+            let (&[count, id], []) = key[prefix.len()..].as_chunks() else { continue };
+            let (count, id) = (u32::from_be_bytes(count), u32::from_be_bytes(id));
+            let note = match stat.version {
+                Version { counter: 0, writer: stamp, .. } => Note::Left { stamp },
+                Version { counter: floor, .. } => Note::Settled(Epoch(floor)),
+            };
+            table.insert(count, PartitionId(id), note);
+            table.sequence = stat.version.epoch;
+        }
+        Ok(RwLock::new(table))
+    }
+}
+
+/// A half of a partition keeps the low bits of its number.
+fn whole_of(map: &Map, piece: PartitionId) -> PartitionId {
+    PartitionId(piece.0 % map.partition_count().max(1))
+}
+
+/// Which of `count` partitions has `key`, if that is of a kind which can be disputed.
+fn piece_of(map: &Map, count: u32, key: &[u8]) -> Option<PartitionId> {
+    let key = Parsed::of(key).filter(|it| matches!(it.kind, Kind::Object | Kind::Claim))?;
+    map.partitioner().split_to(count).partition_of(key.bucket, key.group())
+}

@@ -1,0 +1,320 @@
+//! A registry that is rebuilt from maps which are older than a floor.
+
+use cairn_cluster::{Error, ListQuery, Operation};
+use cairn_map::registry::State;
+use cairn_map::{DiskId, NodeId};
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::{executor::sleep, trace};
+use cairn_sim::cluster::{Crash, Files, Machine, Value, ms, until, until_nothing};
+
+use crate::old_copies::delete_without_trace;
+use crate::stage::*;
+
+const E: NodeId = NodeId(7);
+const F: NodeId = NodeId(8);
+/// A key that is as old as [`KEY`], and is never deleted.
+const KEPT: &str = "kept";
+
+async fn put(stage: &Stage, name: &str) -> Result<Value, Violation> {
+    let put = stage.client(WRITER).put(name, 100).await;
+    put.map_err(|error| Violation(format!("a put that should work failed: {error}")))
+}
+
+/// Writes [`KEPT`], and adds so many nodes with a disk that has no seat.
+async fn prepare(stage: &Stage, spares: usize) -> Result<Value, Violation> {
+    for _ in 0..spares {
+        stage.add_newcomer().await?;
+    }
+    stage.until_whole().await?;
+    put(stage, KEPT).await
+}
+
+async fn folders(stage: &Stage) -> Vec<Files> {
+    stage.let_reports_pass().await;
+    stage.machines().iter().map(|it| it.folder().files()).collect()
+}
+
+/// Leaves the nodes down.
+fn go_back(stage: &Stage, registry: State, folders: &[Files]) {
+    stage.registry.restore(registry);
+    for (machine, files) in stage.machines().into_iter().zip(folders) {
+        machine.crash(Crash::Power);
+        machine.folder().replace(files.clone());
+    }
+}
+
+async fn rebuild_from(stage: &Stage, folders: &[Files]) -> Played {
+    go_back(stage, State::default(), folders);
+    stage.machines().iter().for_each(|machine| machine.start());
+    stage.order(REBUILD).await?;
+    until("all have answered", || stage.map().unheard().next().is_none()).await
+}
+
+/// The disk of `node` keeps all that it has.
+async fn replace_while_away(stage: &Stage, node: NodeId) -> Played {
+    let replaced = stage.disk(node).id;
+    stage.machine(node).crash(Crash::Power);
+    stage.give_up(node).await?;
+    until("it is replaced", || !stage.holders(KEY).contains(&replaced)).await
+}
+
+/// Their disks forget the partition.
+async fn drain(stage: &Stage, nodes: &[NodeId]) -> Played {
+    let disks: Vec<DiskId> = nodes.iter().map(|&node| stage.disk(node).id).collect();
+    stage.order(Operation::Drain(disks)).await?;
+    let is_empty = |&node| {
+        let disk = stage.disk(node);
+        disk.partitions.is_empty() && disk.leftover.is_empty()
+    };
+    until("they are empty", || nodes.iter().all(is_empty)).await
+}
+
+async fn accept(stage: &Stage) -> Played {
+    assert!(stage.map().doubted().next().is_some(), "no floor was forgotten");
+    stage.order(Operation::AcceptSurvivors).await
+}
+
+async fn until_served(stage: &Stage, name: &str, value: Value) -> Played {
+    until_nothing(async || {
+        let found = stage.client(READER).get(name).await;
+        (found != Ok(Some(value))).then(|| format!("{name} gives {found:?}"))
+    })
+    .await
+}
+
+/// It is neither served nor listed nor said to be absent, and its bytes are still there.
+async fn expect_disputed(stage: &Stage, name: &str) -> Played {
+    stage.until_whole().await?;
+    let client = stage.client(READER);
+    let found = client.get(name).await;
+    assert!(!matches!(found, Ok(Some(_))), "the deleted value is back");
+    assert_eq!(found, Err(Error::PossiblyStale));
+    let query = ListQuery { limit: 10, ..ListQuery::default() };
+    assert_eq!(client.list(query).await.map(drop), Err(Error::PossiblyStale));
+    assert!(matches!(client.get_salvaged(name).await, Ok(Some(_))), "{name} has been erased");
+    Ok(())
+}
+
+/// Only the deleted key is left in doubt.
+async fn accept_and_check(stage: &Stage, kept: Value) -> Played {
+    accept(stage).await?;
+    stage.probe().await;
+    until_served(stage, KEPT, kept).await?;
+    expect_disputed(stage, KEY).await
+}
+
+/// A misses the delete, and is a member in the folders that this gives.
+async fn delete_without_a(stage: &Stage) -> Result<Vec<Files>, Violation> {
+    let folders = folders(stage).await;
+    replace_while_away(stage, A).await?;
+    delete_without_trace(stage).await.map(|()| folders)
+}
+
+#[test]
+fn accepting_survivors_after_a_forgotten_floor_brings_no_deleted_value_back() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        rebuild_from(&stage, &delete_without_a(&stage).await?).await?;
+        accept_and_check(&stage, kept).await?;
+
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+        let listing = stage.client(READER).list(ListQuery { limit: 10, ..ListQuery::default() });
+        assert_eq!(listing.await.map(|it| it.entries.len()), Ok(1));
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_does_accepting_them_as_early_as_that_is_allowed() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 2).await?;
+        let folders = folders(&stage).await;
+        // So only one member is a witness.
+        replace_while_away(&stage, A).await?;
+        replace_while_away(&stage, B).await?;
+        delete_without_trace(&stage).await?;
+        go_back(&stage, State::default(), &folders);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+        accept_and_check(&stage, kept).await
+    });
+}
+
+#[test]
+fn a_disputed_key_can_be_put_again() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        rebuild_from(&stage, &delete_without_a(&stage).await?).await?;
+        accept_and_check(&stage, kept).await?;
+        until_served(&stage, KEY, put(&stage, KEY).await?).await
+    });
+}
+
+#[test]
+fn a_dispute_outlasts_later_floors_and_a_move() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        rebuild_from(&stage, &delete_without_a(&stage).await?).await?;
+        accept_and_check(&stage, kept).await?;
+        stage.raise_the_floor().await?;
+        drain(&stage, &[B]).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+#[test]
+fn a_second_restore_to_the_same_folders_brings_no_deleted_value_back() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        let folders = delete_without_a(&stage).await?;
+        rebuild_from(&stage, &folders).await?;
+        accept_and_check(&stage, kept).await?;
+        let later = put(&stage, "later").await?;
+        stage.raise_the_floor().await?;
+        sleep(stage.layout.upkeep.seal_every).await;
+        rebuild_from(&stage, &folders).await?;
+        until_served(&stage, KEPT, kept).await?;
+        until_served(&stage, "later", later).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// B and C have forgotten the partition, so A has the only word among the members.
+#[test]
+fn witnesses_that_have_no_seat_in_the_rebuilt_map_pass_their_floor_on() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 3).await?;
+        let folders = delete_without_a(&stage).await?;
+        drain(&stage, &[B, C]).await?;
+        let later = put(&stage, "later").await?;
+        stage.raise_the_floor().await?;
+        rebuild_from(&stage, &folders).await?;
+        assert!(trace::counted("floor-passed-on") > 0);
+        accept_and_check(&stage, kept).await?;
+        until_served(&stage, "later", later).await
+    });
+}
+
+/// No saved map knows their disks, so they hand over as lost ones.
+#[test]
+fn so_do_witnesses_that_the_rebuilt_map_has_never_heard_of() {
+    holds(async |stage| {
+        let spares = Vec::from_iter((0..3).map(|_| stage.add_machine(0)));
+        spares.iter().for_each(|machine| machine.start());
+        until("they serve", || spares.iter().all(|it| it.host().is_some())).await?;
+        let kept = prepare(&stage, 0).await?;
+        let folders = folders(&stage).await;
+        spares.iter().for_each(|machine| _ = machine.add_drive());
+        until("they have disks", || spares.iter().all(|it| !it.replicas().is_empty())).await?;
+        replace_while_away(&stage, A).await?;
+        drain(&stage, &[B, C]).await?;
+        delete_without_trace(&stage).await?;
+        rebuild_from(&stage, &folders).await?;
+        accept_and_check(&stage, kept).await
+    });
+}
+
+#[test]
+fn a_split_that_is_forgotten_with_the_floor_changes_nothing() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        let folders = folders(&stage).await;
+        replace_while_away(&stage, A).await?;
+        stage.order(Operation::Split).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        let epoch = stage.map().epoch();
+        let has_risen = || stage.map().partitions().all(|(_, it)| it.horizon > epoch);
+        until_nothing(async || {
+            for nth in 0..8 {
+                stage.client(READER).delete(&format!("another {nth}")).await.ok();
+            }
+            sleep(ms(500)).await;
+            (!has_risen()).then(|| "the floors do not rise".into())
+        })
+        .await?;
+        sleep(stage.layout.upkeep.seal_every).await;
+        rebuild_from(&stage, &folders).await?;
+        accept_and_check(&stage, kept).await
+    });
+}
+
+/// A was replaced before the backup, and its node is given up for the rebuild.
+#[test]
+fn a_disk_that_returns_after_the_survivors_were_accepted_brings_no_deleted_value_back() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 2).await?;
+        replace_while_away(&stage, A).await?;
+        stage.until_whole().await.ok();
+        let folders = folders(&stage).await;
+        delete_without_trace(&stage).await?;
+        go_back(&stage, State::default(), &folders);
+        stage.machines().iter().filter(|it| it.id != A).for_each(|machine| machine.start());
+        let without = vec![Machine::name(A)];
+        stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
+        until("all have answered", || stage.map().unheard().next().is_none()).await?;
+        let votes = || stage.map().members(PARTITION).unwrap().disks.iter().all(|it| it.votes);
+        until("the members vote", votes).await?;
+        let no_floor = stage.hold_change(B, "FinishRound");
+        accept(&stage).await?;
+        stage.machine(A).start();
+        until("it has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        stage.probe().await;
+        drop(no_floor);
+        until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// The restored registry uses the epochs below the forgotten floor again. The witnesses lack what is
+/// written then, just as if it had been deleted.
+#[test]
+fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 3).await?;
+        let folders = folders(&stage).await;
+        let (registry, drives) = (stage.registry.backup(), [A, B, C].map(|it| stage.snapshot(it)));
+        drain(&stage, &[A, B, C]).await?;
+        for _ in 0..4 {
+            stage.raise_the_floor().await?;
+        }
+        sleep(stage.layout.upkeep.seal_every).await;
+        let floor = stage.map().partition(PARTITION).expect("it is placed").floor;
+
+        go_back(&stage, registry, &folders);
+        [A, B, C].into_iter().zip(drives).for_each(|(node, image)| stage.roll_back(node, 0, image));
+        [A, B, C, WRITER, READER].into_iter().for_each(|node| stage.machine(node).start());
+        stage.order(Operation::TrustRegistry).await?;
+        until_served(&stage, KEPT, kept).await?;
+        let second = put(&stage, "second").await?;
+        assert!(stage.map().epoch() < floor && stage.machine(E).host().is_none());
+
+        rebuild_from(&stage, &folders).await?;
+        assert!(stage.machine(F).host().is_some());
+        accept(&stage).await?;
+        until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, "second").await?;
+        assert_eq!(stage.client(READER).get_salvaged("second").await, Ok(Some(second)));
+        Ok(())
+    });
+}
+
+/// The saved maps have a floor above every key, and seat three disks that are empty now.
+#[test]
+fn members_that_have_since_forgotten_a_partition_do_not_have_its_keys_dropped() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 3).await?;
+        stage.raise_the_floor().await?;
+        let folders = folders(&stage).await;
+        drain(&stage, &[A, B, C]).await?;
+        rebuild_from(&stage, &folders).await?;
+        until_nothing(async || {
+            stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+            let found = stage.client(READER).get(KEPT).await;
+            assert_ne!(found, Ok(None), "the key has been erased");
+            (found != Ok(Some(kept))).then(|| format!("it gives {found:?}"))
+        })
+        .await
+    });
+}
