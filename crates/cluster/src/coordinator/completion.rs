@@ -10,6 +10,7 @@ use cairn_map::Bucket;
 use cairn_store::{Key, Version};
 
 use super::claim::{Claim, Proposer, Write};
+use super::quorum_read::Goal;
 use super::reserve::Author;
 use crate::message::Source;
 use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, key};
@@ -59,7 +60,13 @@ impl Coordinator {
 
     pub(crate) async fn abort(self: &Arc<Self>, key: Key, id: UploadId) -> Result<(), Error> {
         let mut proposer = Proposer::prepare(self, &key).await?;
-        self.stat(&key::upload_for(&key, id), false).await?.ok_or(Error::NoSuchUpload)?;
+        let upload = key::upload_for(&key, id);
+        let finding = self.read_quorum(&upload, Goal::Stat).await?;
+        if finding.holding.is_some_and(|it| it.version.is_disputed()) {
+            // It ends now, but nobody can say whether it had been completed.
+            return self.remove_upload(upload).await.and(Err(Error::Unavailable));
+        }
+        finding.certain(false)?.ok_or(Error::NoSuchUpload)?;
         let claim = Claim { write: None, ends: Some(id), body: Source::Nothing, size_bytes: 0 };
         proposer.propose(claim).await.map(drop)
     }

@@ -45,7 +45,7 @@ impl Floors {
         Self { floors: floors.map(|(&id, &floor)| (id, floor)).collect(), ..*self }
     }
 
-    /// Whether this is a write of an object, or a claim to one, from below its floor.
+    /// Whether this is a write from below its floor, and of a kind that can be disputed.
     pub fn cover(&self, map: &Map, key: &[u8], version: Version) -> bool {
         let floor = piece_of(map, self.partition_count, key).and_then(|id| self.floors.get(&id));
         floor.is_some_and(|floor| version.born_in() < floor.0)
@@ -264,6 +264,8 @@ fn whole_of(map: &Map, piece: PartitionId) -> PartitionId {
 
 /// Which of `count` partitions has `key`, if that is of a kind which can be disputed.
 fn piece_of(map: &Map, count: u32, key: &[u8]) -> Option<PartitionId> {
-    let key = Parsed::of(key).filter(|it| matches!(it.kind, Kind::Object | Kind::Claim))?;
+    // Parts, tags and salvage are reached only through one of these.
+    let kinds = [Kind::Object, Kind::Upload, Kind::Claim];
+    let key = Parsed::of(key).filter(|it| kinds.contains(&it.kind))?;
     map.partitioner().split_to(count).partition_of(key.bucket, key.group())
 }

@@ -1,11 +1,12 @@
 //! A registry that is rebuilt from maps which are older than a floor.
 
-use cairn_cluster::{Error, ListQuery, Operation};
+use cairn_bench::history::Condition;
+use cairn_cluster::{Error, ListQuery, Operation, key};
 use cairn_map::registry::State;
 use cairn_map::{DiskId, NodeId};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{executor::sleep, trace};
-use cairn_sim::cluster::{Crash, Files, Machine, Value, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Files, Layout, Machine, Value, ms, until, until_nothing};
 
 use crate::old_copies::delete_without_trace;
 use crate::stage::*;
@@ -47,7 +48,14 @@ async fn rebuild_from(stage: &Stage, folders: &[Files]) -> Played {
     go_back(stage, State::default(), folders);
     stage.machines().iter().for_each(|machine| machine.start());
     stage.order(REBUILD).await?;
-    until("all have answered", || stage.map().unheard().next().is_none()).await
+    // A disk that has been through an earlier rebuild may ask for one that goes further.
+    until_nothing(async || {
+        let unheard =
+            stage.map().unheard().next().map(|node| format!("{node} has not answered"))?;
+        stage.operate(READER, REBUILD).await.ok();
+        Some(unheard)
+    })
+    .await
 }
 
 /// The disk of `node` keeps all that it has.
@@ -175,6 +183,7 @@ fn a_second_restore_to_the_same_folders_brings_no_deleted_value_back() {
         stage.raise_the_floor().await?;
         sleep(stage.layout.upkeep.seal_every).await;
         rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
         until_served(&stage, "later", later).await?;
         expect_disputed(&stage, KEY).await
@@ -267,6 +276,93 @@ fn a_disk_that_returns_after_the_survivors_were_accepted_brings_no_deleted_value
     });
 }
 
+/// A has the claim of a conditional put, and has missed both its commit and the delete.
+#[test]
+fn an_old_claim_does_not_write_a_deleted_value_again() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        let folders = folders(&stage).await;
+        let commits = stage.hold_commits([A, B, C], false);
+        let write = stage.client(WRITER).put_if(KEY, 300, Condition::Absent);
+        stage.until_caught(&commits, 3).await?;
+        stage.machine(A).crash(Crash::Power);
+        commits.release();
+        write.await.expect("two are well");
+        replace_while_away(&stage, A).await?;
+        delete_without_trace(&stage).await?;
+        rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
+        until_served(&stage, KEPT, kept).await?;
+        sleep(stage.layout.config.sweep_every * 4).await;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+        Ok(())
+    });
+}
+
+#[test]
+fn an_upload_that_was_aborted_cannot_be_completed() {
+    let for_long = |layout: &mut Layout| layout.config.upload_lifetime = ms(3_600_000);
+    holds_with(for_long, async |stage| {
+        let (kept, client) = (prepare(&stage, 1).await?, stage.client(WRITER));
+        let mut upload = client.create_upload("upload", 100).await.expect("all are well");
+        client.put_part(&mut upload, 100).await.expect("all are well");
+        let folders = folders(&stage).await;
+        replace_while_away(&stage, A).await?;
+        client.abort(&upload).await.expect("all are well");
+        delete_without_trace(&stage).await?;
+        rebuild_from(&stage, &folders).await?;
+        accept_and_check(&stage, kept).await?;
+        assert_eq!(client.complete(upload.clone()).await, Err(Error::PossiblyStale));
+        assert_eq!(client.abort(&upload).await, Err(Error::Unavailable));
+        assert_eq!(client.abort(&upload).await, Err(Error::NoSuchUpload));
+        Ok(())
+    });
+}
+
+/// Makes the disks of `nodes` look as an earlier release would have left them, and stops the nodes.
+async fn erase_floor_notes(stage: &Stage, nodes: &[NodeId]) {
+    for machine in nodes.iter().map(|&node| stage.machine(node)) {
+        let erased = machine.perform(async |host| {
+            let store = &host.replicas()[0].store;
+            let (start, end) = (key::local(b"floors/"), key::local(b"floors0"));
+            let notes = store.scan(start, Some(end), 100).await.expect("it is well").entries;
+            for (key, stat) in &notes {
+                store.forget(key.clone(), stat.version).await.expect("it is well");
+            }
+            store.flush().await.expect("it is well");
+            notes.len()
+        });
+        assert!(erased.await > Some(0));
+        machine.crash(Crash::Power);
+    }
+}
+
+#[test]
+fn one_witness_among_disks_with_no_notes_is_enough() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        let folders = delete_without_a(&stage).await?;
+        erase_floor_notes(&stage, &[B, C]).await;
+        rebuild_from(&stage, &folders).await?;
+        accept_and_check(&stage, kept).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "the deleted value is back")]
+fn known_issue_a_deleted_value_returns_if_no_disk_has_noted_the_forgotten_floor() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        let folders = delete_without_a(&stage).await?;
+        erase_floor_notes(&stage, &[B, C, D]).await;
+        rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
+        until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
 /// The restored registry uses the epochs below the forgotten floor again. The witnesses lack what is
 /// written then, just as if it had been deleted.
 #[test]
@@ -279,7 +375,7 @@ fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased()
         for _ in 0..4 {
             stage.raise_the_floor().await?;
         }
-        sleep(stage.layout.upkeep.seal_every).await;
+        delete_without_trace(&stage).await?;
         let floor = stage.map().partition(PARTITION).expect("it is placed").floor;
 
         go_back(&stage, registry, &folders);
@@ -294,6 +390,7 @@ fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased()
         assert!(stage.machine(F).host().is_some());
         accept(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, KEY).await?;
         expect_disputed(&stage, "second").await?;
         assert_eq!(stage.client(READER).get_salvaged("second").await, Ok(Some(second)));
         Ok(())
