@@ -281,10 +281,9 @@ fn a_disk_that_returns_after_the_survivors_were_accepted_brings_no_deleted_value
 fn an_old_claim_does_not_write_a_deleted_value_again() {
     holds(async |stage| {
         let kept = prepare(&stage, 1).await?;
-        stage.client(WRITER).delete(KEY).await.expect("all are well");
-        let folders = folders(&stage).await;
+        let (value, folders) = (put(&stage, KEY).await?, folders(&stage).await);
         let commits = stage.hold_commits([A, B, C], false);
-        let write = stage.client(WRITER).put_if(KEY, 300, Condition::Absent);
+        let write = stage.client(WRITER).put_if(KEY, 300, Condition::Is(value.id));
         stage.until_caught(&commits, 3).await?;
         stage.machine(A).crash(Crash::Power);
         commits.release();
@@ -295,8 +294,7 @@ fn an_old_claim_does_not_write_a_deleted_value_again() {
         accept(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
         sleep(stage.layout.config.sweep_every * 4).await;
-        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
-        Ok(())
+        expect_disputed(&stage, KEY).await
     });
 }
 
