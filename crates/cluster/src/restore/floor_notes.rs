@@ -153,17 +153,40 @@ impl FloorNotes {
     }
 
     /// The partitions in which `map` takes `disk` for a settled member, though that has left them
-    /// since. To join again it would have raised its stamp.
-    pub async fn left_since(&self, map: &Map, disk: &Disk) -> Result<Vec<PartitionId>, Error> {
-        let table = self.table(map.partition_count()).await?.read();
-        let has_left =
-            |it| matches!(table.notes.get(&it), Some(&Note::Left { stamp }) if stamp >= disk.stamp);
-        let left = map.partitions_of(disk).filter(|&(id, ref partition)| {
-            partition.floor > Epoch(0)
-                && map.settled_members(id).any(|it| it == disk.id)
-                && table.pieces(map.partition_count(), id).any(has_left)
-        });
-        Ok(left.map(|(id, _)| id).collect())
+    /// since. It has raised its stamp to `found` meanwhile, and to join again it would have raised
+    /// the map's.
+    pub async fn left_since(
+        &self,
+        map: &Map,
+        disk: &Disk,
+        found: u64,
+    ) -> Result<Vec<PartitionId>, Error> {
+        let (count, mut left, mut unnoted) = (map.partition_count(), Vec::new(), BTreeSet::new());
+        let table = self.table(count).await?;
+        for (id, partition) in map.partitions_of(disk) {
+            if partition.floor > Epoch(0) && map.settled_members(id).any(|it| it == disk.id) {
+                let table = table.read();
+                let notes =
+                    Vec::from_iter(table.pieces(count, id).flat_map(|it| table.notes.get(&it)));
+                if notes.iter().any(|it| matches!(it, Note::Left { stamp } if *stamp >= disk.stamp))
+                {
+                    left.push(id);
+                } else if notes.is_empty() && found > disk.stamp {
+                    unnoted.insert(id);
+                }
+            }
+        }
+        // An earlier release left with no note. All that shows it then is that no key is left.
+        let mut next = Some(Key::new());
+        while let Some(start) = next.filter(|_| !unnoted.is_empty()) {
+            let page = self.store.scan_readable(start, None, PAGE_ENTRIES).await?;
+            for id in page.entries.iter().filter_map(|(key, _)| key::partition(map, key)) {
+                unnoted.remove(&id);
+            }
+            next = page.next;
+        }
+        left.extend(unnoted);
+        Ok(left)
     }
 
     /// The floors that the disk has settled, and that a rebuild has cost `map`.

@@ -396,20 +396,71 @@ fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased()
 }
 
 /// The saved maps have a floor above every key, and seat three disks that are empty now.
+async fn forget_that_all_members_have_left(stage: &Stage, without_notes: &[NodeId]) -> Played {
+    let kept = prepare(stage, 3).await?;
+    stage.raise_the_floor().await?;
+    let folders = folders(stage).await;
+    drain(stage, &[A, B, C]).await?;
+    erase_floor_notes(stage, without_notes).await;
+    rebuild_from(stage, &folders).await?;
+    until_nothing(async || {
+        stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+        let found = stage.client(READER).get(KEPT).await;
+        assert_ne!(found, Ok(None), "the key has been erased");
+        (found != Ok(Some(kept))).then(|| format!("it gives {found:?}"))
+    })
+    .await
+}
+
 #[test]
 fn members_that_have_since_forgotten_a_partition_do_not_have_its_keys_dropped() {
+    holds(async |stage| forget_that_all_members_have_left(&stage, &[]).await);
+}
+
+#[test]
+fn nor_do_those_that_forgot_it_under_an_earlier_release() {
+    holds(async |stage| forget_that_all_members_have_left(&stage, &[A, B, C]).await);
+}
+
+/// The one witness copies the value last, while the others already vote with it.
+#[test]
+fn every_member_has_the_dispute_before_survivors_are_accepted() {
     holds(async |stage| {
-        let kept = prepare(&stage, 3).await?;
-        stage.raise_the_floor().await?;
+        prepare(&stage, 2).await?;
         let folders = folders(&stage).await;
-        drain(&stage, &[A, B, C]).await?;
+        replace_while_away(&stage, A).await?;
+        replace_while_away(&stage, B).await?;
+        delete_without_trace(&stage).await?;
+        erase_floor_notes(&stage, &[D, E]).await;
+        let (late, _untold) = (stage.hold_rounds(C), stage.hold(C, [A, B], "Gather"));
         rebuild_from(&stage, &folders).await?;
-        until_nothing(async || {
-            stage.operate(READER, Operation::AcceptSurvivors).await.ok();
-            let found = stage.client(READER).get(KEPT).await;
-            assert_ne!(found, Ok(None), "the key has been erased");
-            (found != Ok(Some(kept))).then(|| format!("it gives {found:?}"))
-        })
-        .await
+        until("A and B vote", || [A, B].iter().all(|&it| stage.disk(it).unsynced.is_empty()))
+            .await?;
+        sleep(ms(1000)).await;
+        let release = async {
+            sleep(ms(300)).await;
+            drop(late);
+        };
+        futures::join!(accept(&stage), release).0?;
+        let _cut = stage.cut(READER, [C]);
+        assert_eq!(stage.client(READER).get(KEY).await, Err(Error::PossiblyStale));
+        Ok(())
+    });
+}
+
+/// What is handed over later would be served before a witness had seen it.
+#[test]
+fn survivors_are_not_accepted_during_the_roll_call() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        let folders = delete_without_a(&stage).await?;
+        let answer = stage.hold_change(WRITER, "AnswerRollCall");
+        go_back(&stage, State::default(), &folders);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        until("only one is unheard", || stage.map().unheard().count() == 1).await?;
+        assert!(stage.operate(READER, Operation::AcceptSurvivors).await.is_err());
+        drop(answer);
+        accept_and_check(&stage, kept).await
     });
 }
