@@ -442,8 +442,10 @@ fn every_member_has_the_dispute_before_survivors_are_accepted() {
             drop(late);
         };
         futures::join!(accept(&stage), release).0?;
-        let _cut = stage.cut(READER, [C]);
-        assert_eq!(stage.client(READER).get(KEY).await, Err(Error::PossiblyStale));
+        for node in [A, B, C] {
+            let held = stage.machine(node).replicas()[0].store.peek(&stage.store_key(KEY));
+            assert!(held.flatten().is_some_and(|it| it.version.is_disputed()), "{node}: {held:?}");
+        }
         Ok(())
     });
 }
