@@ -78,7 +78,7 @@ no scene turned all folders back across one. The new scene in `roll_call.rs` fai
 | **Keep the epoch of the last rise, and doubt everything if a rebuild has skipped it.** | Chosen. It is one flush for each pass that drops tombstones, which was not timed. |
 
 The doubt is cast even if no disk missed a delete. It is not cast if every disk that dropped a tombstone is gone, or if the registry was restored and written to until some floor rose
-later than the forgotten one.
+later than the forgotten one. Each partition's floor is [now kept on its disks too](bugs/accepting-after-a-forgotten-floor.md), as accepting that doubt brought deleted values back.
 
 On 2 of the 24 seeds the rebuild was refused for ever, with or without that cure. The node that was asked had never heard of the one with the best map, and the one it chose could only refuse. That one now passes the
 request on.

@@ -1,6 +1,6 @@
 # After a rebuild that lost a floor, accepting the survivors can bring deleted values back
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: partly fixed.
 
 ## How it showed
 
@@ -9,22 +9,44 @@ The rebuilt map has every partition [in doubt](../buckets-on-the-disks.md#a-floo
 
 ## Cause
 
-Only a floor, with the members that settled it, says that what they lack has been deleted. The disks keep no more than the epoch of the last rise, so a merge takes the old value for a write that the others missed.
+Only a floor, with the members that settled it, says that what they lack has been deleted. The disks kept no more than the epoch of the last rise, so a merge took the old value for a write that the others missed.
 
-## Attempts
+## Fix
 
-None was built. This design was worked out by reasoning, and there was no time to test it.
+Each member notes its partitions' floors on its disk. After a rebuild, a value that such a disk lacks below its note is kept as *disputed*: it gives `PossiblyStale` until its key is written again.
+[healing.md](../../docs/healing.md#a-forgotten-floor) has the rules. Only the last option was built.
 
-1. Each member flushes its partition's floor, with the landmark of that history, when it settles or joins, and erases that note before it forgets the partition.
-2. After a rebuild, no disk hands over until all have given their notes in the roll call.
-3. The map takes the highest floor back. Members without that note count as rolled back past it, and so drop what a disk with the note lacks.
-
-It can lose data if it is wrong. A restored registry uses epochs twice, so an acknowledged write of another history may lie below the recalled floor, and step 3 would erase it. Versions do not name their history.
+| | Why not |
+|---|---|
+| Put the floor back, and drop what the disks with the note lack. | A restored registry uses epochs twice, so an acknowledged write of another history may lie below that floor. A scene stages just that. |
+| Rebuild from the disks' copies of the map. | It would drop the same write, and a disk that is away cannot be asked. |
+| Refuse to accept while any key is ambiguous. | One key would hold up its whole partition. |
+| Write the value as lost, and salvage it. | Listings show lost objects, and repair would never rest. |
+| **Set one bit in its version.** | Chosen. It erases nothing, and spreads as any newer write does. |
 
 ## Test
 
-`known_issue_accepting_survivors_after_a_forgotten_floor_brings_a_deleted_value_back`.
+`accepting_survivors_after_a_forgotten_floor_brings_no_deleted_value_back`, and the rest of `crates/sim/tests/cluster/forgotten_floors.rs`. With the notes ignored, 13 scenes failed on 24 seeds of 24.
+Passing a floor on, the two waits of `accept-survivors`, and the rules for claims and for late disks each have a scene that fails without that part alone.
+
+The oracle let any doubt pass once a rebuild had lost a floor. Now it allows only the doubt that the recall itself cast. It allows a dispute only over a write that lay below a floor, and is not
+the last that was acknowledged unless the registry has forked.
+
+Attacked, by its author: a second history, a second restore, a forgotten split, an old claim, an aborted upload, a disk that returns after the acceptance, witnesses with no seat or no id, and disks with no notes.
+That found [a loss of data](members-that-left-after-the-backup.md), which was older than this fix.
 
 ## Cost
 
-Until then: do not restore every node's folder when the registry is lost. One current folder is enough to keep the floor.
+- Each rise of a floor costs each member one small entry, and each pass one flush. None of it was timed.
+- A disputed key fails the listings that reach it until somebody deletes it or puts it again. Each is logged, and no command settles them all.
+- A put that had failed, or a write of a second history, is disputed too if it lies below the floor and a witness lacks it.
+- After such a rebuild, each witness with no seat lists the whole index of each member that it hands over to.
+- After any rebuild, `accept-survivors` waits for the roll call, and merges twice.
+- The top bit of a version's `born` has a meaning, and there are three new messages and one new change to the map.
+
+## What is left
+
+With no witness within reach, the value still returns. A disk writes its first notes within five minutes of serving under this release, so this takes a restore before then, or the loss of every disk with a note.
+`known_issue_a_deleted_value_returns_if_no_disk_has_noted_the_forgotten_floor` shows it.
+
+An earlier release kept only the last rise of any floor. Taking that for each partition's floor was not built: a disk that was behind, or was leaving a partition, would dispute live objects for good.

@@ -33,7 +33,7 @@ The check of marks has also lost its excuse for a conditional write whose tombst
 
 Two fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` in `last_copy.rs`, and a rolled-back disk that shows nothing yet in `versions.rs`.
 
-Any doubt also passes once a rebuild has [lost a floor](accepting-after-a-forgotten-floor.md).
+Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgotten-floor.md). Now only the one that is cast for that does.
 
 ## Test
 
