@@ -439,7 +439,7 @@ fn every_member_has_the_dispute_before_survivors_are_accepted() {
         sleep(ms(1000)).await;
         let release = async {
             sleep(ms(300)).await;
-            drop(late);
+            late.release();
         };
         futures::join!(accept(&stage), release).0?;
         for node in [A, B, C] {
