@@ -23,6 +23,7 @@ mod coordinator;
 mod counters;
 mod entry;
 mod env;
+mod floors;
 mod follower;
 mod jobs;
 pub mod key;

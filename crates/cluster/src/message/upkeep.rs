@@ -7,7 +7,7 @@ use cairn_store::{Key, Stat, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Digest, NodeReport, Root, Selection};
-use crate::restore::Floors;
+use crate::floors::Floors;
 
 /// The answer has up to 2 KiB for each.
 const FEW_ROOTS: usize = 8;

@@ -17,40 +17,13 @@ use cairn_map::{Disk, Epoch, Map, PartitionId};
 use cairn_store::{Error, Handle, Key, Version};
 use futures::future::try_join_all;
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-use crate::Node;
-use crate::key::{self, Kind, Parsed};
+use crate::floors::{Floors, piece_of, whole_of};
+use crate::{Node, key};
 
 const PREFIX: &[u8] = b"floors/";
 const PAGE_ENTRIES: usize = 1024;
-
-/// The floors of some partitions, which may have split further than in the map.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Floors {
-    pub partition_count: u32,
-    pub floors: BTreeMap<PartitionId, Epoch>,
-}
-
-impl Floors {
-    /// The partitions of `map` that they are of, or of a piece of.
-    pub fn partitions(&self, map: &Map) -> BTreeSet<PartitionId> {
-        self.floors.keys().map(|&id| whole_of(map, id)).collect()
-    }
-
-    /// Those that lie in the `wanted` partitions of `map`.
-    pub fn within(&self, map: &Map, wanted: impl Fn(PartitionId) -> bool) -> Self {
-        let floors = self.floors.iter().filter(|(id, _)| wanted(whole_of(map, **id)));
-        Self { floors: floors.map(|(&id, &floor)| (id, floor)).collect(), ..*self }
-    }
-
-    /// Whether this is a write from below its floor, and of a kind that can be disputed.
-    pub fn cover(&self, map: &Map, key: &[u8], version: Version) -> bool {
-        let floor = piece_of(map, self.partition_count, key).and_then(|id| self.floors.get(&id));
-        floor.is_some_and(|floor| version.born_in() < floor.0)
-    }
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Note {
@@ -278,17 +251,4 @@ impl FloorNotes {
         }
         Ok(RwLock::new(table))
     }
-}
-
-/// A half of a partition keeps the low bits of its number.
-fn whole_of(map: &Map, piece: PartitionId) -> PartitionId {
-    PartitionId(piece.0 % map.partition_count().max(1))
-}
-
-/// Which of `count` partitions has `key`, if that is of a kind which can be disputed.
-fn piece_of(map: &Map, count: u32, key: &[u8]) -> Option<PartitionId> {
-    // Parts, tags and salvage are reached only through one of these.
-    let kinds = [Kind::Object, Kind::Upload, Kind::Claim];
-    let key = Parsed::of(key).filter(|it| kinds.contains(&it.kind))?;
-    map.partitioner().split_to(count).partition_of(key.bucket, key.group())
 }

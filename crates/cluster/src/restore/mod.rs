@@ -34,7 +34,7 @@ use tokio::sync::Mutex;
 pub use self::archive::{Archive, FlushCounts};
 pub(crate) use self::catalog::Catalog;
 pub(crate) use self::disk_vow::DiskVow;
-pub(crate) use self::floor_notes::{FloorNotes, Floors};
+pub(crate) use self::floor_notes::FloorNotes;
 use self::flush_notes::FlushNotes;
 use self::monitor::MonitoredArchive;
 pub(crate) use self::ratifier::NO_MAJORITY;

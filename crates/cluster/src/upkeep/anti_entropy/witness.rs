@@ -14,9 +14,9 @@ use cairn_store::{Handle, Key, Stat};
 
 use super::hand_over::{is_there, live_members};
 use super::{HandOver, PAGE_ENTRIES};
+use crate::floors::Floors;
 use crate::key;
 use crate::message::{Answer, Listing, Op, Question, Slices};
-use crate::restore::Floors;
 use crate::upkeep::Host;
 
 /// The members that are to become witnesses, and in which partitions.
