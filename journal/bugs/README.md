@@ -39,6 +39,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
 | [On a sparse file, a spell of failing reads makes garbage collection destroy good objects](failing-reads-under-a-sparse-file.md) | fixed |
 | [A lost disk stops handing over at an unreadable leaf of its index, and is formatted with good keys on it](hand-over-stops-at-a-lost-leaf.md) | fixed |
+| [A rebuild from old folders erases a partition whose members have all been replaced since](members-that-left-after-the-backup.md) | fixed |
 | [A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever](rotten-failed-put-after-a-power-cut.md) | fixed |
 | [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
 
@@ -47,7 +48,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
-| [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **open** |
+| [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
 | [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
 | [A copy onto itself shows the tags of an earlier object](a-copy-shows-the-tags-of-an-earlier-object.md) | fixed |
