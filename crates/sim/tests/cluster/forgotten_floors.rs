@@ -215,7 +215,7 @@ fn so_do_witnesses_that_the_rebuilt_map_has_never_heard_of() {
         until("they serve", || spares.iter().all(|it| it.host().is_some())).await?;
         let kept = prepare(&stage, 0).await?;
         let folders = folders(&stage).await;
-        spares.iter().for_each(|machine| _ = machine.add_drive());
+        spares.iter().for_each(|machine| machine.add_drive());
         until("they have disks", || spares.iter().all(|it| !it.replicas().is_empty())).await?;
         replace_while_away(&stage, A).await?;
         drain(&stage, &[B, C]).await?;
