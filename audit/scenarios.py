@@ -634,6 +634,13 @@ def two_machines_and_the_registry_go_back_while_the_third_is_away(rig, client, _
         rig.heal()
         rig.wait_for("the registry is rebuilt", lambda: rig.order("rebuild-registry"))
 
+    def is_whole_once_accepted():
+        """If the map that A last saved shows B and C to be old, a doubt is right. A has every write, so none is excused."""
+        status, troubles = rig.admin(A, "/health/whole")
+        if "accepts the survivors" in str(troubles):
+            rig.order("accept-survivors")
+        return status == 200
+
     first_writes(rig)
     rig.kill(*rig.nodes, cleanly=True)
     rig.back_up_registry()
@@ -647,6 +654,7 @@ def two_machines_and_the_registry_go_back_while_the_third_is_away(rig, client, _
         rig.roll_back(node)
     rig.isolate(A)
     rig.start_all(meanwhile=without_a)
+    rig.wait_for("the cluster is whole, or would be but for a doubt", is_whole_once_accepted)
     conclude(rig, client)
 
 
