@@ -136,6 +136,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [The cluster's oracle lets pass more than the three limits allow](oracle-excuses.md) | **partly fixed** |
 | [A small step of etcd's clock counts as a restart, and can fail a test by chance](a-step-of-the-clock-ends-a-run.md) | fixed |
+| [A scenario of the short audit fails now and then, as it forbids a doubt that is right](an-audit-scenario-forbids-a-right-doubt.md) | fixed |
 | [The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit](the-oracle-finds-no-version-for-tags.md) | fixed |
 | [The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo](the-store-oracle-and-a-lost-batch-of-moves.md) | fixed |
 | [Three earlier fixes had no test](three-fixes-had-no-test.md) | fixed |
