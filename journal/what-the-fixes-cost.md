@@ -1,0 +1,18 @@
+# What the fixes cost together
+
+Commit 13e223f against bd6f8aa, which has [nearly all of the fixes](bugs/README.md), in turns on one virtual machine of 32 cores. Each had five runs of
+
+    cargo xtask compare --runs 1 --dev "--disk-size 8GiB" --bench "--clients 128 --warmup 2s --duration 10s"
+
+| Medians, and ranges | ops/s | Per core-second |
+|---|--:|--:|
+| `thumbnails`, 13e223f | 34,385 (18,628 to 39,944) | 3,264 |
+| `thumbnails`, bd6f8aa | 31,944 (25,067 to 39,954) | 3,209 |
+| `archive`, 13e223f | 6,682 (4,576 to 8,396) | 835 |
+| `archive`, bd6f8aa | 7,907 (4,940 to 9,304) | 867 |
+
+No request failed, and no answer was wrong. **No cost shows, but one of 20% could hide here:** the host was shared, and the runs of one build differ by a factor of two.
+The machine was also slower than that of the README's figures, so the two cannot be compared.
+
+These workloads change no tags and make no conditional writes. Those, and each part of an upload, now take more round trips, which were counted and not timed. Each bug's file says what its fix cost.
+The largest cost is not in speed: after a power cut that [takes the registry too](bugs/a-restored-registry-is-believed.md), nothing is served until every node is back or an operator acts.
