@@ -28,4 +28,5 @@ Random runs now hang drives, and `cairn-sim healing` demands healing while they 
 One allocation and a few atomic operations for each request to a device (not measured). An idle drive is read every 4 s, so it never spins down. A field in the report. A wrong verdict costs a rebuild and erases nothing.
 
 Attacked: real processes on modelled hard disks were overloaded by 1,000 clients for 40 s, once with small objects, and once with 1 to 4 MiB on drives slowed threefold, where gets took up to 27 s. No drive was called hung.
-By reading: each new try to open a hung drive leaves one more read waiting, at most one in 14 s, until the drive answers or the node restarts. That is left.
+By reading: each new try to open a hung drive left one more read waiting, without bound. Now a drive is asked nothing more while the requests of four tries are unanswered
+(`a_hung_drive_is_not_given_more_and_more_reads_and_opens_once_it_answers`). So a drive that has lost all of those for good, and works again, stays closed until its node restarts.

@@ -100,6 +100,23 @@ fn a_node_that_starts_with_a_hung_drive_gets_ready_and_names_it() {
 }
 
 #[test]
+fn a_hung_drive_is_not_given_more_and_more_reads_and_opens_once_it_answers() {
+    among_five(async |world| {
+        let machine = world.machine(BROKEN);
+        machine.crash(Crash::Power);
+        let drive = machine.drives().remove(0);
+        drive.set_hang(Some(Hang::Reads));
+        machine.start();
+        sleep(ms(100_000)).await;
+        let unanswered = drive.requests();
+        sleep(ms(100_000)).await;
+        assert_eq!(drive.requests(), unanswered, "its requests pile up");
+        drive.set_hang(None);
+        until("it serves", || !machine.replicas().is_empty()).await
+    });
+}
+
+#[test]
 fn a_node_whose_folder_is_full_is_rebuilt() {
     a_drain_ends_beside(Ailment::FailingFolder, "state_dir");
 }

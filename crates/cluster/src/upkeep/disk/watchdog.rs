@@ -45,6 +45,11 @@ impl Watchdog {
         self.is_hung.load(SeqCst)
     }
 
+    /// Whether every request has ended.
+    pub fn is_idle(&self) -> bool {
+        [&self.checked, &self.recent].iter().all(|cohort| cohort.lock().has_ended())
+    }
+
     /// What `work` gives, or `None` if the drive hangs meanwhile.
     pub async fn unless_hung<T>(
         &self,

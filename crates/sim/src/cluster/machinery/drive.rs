@@ -204,6 +204,11 @@ impl Drive {
         self.0.lock().hang = hang;
     }
 
+    /// How many requests it has been given so far.
+    pub fn requests(&self) -> u64 {
+        self.0.lock().last_id
+    }
+
     fn hangs_on(&self, command: &Command) -> bool {
         match (self.0.lock().hang, command) {
             (None, _) | (_, Command::Yield(_)) => false,
