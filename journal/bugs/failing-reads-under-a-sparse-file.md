@@ -19,7 +19,8 @@ With buffered I/O the page cache could answer them, so a file drops its cached p
 ## Test
 
 `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` and `recovery_does_not_take_a_spell_of_failing_reads_under_a_sparse_file_for_the_end_of_the_log`
-(`sim/tests/store/file_system.rs`). The dropping of cached pages has no test, as nothing here makes a real file's reads fail.
+(`sim/tests/store/file_system.rs`). `a_read_that_fails_drops_the_cached_pages_of_a_buffered_file` (`disk/tests/real.rs`) makes a real file's read fail by cutting the file short.
+It checks nothing on a file system that cannot say what is cached (`RWF_NOWAIT`).
 
 ## Cost
 

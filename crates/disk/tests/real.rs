@@ -3,6 +3,8 @@
 #![cfg(test)]
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::IoSliceMut;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -13,7 +15,11 @@ use cairn_disk::{
     Activity, Command, Completion, Control, Device, Disk, Faults, Interface, Io, IoError, IoId,
     OpenError, Options, Priority, Profile, SECTOR_BYTES, Sink, open,
 };
-use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
 
 const SECTORS: usize = 2048;
 const PLAIN: Options = Options {
@@ -121,7 +127,11 @@ fn offsets_are_not_cut_to_32_bits_of_bytes_or_of_sectors() {
 /// Runs `work` on a thread for which the kernel fails every `fsync` and `fdatasync`, as it does
 /// for all the threads that this one starts.
 fn with_failing_syncs(work: impl FnOnce() + Send) {
-    let calls = [libc::SYS_fsync, libc::SYS_fdatasync].map(|call| (call, Vec::new()));
+    with_failing([libc::SYS_fsync, libc::SYS_fdatasync].map(|call| (call, Vec::new())), work);
+}
+
+/// The same for any system calls, each if one of its rules applies or it has none.
+fn with_failing<const N: usize>(calls: [(i64, Vec<SeccompRule>); N], work: impl FnOnce() + Send) {
     let (others, these) = (SeccompAction::Allow, SeccompAction::Errno(libc::EIO as u32));
     let processor = std::env::consts::ARCH.try_into().unwrap();
     let filter = SeccompFilter::new(calls.into(), others, these, processor).unwrap();
@@ -132,6 +142,47 @@ fn with_failing_syncs(work: impl FnOnce() + Send) {
             work();
         });
     });
+}
+
+/// Runs `work` as if no file system had direct I/O.
+fn with_buffered_io(work: impl FnOnce() + Send) {
+    let sets_flags =
+        SeccompCondition::new(1, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::F_SETFL as u64);
+    let rule = SeccompRule::new(vec![sets_flags.unwrap()]).unwrap();
+    with_failing([(libc::SYS_fcntl, vec![rule])], work);
+}
+
+/// The store tells a bad sector from a failing drive by reading another place, and learns nothing if
+/// the page cache answers. Here a read fails because the file has been cut short.
+#[test]
+fn a_read_that_fails_drops_the_cached_pages_of_a_buffered_file() {
+    for interface in [Interface::Auto, Interface::Threads] {
+        with_buffered_io(|| {
+            // The usual folder may be in memory, where there is nothing but the cache.
+            let _folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+            let path = _folder.path().join("disk");
+            let disk = open(&path, &Options { interface, ..PLAIN }).unwrap();
+            assert!(disk.description().contains("buffered"), "{disk:?}");
+            let file = File::options().read(true).write(true).open(&path).unwrap();
+            let scratch = Scratch { _folder, path, disk };
+            let is_cached = || {
+                let mut byte = [0];
+                match preadv2(&file, &mut [IoSliceMut::new(&mut byte)], 0, ReadWriteFlags::NOWAIT) {
+                    Ok(_) => Some(true),
+                    Err(Errno::AGAIN) => Some(false),
+                    Err(_) => None,
+                }
+            };
+            file.set_len((SECTORS / 2 * SECTOR_BYTES) as u64).unwrap();
+            scratch.run(write(0, 1)).unwrap();
+            scratch.run(Command::Flush).unwrap();
+            if is_cached().is_none() {
+                return eprintln!("not checked: this file system does not say what is cached");
+            }
+            scratch.run(read(SECTORS - 1)).unwrap_err();
+            assert_eq!(is_cached(), Some(false), "{interface:?}");
+        });
+    }
 }
 
 /// No test can cut the power under a real file, and a killed process leaves its writes in the
