@@ -1,6 +1,6 @@
 # Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: fixed.
 
 ## How it showed
 
@@ -12,36 +12,48 @@ With objects of just over 1 MiB, puts fell to about 2 a second of 55. Up to 29% 
 - A get was read from the disk before its memory was charged, and dropped if there was none.
 - Admission control counted requests and not bytes, so a disk's queue was full before anything was shed. Streamed windows were not counted at all.
 - While a node shed load, it refused puts of two windows as long bodies, but not gets of that size.
+- Puts that had been admitted piled up while they reserved their versions, and then joined the queue of commits together, to three times its limit.
+- A disk whose writes waited over a second counted as stalled, however many it finished. It then refused votes too, and the refused calls came again.
+- Behind a long queue of gets, a hard disk was given 16 long reads for each turn of 1.25 MiB of commits. Puts got a sixth of its time, and timed out.
+- With the load on all three nodes, no node's own queue was long enough to shed. In simulation 92% of the requests then failed with `ServiceUnavailable`.
 
 ## Fix
 
-While memory is short, a get finds out its size and is charged before it reads (`s3/src/clients/charge.rs`). A write that carries a whole window counts as three requests,
-and so does a stream that waits for its quorum. Puts and gets count as long from the same size on.
+- While memory is short, a get finds out its size and is charged before it reads (`s3/src/clients/charge.rs`).
+- A request that moves a whole window counts as three. A get is taken to be as large as the last few. Puts and gets count as long from the same size on.
+- A write of over 128 KiB is judged again just before its body is sent (`Node::admit_commit`). It gets `SlowDown` if the queue of commits is at its limit, or if it needs a disk that has just refused a call.
+- A disk that gets through 16 MiB of its queue in a second has not stalled.
+- While a commit waits, the elevator sends no more than a turn's bytes of first reads at once.
 
-That helps, but not reliably. All runs were on a machine with five times as much work as processors:
+The same scene on real processes, on a machine with three times as much work as processors. The last column has `ServiceUnavailable`, and in brackets the connections that closed with no answer.
 
-| Objects | Run | Served a second, of what it can | Puts | Failures that were not `SlowDown` |
-|---|---|---|---|---|
-| 800 KiB | 1 | 140 of 178 | 33 of 89 | 3% |
-| 800 KiB | 2 | 49 of 180 | 5 of 90 | 10% |
-| 1 MiB | 1 | 188 of 120, as gets took the place of puts | 17 of 60 | 3% |
-| 1 MiB | 2 | 117 of 109 | 26 of 52 | 8% |
+| Objects | | Served a second, of what it can | Puts | `SlowDown` | Other failures |
+|---|---|---|---|---|---|
+| 800 KiB | before the last three rules | 139 of 177 | 29 of 86 | 5,121 | 264 (24) |
+| 800 KiB | three runs | 139, 119, 191 of 181 | 49, 38, 48 of 92 | 7,476, 7,264, 9,032 | 1 (317), 3 (222), 0 (0) |
+| 1 MiB | before | 259 of 115 | 17 of 56 | 3,871 | 51 (3) |
+| 1 MiB | three runs | 158, 149, 161 of 118 | 34 of 60 in each | 5,448, 4,182, 5,151 | 0 (40), 0 (132), 0 (59) |
 
-## Attempts
+Those connections were not traced. A refusal closes its connection if the body is over 1 MiB or takes over a second to come, and the clients were short of processors.
 
-The queue of commits still grows to three times its limit, since many puts are let in together while their bodies are on the way. And the queue of reads seldom sheds, so gets crowd puts out.
-Two things were tried and taken back: judging a large put again once its body has come, and weighing each get by the mean size of recent ones. With both, 64 of 179 were served at 800 KiB.
-The second did not make a scripted scene shed either, and why was not found. The first did make such a scene refuse the late puts.
+`hard-disks` shows it in simulated time: `--nodes 3 --disks 1 --size 800KiB --mix 50,0,50 --objects 1200 --popularity uniform --no-scrub --phase 30x5 --phase 240x8 --phase 240x17`.
+Before, 958 were served in the last phase, 9 refused and 11,327 failed. Now, with `--write-cache on`, 2,658 are served, 9,824 refused and one fails. At just over 1 MiB, 50 of 8,115 fail.
+A commit that times out gets `ServiceUnavailable`, because it may yet take effect.
 
-A commit that times out in a full queue still gets `ServiceUnavailable`, because it may yet take effect.
+## What did not work
+
+Judging a put again when its body has come, and before it reserves its version, changed nothing in simulation. Nor did the rule for stalls help by itself.
 
 ## Test
 
-`an_answer_for_which_there_is_no_room_is_not_made`, `fewer_slow_writes_are_an_overload_if_each_carries_a_window`, and the put of two windows in
-`an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwards`. What is left: `known_issue_large_puts_that_were_let_in_earlier_overfill_a_queue_that_sheds`.
+In `crates/cluster/src/tests/admission.rs`: `a_large_put_that_was_let_in_earlier_does_not_overfill_a_queue_that_sheds`, `large_puts_that_waited_for_their_versions_do_not_overfill_a_queue_that_sheds`,
+`a_large_put_that_needs_a_disk_whose_queue_is_full_is_refused_before_it_is_sent`, `fewer_slow_gets_are_an_overload_if_each_reads_a_window`, `fewer_slow_writes_are_an_overload_if_each_carries_a_window`,
+and the put of two windows in `an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwards`. Elsewhere: `an_answer_for_which_there_is_no_room_is_not_made`,
+`a_disk_with_a_long_queue_has_stalled_only_if_it_gets_through_little_of_it` and `few_long_reads_go_at_once_while_a_commit_waits`.
 
 ## Cost
 
-While memory for bodies is short, each get makes one more round of calls. A node whose disks are too slow for them may shed writes once 86 large uploads are waiting, where it took 257 small ones.
+While memory for bodies is short, each get makes one more round of calls. A node whose disks are too slow may shed once 86 large requests are waiting, where it took 257.
+A large put may be refused after its client has sent the body, and in a stall that fills two of its disks' queues it is refused and not delayed. An overloaded hard disk serves fewer large gets, and more puts.
 
-Attacked: only the changes of its tests were read. They add assertions and remove none.
+Attacked: only the first two rules, by reading the changes of their tests.

@@ -172,6 +172,10 @@ impl Calls {
         }
         self.breaker(seat, Cost::Memory).reset();
         match (response, purpose.cost()) {
+            // A read may also be refused for lack of memory.
+            (Err(Refusal::Busy), _) if purpose != Purpose::Open => {
+                node.health.note_busy(disk, node.now())
+            }
             (Ok(Reply::Occupied(..)) | Err(_), _) | (_, None) => {}
             // Timing hits would make every miss on a hard disk look late, and cost a second seek.
             (Ok(Reply::Opened(_, Some(Contents { cached: true, .. }))), Some(cost)) => {

@@ -126,6 +126,7 @@ impl Coordinator {
         };
         let mut body = Body::new(&self.node, key, stat, read.range, Priority::Foreground);
         let range = body.unread();
+        self.node.admission.reads.measured(range.end - range.start);
         let metadata = match source {
             Some((seat, contents)) => {
                 if contents.hot && contents.lease.is_none() && range.start == 0 {
@@ -186,7 +187,10 @@ impl Coordinator {
         let mut lacks_room = false;
         loop {
             let route = attempts.route(key, access).await?;
-            let slot = self.node.admission.reads.join(self.node.now());
+            let slot = match goal {
+                Goal::Contents { .. } => self.node.admission.reads.join_unmeasured(self.node.now()),
+                _ => self.node.admission.reads.join(self.node.now()),
+            };
             let outcome = {
                 let mut quorum_read =
                     QuorumRead::new(self, route, key, goal, attempts.retries.deadline);

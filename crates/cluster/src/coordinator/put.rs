@@ -13,7 +13,7 @@ use super::Description;
 use super::claim::{Claim, Write};
 use super::put_stream::PutStream;
 use crate::key::{self, Kind, Parsed, Tagged};
-use crate::message::{Content, Source};
+use crate::message::{Content, Source, length};
 use crate::policy::Share;
 use crate::{Condition, Coordinator, Error, Instant, ObjectInfo};
 
@@ -67,6 +67,15 @@ impl Coordinator {
     ) -> Attributes {
         let tags_id = Some(Tagged::id_from(self.node.env.runtime.random()));
         Attributes { etag, parts, modified_ms, tags_id }
+    }
+
+    /// Fails if `body` travels with its commit, and the queues have no room for it. Asked last of
+    /// all, or those that were waiting for their versions would join the queues together.
+    pub(super) fn admit_inline(&self, key: &Key, body: &Source) -> Result<(), Error> {
+        match body {
+            Source::Inline(blocks) => self.node.admit_commit(key, length(blocks)),
+            _ => Ok(()),
+        }
     }
 
     /// Makes `body` the key's value.
@@ -168,6 +177,7 @@ impl Put {
             Some(put_stream) => put_stream,
             unset => {
                 Box::pin(self.coordinator.require_room(key, self.size_bytes)).await?;
+                self.coordinator.node.admit_commit(key, self.size_bytes)?;
                 unset.insert(Box::new(
                     Box::pin(PutStream::new(&self.coordinator, key, self.size_bytes)).await?,
                 ))
@@ -225,6 +235,7 @@ impl Put {
         let (mut proposer, version, dating) = coordinator.prepare_if(&key, condition).await?;
         let attributes =
             coordinator.attributes_of_claim(etag, 0, dating.date_ms(&coordinator.node).await);
+        coordinator.admit_inline(&key, &body)?;
         let write = Some(Write { version, object: Some((attributes, metadata)) });
         let claim = Claim { write, ends: None, body, size_bytes: *size_bytes };
         let version = proposer.propose(claim).await?.unwrap_or(version);

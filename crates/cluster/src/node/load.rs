@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use crate::counters::Event;
-use crate::policy::tuning::SHED_HOLD_TIME;
+use crate::policy::tuning::{LARGE_SHARE, SHED_HOLD_TIME};
 use crate::policy::{Monitor, Share, Signal};
+use crate::route::Seat;
 use crate::{Error, Node};
 
 impl Node {
@@ -37,6 +38,23 @@ impl Node {
     pub(crate) fn admit_body(&self, bytes: u64) -> Result<(), Error> {
         let is_admitted = bytes <= self.config.window_bytes
             || self.admission.admits_long_body(&self.transfers, self.now());
+        if is_admitted { Ok(()) } else { Err(self.refuse()) }
+    }
+
+    /// Fails if a large write of `key` that was admitted should not send its `bytes` after all.
+    ///
+    /// Many are admitted before the first of them has reached the queue of commits. And other nodes
+    /// fill the same disks' queues, so those may be full while that one is short.
+    pub(crate) fn admit_commit(&self, key: &[u8], bytes: u64) -> Result<(), Error> {
+        if bytes <= self.config.window_bytes / LARGE_SHARE {
+            return Ok(());
+        }
+        let (route, now) = (self.route(key), self.now());
+        let needs_busy_disk = route.is_ok_and(|route| {
+            let is_free = |seat: Seat| !self.health.is_busy(route.disks[seat].disk, now);
+            !route.is_write_quorum(is_free) && route.is_write_quorum(|_| true)
+        });
+        let is_admitted = !needs_busy_disk && self.admission.commits.has_room(|| now);
         if is_admitted { Ok(()) } else { Err(self.refuse()) }
     }
 

@@ -26,7 +26,7 @@ impl DiskQueue {
 
     /// A place in the queue, unless it is full.
     pub fn enter(&self, payload_bytes: u64, now: Instant) -> Option<Share> {
-        if self.waiting.used() < self.waiting.limit() / STALLED_QUEUE_SHARE {
+        if self.waiting.used() < self.short_bytes() {
             self.progressed(now);
         } else if self.stall.has_stalled(now) {
             return None;
@@ -35,12 +35,37 @@ impl DiskQueue {
     }
 
     pub fn wrote(&self, began: Instant, now: Instant) {
-        if now - began <= self.stall.threshold {
+        // A write waits for all before it. A disk is only busy if it gets through a short queue's
+        // worth of them in the time that makes a stall.
+        let short_queues = (self.waiting.used() / self.short_bytes().max(1)).max(1);
+        if now - began <= self.stall.threshold * short_queues as u32 {
             self.progressed(now);
         }
     }
 
+    fn short_bytes(&self) -> u64 {
+        self.waiting.limit() / STALLED_QUEUE_SHARE
+    }
+
     fn progressed(&self, now: Instant) {
         self.stall.progressed(now, self.stall.threshold / 100);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_disk_with_a_long_queue_has_stalled_only_if_it_gets_through_little_of_it() {
+        let at = |seconds| Instant(Duration::from_secs(seconds));
+        for (took, has_stalled) in [(2, false), (10, true)] {
+            let queue = DiskQueue::new(&Config::default());
+            let _waiting = queue.enter(64 << 20, at(0)).unwrap();
+            queue.wrote(at(0), at(took));
+            assert_eq!(queue.enter(0, at(took)).is_none(), has_stalled);
+        }
     }
 }

@@ -4,12 +4,12 @@
 //! about whom to ask first and how long to wait, which is why racy updates do no harm.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use cairn_map::DiskId;
 
-use super::tuning::LATENCY_SAMPLES;
+use super::tuning::{LATENCY_SAMPLES, SHED_HOLD_TIME};
 use super::{CircuitBreaker, LatencyEstimator};
 use crate::Instant;
 
@@ -42,8 +42,9 @@ struct Tracker {
     latency: LatencyEstimator,
     /// Counted only up to [`LATENCY_SAMPLES`].
     answers: AtomicU32,
-    /// Kept only for writes.
+    /// These two are kept only for writes.
     nearly_full: AtomicBool,
+    busy_until_us: AtomicU64,
 }
 
 impl Tracker {
@@ -124,6 +125,16 @@ impl DiskHealth {
 
     pub fn set_nearly_full(&self, disk: DiskId, nearly_full: bool) {
         self.tracker(disk, Cost::Stream).nearly_full.store(nearly_full, Relaxed);
+    }
+
+    /// Whether the queue of `disk` has just turned a call away.
+    pub fn is_busy(&self, disk: DiskId, now: Instant) -> bool {
+        (now.0.as_micros() as u64) < self.tracker(disk, Cost::Stream).busy_until_us.load(Relaxed)
+    }
+
+    pub fn note_busy(&self, disk: DiskId, now: Instant) {
+        let until_us = (now + SHED_HOLD_TIME).0.as_micros() as u64;
+        self.tracker(disk, Cost::Stream).busy_until_us.store(until_us, Relaxed);
     }
 }
 

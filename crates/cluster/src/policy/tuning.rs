@@ -22,10 +22,13 @@ pub const BACKLOG_LENGTH: u64 = 64;
 /// A queue this short is never shed, however slow. Batching and seeking need some depth, and a few
 /// clients that wait for their answers slow down by themselves.
 pub const MIN_LIMIT: u64 = 256;
-/// A write that carries a whole window counts as so many more requests. With fewer, a disk's queue
+/// A request that moves a whole window counts as so many more requests. With fewer, a disk's queue
 /// would be full before `MIN_LIMIT` is reached, and nothing would be shed in time. With more, a few
 /// dozen uploads would be.
 pub const REQUESTS_PER_WINDOW: u64 = 2;
+/// A request is large from one part in so many of a window on. Such a write is judged again before
+/// its body is sent. To refuse smaller ones that late would waste most of their work.
+pub const LARGE_SHARE: u64 = 8;
 /// A queue this long is congested at the latency limit, and a shorter one only at twice that.
 pub const LONG_QUEUE: u64 = 1024;
 /// How long congestion is borne if demand has risen. Less would shed bursts that drain unaided.

@@ -3,11 +3,13 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use cairn_map::DiskId;
 use futures::future::{join, join_all};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::stage::{Stage, WINDOW, body};
 use super::world::{Fate, HOP};
+use crate::policy::tuning::REQUESTS_PER_WINDOW;
 use crate::{Config, Error, key};
 
 const RUN: Duration = Duration::from_secs(12);
@@ -16,7 +18,7 @@ const RUN: Duration = Duration::from_secs(12);
 fn name_on(stage: &Stage, disk: u32) -> String {
     let is_on_disk = |name: &String| {
         let route = stage.client.node.route(&key::object(&stage.bucket, name).unwrap()).unwrap();
-        route.seat_of(cairn_map::DiskId(disk)).is_some()
+        route.seat_of(DiskId(disk)).is_some()
     };
     (0..).map(|number: u32| number.to_string()).find(is_on_disk).unwrap()
 }
@@ -149,8 +151,7 @@ async fn fewer_slow_writes_are_an_overload_if_each_carries_a_window() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "joined a queue that was over its limit")]
-async fn known_issue_large_puts_that_were_let_in_earlier_overfill_a_queue_that_sheds() {
+async fn a_large_put_that_was_let_in_earlier_does_not_overfill_a_queue_that_sheds() {
     let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
     let mut early = stage.client.put(&stage.bucket, "early", WINDOW as u64);
     stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(RUN / 4))));
@@ -172,4 +173,76 @@ async fn known_issue_large_puts_that_were_let_in_earlier_overfill_a_queue_that_s
     };
     let (_, outcome) = join(join_all((0..100).map(client)), body_arrives).await;
     assert_eq!(outcome, Err(Error::Overloaded), "it joined a queue that was over its limit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_puts_that_waited_for_their_versions_do_not_overfill_a_queue_that_sheds() {
+    let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+    let slow = [("Reserve", RUN / 12), ("Commit", RUN / 4)];
+    let slow = slow.map(|(call, delay)| [1, 2, 3].map(|node| (node, call, Fate::Delayed(delay))));
+    stage.obstruct(slow.as_flattened());
+    let (node, end) = (&stage.client.node, Instant::now() + 2 * RUN);
+    let client = async |nth: u64| {
+        sleep(Duration::from_millis(10 * nth)).await;
+        while Instant::now() < end {
+            if node.admits_write() {
+                let outcome = stage.put(&nth.to_string(), &body(nth, WINDOW)).await;
+                assert!(matches!(outcome, Ok(_) | Err(Error::Overloaded)), "{outcome:?}");
+            }
+            sleep(Duration::from_millis(100 + nth)).await;
+        }
+    };
+    let watch = async {
+        let (queue, mut before, mut looks) = (&node.admission.commits, u64::MAX, 0);
+        while Instant::now() < end {
+            let is_shedding = queue.is_shedding(node.now());
+            let most = before.max(queue.limit() + REQUESTS_PER_WINDOW);
+            assert!(!is_shedding || queue.length() <= most, "it grew beyond its limit");
+            looks += u32::from(is_shedding);
+            before = if is_shedding { queue.length() } else { u64::MAX };
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(looks > 100, "the queue hardly sheds");
+    };
+    join(join_all((0..300).map(client)), watch).await;
+}
+
+/// The node's own queue of commits is short, as it is when other nodes bring most of the load.
+#[tokio::test(start_paused = true)]
+async fn a_large_put_that_needs_a_disk_whose_queue_is_full_is_refused_before_it_is_sent() {
+    for (full, is_refused) in [(&[3][..], false), (&[2, 3], true)] {
+        let (stage, long) = (Stage::new().await, body(0, 2 * WINDOW));
+        let node = &stage.client.node;
+        let fill = |&disk: &u32| {
+            let replica = stage.servers[disk as usize - 1].replica(DiskId(disk)).unwrap();
+            replica.queue.enter(node.config.disk_queue_bytes, node.now())
+        };
+        let others = Vec::from_iter(full.iter().map(fill));
+        timeout(RUN / 100, stage.put("k", &body(1, 10))).await.ok();
+        assert!(stage.count("overloads") > 0 && node.admits_write());
+        // They have only just found room again.
+        drop(others);
+        assert_eq!(stage.put("long", &long).await.err(), is_refused.then_some(Error::Overloaded));
+        assert_eq!(stage.calls("Append").await.is_empty(), is_refused);
+        stage.put("long", &long).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fewer_slow_gets_are_an_overload_if_each_reads_a_window() {
+    for (size_bytes, sheds) in [(10, false), (WINDOW, true)] {
+        let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+        stage.put("k", &body(0, size_bytes)).await.unwrap();
+        stage.obstruct(&[1, 2, 3].map(|node| (node, "Open", Fate::Delayed(RUN / 12))));
+        let (end, refused) = (Instant::now() + RUN, Cell::new(false));
+        let client = async |nth: u64| {
+            sleep(Duration::from_millis(5 * nth)).await;
+            while Instant::now() < end {
+                stage.get("k").await.unwrap();
+                refused.set(refused.get() || !stage.client.node.admits_read());
+            }
+        };
+        join_all((0..200).map(client)).await;
+        assert_eq!(refused.get(), sheds, "with {size_bytes} bytes each");
+    }
 }

@@ -284,9 +284,15 @@ impl Elevator {
         let queue = &mut self.queues[class as usize];
         queue.served_at = self.now;
         let runs = if class == Class::First { queue.waiting.len() / SORTED_SHARE } else { 1 };
+        // Long reads would otherwise get ten times the bytes of the turn that waits behind them.
+        let rest_bytes = queue.bytes.saturating_sub(TURN_BYTES);
+        let commit_waits = self.turn.is_some() || self.turn_awaited;
         for _ in 0..runs.clamp(1, MOST_SORTED) {
             if let Some(lead) = self.queues[class as usize].remove(0) {
                 self.send_run(lead, class.run_bytes());
+            }
+            if commit_waits && self.queue(class).bytes <= rest_bytes {
+                break;
             }
         }
     }

@@ -7,13 +7,17 @@ use parking_lot::Mutex;
 
 use super::detector::{OverloadDetector, Phase, Tick};
 use crate::policy::StallClock;
-use crate::policy::tuning::{BACKLOG_LENGTH, REQUESTS_PER_WINDOW, TICK};
+use crate::policy::tuning::{
+    BACKLOG_LENGTH, LARGE_SHARE, LATENCY_SAMPLES, REQUESTS_PER_WINDOW, TICK,
+};
 use crate::{Config, Instant};
 
 /// The requests that are at one phase. The counts only steer, so races between them do no harm.
 #[derive(Default)]
 pub(crate) struct RequestQueue {
     window_bytes: u64,
+    /// What recent requests of unknown size have turned out to move: a moving average.
+    expected_bytes: AtomicU64,
     length: AtomicU64,
     limit: AtomicU64,
     shedding_until_us: AtomicU64,
@@ -62,7 +66,22 @@ impl RequestQueue {
         Slot { queue: self, joined: now, weight }
     }
 
-    pub(super) fn has_room(&self, now: impl FnOnce() -> Instant) -> bool {
+    /// The same for one whose size is not known yet. It is taken to be like the last few.
+    pub fn join_unmeasured(&self, now: Instant) -> Slot<'_> {
+        self.join_with(self.expected_bytes.load(Relaxed), now)
+    }
+
+    /// Such a request has turned out to move `bytes`.
+    pub fn measured(&self, bytes: u64) {
+        let (bytes, mean) = (bytes.min(self.window_bytes), self.expected_bytes.load(Relaxed));
+        // While all are small it makes no difference, and every thread can keep its copy.
+        if bytes.max(mean) > self.window_bytes / LARGE_SHARE {
+            let samples = u64::from(LATENCY_SAMPLES);
+            self.expected_bytes.store((mean * (samples - 1) + bytes) / samples, Relaxed);
+        }
+    }
+
+    pub fn has_room(&self, now: impl FnOnce() -> Instant) -> bool {
         let has_room = self.length() < self.limit() || !self.is_shedding(now());
         if !has_room {
             self.refused.fetch_add(1, Relaxed);

@@ -246,3 +246,18 @@ fn the_wait_quoted_to_a_get_is_for_the_run_in_flight_other_first_reads_and_a_com
     (elevator.turn, elevator.turn_awaited) = (Some(elevator.now), false);
     assert_eq!(elevator.read_wait(false), 3 * one + flush);
 }
+
+#[test]
+fn few_long_reads_go_at_once_while_a_commit_waits() {
+    for (len, commit_waits, at_once) in [(MIB, true, 2), (MIB, false, 16), (SECTOR, true, 16)] {
+        let mut bench = Bench::seeking();
+        for nth in 1..=64 {
+            let read = Command::Read { offset: 10 * nth * MIB, len: len as usize };
+            bench.push(read, Priority::Foreground);
+        }
+        if commit_waits {
+            bench.write(0, Priority::Foreground);
+        }
+        assert_eq!(std::iter::from_fn(|| bench.elevator.pop()).count(), at_once);
+    }
+}
