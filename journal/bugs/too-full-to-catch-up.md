@@ -1,6 +1,6 @@
 # A disk that is too full to catch up gives errors with one node away
 
-Kind: hang or crash. Status: open.
+Kind: hang or crash. Status: partly fixed.
 
 ## How it showed
 
@@ -10,10 +10,31 @@ In a scene: one member is full, and the other two take a put. One of those goes 
 
 A get shows a value only once two members have it, and the full disk has no room for the copy. It keeps 2% for such copies, which covers a few.
 
-## Attempts
+## Fix
 
-None. Refusing such puts would let one full disk stop the writes of all its partitions. Showing a value that one reachable disk has would need proof that it was acknowledged. Moving seats off a disk by its real fill would shorten the time at risk.
+Nothing ended that state but deletes, even where other disks had ample room. Now a disk that reports no room for what it has missed gives up a seat in which it is behind (`relieve`, in `map/src/placement/plan.rs`).
+One goes at a time, as its room may be enough for the rest. This is an ordinary move, so it changes no rule of the protocol.
+
+## What is left
+
+The errors remain if a member goes away before that move has ended, or if no other disk can take the seat. Four cures were reasoned through, and none was built.
+
+| Cure | Why not |
+|---|---|
+| Show the one reachable copy | It may be a failed put. When that disk is away and the other is back, the value before returns. |
+| The same, once both other members have settled a later seal | A former member may hand an older failed put to just one of them after that. Only partitions with tombstones are sealed, too. |
+| Write back the version without its bytes | That replaces an acknowledged value by one that has a single copy. |
+| Refuse such puts | One full disk would stop the writes of all its partitions. |
+
+What would do is to tell the two members, durably and before the answer, that the write is committed. That is another flush for such puts, and a field in the index.
 
 ## Test
 
-`known_issue_a_disk_that_is_too_full_to_catch_up_gives_errors_with_one_node_away`, in `crates/sim/tests/cluster/full_disks.rs`.
+In `crates/sim/tests/cluster/full_disks.rs`: `a_disk_that_is_too_full_to_catch_up_gives_its_seat_to_one_that_has_room`, and for what is left
+`known_issue_a_disk_that_is_too_full_to_catch_up_gives_errors_with_one_node_away`. For the planner, `a_full_disk_gives_up_one_seat_at_a_time_and_only_where_it_is_behind`.
+
+## Cost
+
+A partition is copied each time, and may be copied back once the disk has room for it.
+
+Attacked: not yet.

@@ -438,6 +438,26 @@ fn a_zone_that_has_lost_most_of_its_nodes_is_rebuilt_in_the_others_before_its_la
 }
 
 #[test]
+fn a_full_disk_gives_up_one_seat_at_a_time_and_only_where_it_is_behind() {
+    let mut cluster = Cluster::even(6, 1, 1);
+    let disk = cluster.disks_of(1)[0];
+    let obstacles = Obstacles { full: [disk].into(), ..Obstacles::default() };
+    let reliefs = |map: &Map| {
+        let steps = placement::plan(map, 10 * TB, 5, &obstacles).steps.into_iter();
+        Vec::from_iter(steps.filter(|it| it.reason == Reason::Full).map(|it| it.change))
+    };
+    assert_eq!(reliefs(&cluster.map), []);
+    let missed = Vec::from_iter(cluster.map.seated(disk).partitions.iter().skip(3).take(5));
+    missed.iter().for_each(|&partition| cluster.change(Change::MarkBehind { disk, partition }));
+    let [relief] = &reliefs(&cluster.map)[..] else { panic!("one seat should move") };
+    assert!(
+        matches!(relief, Change::StartMove { partition, from, .. } if *from == disk && missed.contains(partition))
+    );
+    cluster.change(relief.clone());
+    assert_eq!(reliefs(&cluster.map), []);
+}
+
+#[test]
 fn a_move_that_can_wait_is_cancelled_when_its_disk_is_full_and_starts_only_where_there_is_room() {
     let mut cluster = Cluster::even(4, 1, 1);
     let disk = cluster.add_node(0, &[16])[0];

@@ -34,6 +34,8 @@ pub enum Reason {
     Rebuild,
     /// A member is being drained.
     Drain,
+    /// A member has no room for the writes that it has missed.
+    Full,
     /// Two members share a zone, and there are three.
     Spread,
     /// A member has more than its share.
@@ -82,6 +84,7 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obs
     };
     planner.review_moves();
     planner.evict();
+    planner.relieve();
     planner.balance();
 
     let shortfall = match (planner.without_disk, planner.without_room) {
@@ -178,6 +181,28 @@ impl<'a> Planner<'a> {
                 if moved.is_none() {
                     break;
                 }
+            }
+        }
+    }
+
+    /// Takes a seat from each disk that has no room for what it has missed. One at a time, as that
+    /// may be room enough for all the rest.
+    fn relieve(&mut self) {
+        for disk in self.obstacles.full.iter().filter_map(|&disk| self.map.disk(disk)) {
+            let is_busy = |id: PartitionId| self.busy[id.0 as usize];
+            if !disk.is_in_service()
+                || !disk.leftover.is_empty()
+                || disk.partitions.iter().any(is_busy)
+            {
+                continue;
+            }
+            let from = self.layout.fleet.index(disk.id);
+            let relief = disk.behind.iter().find_map(|id| {
+                let able = |to| self.can_start(id, from, to, Reason::Full);
+                Some((id, self.choose(beside(self.layout.row(id), from), Reason::Full, able).ok()?))
+            });
+            if let Some((id, to)) = relief {
+                self.hand_over(id, from, to, Reason::Full);
             }
         }
     }

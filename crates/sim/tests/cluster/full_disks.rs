@@ -235,6 +235,21 @@ fn a_rebuild_leaves_a_disk_that_fills_up_meanwhile() {
 }
 
 #[test]
+fn a_disk_that_is_too_full_to_catch_up_gives_its_seat_to_one_that_has_room() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        fill(&stage, C, 0).await;
+        stage.client(WRITER).put("missed", 6000).await.expect("A and B have ample room");
+        let full = stage.disk(C).id;
+        until("C has left", || !stage.holders("missed").contains(&full)).await?;
+        stage.until_whole().await?;
+        stage.machine(A).crash(Crash::Power);
+        get_and_delete(&stage, &["missed".into()]).await;
+        Ok(())
+    });
+}
+
+#[test]
 fn a_drain_passes_over_a_disk_that_is_full() {
     among_six_that_have_room(async |world| {
         fill(world, FULL, 0).await;
