@@ -94,7 +94,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | A failed flush acknowledges nothing; passing read errors destroy nothing | holds | rule `quorum`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
 | Bad bytes and bad disks end no node | holds | rule `died`; case `first-disk-added` |
 | Memory is bounded | holds | rule `memory`; cases `memory`, `list-memory`, `large-put` |
-| An overloaded node says `SlowDown` and keeps serving | **broken**: [overload] | its known issue's test |
+| An overloaded node says `SlowDown` and keeps serving | broken then, and fixed since: [overload] | case `overload`, run by the author of the fix |
 | Copies lie on three nodes and zones, and leave a lost zone | holds | case `most-of-a-rack` |
 
 ### S3

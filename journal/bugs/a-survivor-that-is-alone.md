@@ -10,11 +10,24 @@ On real processes, two nodes of five died. All 143 keys that were on both gave 5
 
 A read needs two members. One cannot tell dead peers from peers that are cut off and go on without it.
 
-## Attempts
+## Why it cannot be fixed while P5 holds
 
-Only by reasoning. A member that has no mark, in a map that is read from the registry after it has answered, has every acknowledged write. But what it has may also be a failed put that the other two lack, while they
-serve the value before. So only a version that is known to be committed could be served, and today only the coordinator that wrote it knows that. It would also contradict the promise that no read is
-answered with fewer than two disks in reach.
+[P5](../../docs/promises.md) says that no read is answered with fewer than two of a key's disks in reach. This bug is that no read is answered with one in reach. So any fix breaks P5.
+
+That is more than wording. Take three nodes and a registry, and two runs. In the first, A and B have died. In the second they are well, and C is cut off from both, but not from the registry. The same messages reach C in both, so it
+answers in both or in neither. The second is a node with no peer, which the outside check requires to answer no read. In a larger cluster the node that is asked may still have peers, but they hold none of the key, and the same two runs apply.
+
+## Without P5
+
+Dropping P5 would not be enough. A member that has no mark, in a map that is read from the registry after it has answered, has every acknowledged write. But take two more runs, in which C has flushed *v* over *u*.
+
+1. A and B flush *v* too, and it is acknowledged. They die, and so does the coordinator, before any further message.
+2. *v* reaches only C, and its coordinator dies. A and B are cut off from C and from the node that is asked.
+
+C and the registry are the same in both. An answer of *u* is stale in the first. An answer of *v* is undone in the second, when A and B serve *u* afterwards. To stop them, C would have to take their votes away for being silent,
+and *v* would be a value that was shown and has one copy.
+
+So only a version that C knows to be committed could be served. For that to cover every acknowledged put, each would need a third round trip before its answer. Versions below the floor need none, but serving those breaks P5 too. Nothing was built.
 
 ## Test
 
