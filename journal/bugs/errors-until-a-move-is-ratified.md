@@ -1,6 +1,6 @@
 # A partition gives errors with one node away while a move is not ratified
 
-Kind: hang or crash. Status: open.
+Kind: hang or crash. Status: partly fixed.
 
 ## How it showed
 
@@ -10,11 +10,30 @@ In a scene: a move ends, its end cannot be ratified, and one of the two members 
 
 Another history may have ended the move the other way, so only the two that stayed make a quorum. Likewise, a joining disk takes no part until the start of its move is ratified.
 
-## Attempts
+## Fix
 
-[No move now starts](unratified-moves-block-catching-up.md) without a majority, which leaves the moves that are under way when it is lost. To count the third disk would let two histories each have a quorum. A cure needs the end of a move
-to be ratified before it takes effect, in two steps. That was not tried.
+- [No move starts](unratified-moves-block-catching-up.md) without a majority.
+- Those that were under way went on to their ends all the same, and each left its partition in need of both members for as long as the majority was away. Now a joining disk copies, but does not
+  record its round, while the leaving member still serves and most nodes seem to be away (`await_a_majority`, in `upkeep/anti_entropy/round.rs`). So the partition keeps four disks, and can do without any one.
+- A get, a reservation or a commit that had begun before the ratification waited for a silent member until it timed out, even if the ratification came 2 ms later. Now each looks at the map while it waits, as a streamed put does.
+
+None of this changes who makes a quorum.
+
+## What is left
+
+A move that starts or ends in the few seconds before half of the nodes are seen to be away, or just before the registry goes. To count the third disk would let two histories each have a quorum.
+Two cures were worked out, and neither was built, as each changes the rules for two histories and neither is simple:
+
+- End a move in two steps. Once the first is proposed it must stand, though today a lost disk or a doubt cancels a move at once.
+- Keep the disk that left in the quorums until the end is ratified. It has no marks by then, so a restored one would be believed, and a write that reached it late could outlast its hand-over.
 
 ## Test
 
-`known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away`, in `crates/sim/tests/cluster/no_majority.rs`.
+In `crates/sim/tests/cluster/no_majority.rs`: `a_drain_does_not_end_without_a_majority_so_its_partition_can_do_without_a_member`, `a_get_or_a_commit_that_is_under_way_goes_on_once_the_end_of_a_move_is_ratified`,
+and for what is left `known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away`.
+
+## Cost
+
+A drain does not end while half of the nodes are away. The disk that left could not have forgotten its keys before they were back anyway.
+
+Attacked: not yet.

@@ -49,6 +49,11 @@ impl Route {
         (0..self.disks.len()).filter(|&seat| !self.disks[seat].excused)
     }
 
+    /// Whether a seat counts toward no quorum, as the move that filled it has yet to be ratified.
+    pub fn has_probationer(&self) -> bool {
+        self.disks.iter().any(Member::is_on_probation)
+    }
+
     /// Where `disk` sits, unless it is lost.
     pub fn seat_of(&self, disk: DiskId) -> Option<Seat> {
         self.seats().find(|&seat| self.disks[seat].disk == disk)

@@ -158,7 +158,7 @@ impl PutStream {
             } else {
                 self.straggler_wait(straggler, since)
             };
-            let event = if needed && self.has_probationer() {
+            let event = if needed && self.calls.route.has_probationer() {
                 let eased = self.route_with_quorum(abreast);
                 match select(pin!(eased), pin!(self.calls.next(since + limit))).await {
                     Either::Left((route, _)) => Err(route),
@@ -183,11 +183,6 @@ impl PutStream {
                 self.stragglers.spend(node.now() - since);
             }
         }
-    }
-
-    /// Whether a seat counts toward no quorum, as the move that filled it has yet to be ratified.
-    fn has_probationer(&self) -> bool {
-        self.calls.route.disks.iter().any(|member| member.is_on_probation())
     }
 
     /// Done when the same disks have a route under which the `chosen` ones are a quorum.

@@ -252,8 +252,8 @@ impl<'a> QuorumRead<'a> {
         }
     }
 
-    /// No answer need tell of a member that has opened again, or regained its vote. Only looking at
-    /// the map ends the wait for one that is silent.
+    /// No answer need tell of a member that has opened again, regained its vote or had its seat
+    /// ratified. Only looking at the map ends the wait for one that is silent.
     fn alarm(&self) -> Instant {
         self.deadline.min(self.calls.node.now() + self.patience())
     }
@@ -264,7 +264,9 @@ impl<'a> QuorumRead<'a> {
     }
 
     fn check_votes(&self) -> Result<(), Refusal> {
-        let voters = |route: &Route| route.disks.iter().filter(|member| member.votes).count();
+        let voters = |route: &Route| {
+            route.disks.iter().filter(|it| it.votes && !it.is_on_probation()).count()
+        };
         let latest = self.calls.node.route(self.key)?;
         match (voters(&latest) > voters(&self.calls.route) || latest.epoch > self.calls.route.epoch)
             && self.tally.least(&self.calls.route).is_none()

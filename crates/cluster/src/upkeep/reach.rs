@@ -149,6 +149,20 @@ impl Host {
         }
     }
 
+    /// Whether enough nodes to ratify a change seem to be there. Those with no disk that is up are asked.
+    pub(super) async fn has_majority(&self) -> bool {
+        let map = self.node.map();
+        if map.is_majority(|node| self.is_up(node)) {
+            return true;
+        }
+        let asked = map
+            .node_ids()
+            .filter(|&node| !self.is_up(node))
+            .map(|node| async move { self.ask_briefly(node, Question::Probe).await.map(|_| node) });
+        let answered: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
+        map.is_majority(|node| self.is_up(node) || answered.contains(&node))
+    }
+
     fn is_up(&self, peer: NodeId) -> bool {
         self.node.peek_map().disks_of(peer).any(|disk| disk.presence == Presence::Up)
     }

@@ -103,6 +103,57 @@ fn no_move_starts_until_the_end_of_the_last_one_is_ratified() {
 }
 
 #[test]
+fn a_drain_does_not_end_without_a_majority_so_its_partition_can_do_without_a_member() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let rounds = stage.hold_rounds(D);
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        stage.until_caught(&rounds, 1).await?;
+        [A, WRITER, READER].into_iter().for_each(|it| stage.machine(it).crash(Crash::Power));
+        until("A is missed", || stage.disk(A).presence == Presence::Silent).await?;
+        rounds.release();
+        sleep(ms(10_000)).await;
+        let get = stage.client(B).get(KEY).await;
+        assert!(get.is_ok(), "three disks have the key, and a get gives {get:?}");
+        assert!(stage.client(B).put(KEY, 100).await.is_ok() && is_moving(&stage));
+
+        [A, READER].into_iter().for_each(|it| stage.machine(it).start());
+        until("C is drained", || stage.disk(C).partitions.is_empty()).await
+    });
+}
+
+/// Until then a quorum needs B, which gives no answer.
+#[test]
+fn a_get_or_a_commit_that_is_under_way_goes_on_once_the_end_of_a_move_is_ratified() {
+    for silent_at in ["", "Commit"] {
+        holds(async move |stage| {
+            stage.add_newcomer().await?;
+            let rounds = stage.hold_rounds(D);
+            stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+            stage.until_caught(&rounds, 1).await?;
+            let unratified = [A, B, C, D, WRITER, READER].map(|it| stage.hold_change(it, "Ratify"));
+            rounds.release();
+            until("the move ends", || !is_moving(&stage)).await?;
+            sleep(ms(100)).await;
+
+            let (client, _silent) = (stage.client(WRITER), stage.hold(WRITER, [B], silent_at));
+            let request = async {
+                match silent_at {
+                    "" => client.get(KEY).await.map(drop),
+                    _ => client.put(KEY, 100).await.map(drop),
+                }
+            };
+            let ratify = async {
+                sleep(ms(100)).await;
+                unratified.into_iter().for_each(Hold::release);
+            };
+            assert_eq!(futures::join!(request, ratify).0, Ok(()), "B is silent at {silent_at:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "three disks have the key")]
 fn known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away() {
     holds(async |stage| {

@@ -193,6 +193,7 @@ impl Rounds<'_> {
         self.confirm_sources(map, &mut assignments).await;
         self.await_the_lost(map, &mut assignments).await;
         self.await_the_opening(map, &mut assignments, present).await;
+        self.await_a_majority(map, &mut assignments).await;
         let unsettled = self.seals_to_leave(map, &assignments).await;
         let proved = |Assignment { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
@@ -380,6 +381,19 @@ impl Rounds<'_> {
         });
         let opening: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
         assignments.retain(|it| missing(it).is_none_or(|disk| !opening.contains(&disk)));
+    }
+
+    /// Leaves the moves unfinished whose leaving member still serves, if their end could not be ratified.
+    /// Until it is, the partition would need both members that stay, where now it can do without one.
+    async fn await_a_majority(&mut self, map: &Map, assignments: &mut Vec<Assignment>) {
+        let can_wait = |it: &Assignment| {
+            let moving = map.partition(it.partition).and_then(|it| it.moving);
+            moving.is_some_and(|it| it.to == self.disk.id() && !map.seated(it.from).is_gone())
+        };
+        if assignments.iter().any(can_wait) && !self.host.has_majority().await {
+            assignments.retain(|it| !can_wait(it));
+            self.obstacles = vec![Blocker::Majority];
+        }
     }
 
     /// Which of the peers that could help are there. `None` if the map's marks cannot be trusted.
