@@ -12,7 +12,20 @@ The rebuild fills the other disks to 95%, and their room comes back only as the 
 
 ## Attempts
 
-None. A rebuild that stopped sooner would leave more partitions at two copies, and refused puts are the lesser harm. It takes a cluster in which one node is more than about a tenth of the capacity.
+**Stopping the rebuild sooner** was built, by lowering `REBUILD_FILL_PERCENT`, and taken back. The scene was played on three seeds, with 256 partitions and about 124 puts:
+
+| Limit | Real fill after the rebuild | Partitions left at two copies | Puts refused |
+|---|---|---|---|
+| 95%, as it is | 95, 95, 94% | 63, 65, 68 | 53, 52, 33 |
+| 93% | 93, 95, 93% | 77, 65, 77 | 2, 54, 13 |
+| 90% | 93, 95, 95% | 78, 63, 68 | 0, 54, 48 |
+
+The limit applies to the planner's estimate, and in half of the runs the disks filled up all the same. Where it held, a fifth more partitions stayed at two copies. Refused puts are the lesser harm.
+
+**Not built.** A new object needs room on two of its partition's members, and only one of them can be on the node that returned. So the others must first erase something, which takes a third copy on that node. It has such copies when it
+returns, but must forget them before it joins again, as they may be of deleted values. To keep them it would have to join as a disk that was rolled back, and know beforehand which seats it will get. That is no simple change.
+
+It takes a cluster in which one node is more than about a tenth of the capacity.
 
 ## Test
 
