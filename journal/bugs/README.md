@@ -73,10 +73,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
-| [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **open** |
+| [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
-| [Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas](overload-with-large-objects.md) | **partly fixed** |
-| [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **open** |
+| [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
@@ -102,6 +101,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A rack that has lost most of its nodes leaves partitions at two copies](most-of-a-rack.md) | fixed |
 | [On well-filled disks, moves wait for each other for ever](moves-wait-for-each-other.md) | fixed |
 | [One id on two drives of a node stops the roll call](one-id-on-two-drives.md) | fixed |
+| [Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas](overload-with-large-objects.md) | fixed |
 | [A node with no disks aborts when given one, and three bad settings pass](settings-that-crash-a-node.md) | fixed |
 | [A signal ends a node with nothing in its log, and SIGHUP is one of them](silent-death.md) | fixed |
 | [A slow get is cut off when its key is overwritten](slow-get-cut-off-by-an-overwrite.md) | fixed |
