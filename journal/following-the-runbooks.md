@@ -7,7 +7,7 @@ put and deleted before each step, and afterwards every key's bytes and a listing
 |---|---|
 | Set-up, also with `--tls`; restarting | `wait` [came too early](bugs/steps-of-the-guide-that-did-not-work.md). |
 | Upgrading from 13e223f, with tags and an open upload; also with a dead node | As written. |
-| Adding machines and a disk; retiring a disk and a node; a dead machine | As written. |
+| Adding machines and a disk; retiring a disk and a node; a dead machine | As written, but a `give-up` just after the kill did not last. The text now says when to give it. |
 | A failed disk; a machine with blank disks; a `state_dir` that cannot be written; a full cluster | As written. |
 | Moving a node; changing the secret; revoking a key | The text left out `cluster.json`, and the secret that new machines get. |
 | Two disks lost: `declare-lost`, `doubts`, `accept-survivors` | As written, but a lone survivor serves only once another node has copied it. The text now says so. |
@@ -17,6 +17,6 @@ put and deleted before each step, and afterwards every key's bytes and a listing
 | Restoring whole machines, with etcd left alone and empty | The text left out `accept-survivors`. |
 | etcd down, over its quota, lost, restored, and lost with a machine | As written. |
 | A power cut with etcd, ended in each of the four ways | The advised `declare-lost` [was refused](bugs/steps-of-the-guide-that-did-not-work.md). |
-| etcd and all folders lost | [One rebuild was not enough](bugs/steps-of-the-guide-that-did-not-work.md) soon after another. |
+| etcd and all folders lost | [One rebuild was not enough](bugs/steps-of-the-guide-that-did-not-work.md) soon after another. Partitions that had moved also need `accept-survivors`. |
 
 Not followed: block devices, separate machines, etcd with TLS, the systemd unit, a drive that hangs, a node that sheds load, and a slow rebuild.
