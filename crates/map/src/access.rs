@@ -52,3 +52,18 @@ pub enum Grant {
     /// Whether it may create buckets.
     Creation(bool),
 }
+
+/// One thing that can be allowed and withdrawn again, any number of times.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Privilege {
+    /// The right of the key with this id on one bucket.
+    Bucket(String, BucketId),
+    /// Its right on every bucket.
+    AllBuckets(String),
+    /// Its leave to create buckets.
+    Creation(String),
+    /// Anybody's leave to read a bucket.
+    PublicRead(BucketId),
+    /// A bucket's rules for browsers. To replace them is to withdraw the old ones.
+    Cors(BucketId),
+}

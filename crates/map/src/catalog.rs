@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, BucketId, Epoch, Map};
+use crate::{Bucket, BucketId, Epoch, Map, Privilege};
 
 /// Something that no map may forget.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub enum CatalogEntry {
     Revoked { id: String, times: u64 },
     /// A bucket came back after its removal, and is in doubt. These sort after its creation.
     Doubted(BucketId),
+    /// A privilege has been withdrawn or reduced so many times. It may have been given again since.
+    Withdrawn { privilege: Privilege, times: u64 },
 }
 
 impl Bucket {
@@ -38,7 +40,16 @@ impl Map {
         let revoked = revoked.map(|(id, &times)| CatalogEntry::Revoked { id: id.clone(), times });
         let doubted =
             self.buckets().filter(|it| it.in_doubt).map(|it| CatalogEntry::Doubted(it.id));
-        removed.chain(self.buckets().map(|it| it.catalog_entry())).chain(revoked).chain(doubted)
+        let withdrawn = self.withdrawals.iter().map(|(privilege, &times)| {
+            CatalogEntry::Withdrawn { privilege: privilege.clone(), times }
+        });
+        let created = self.buckets().map(|it| it.catalog_entry());
+        removed.chain(created).chain(revoked).chain(doubted).chain(withdrawn)
+    }
+
+    /// How many privileges have ever been withdrawn.
+    pub fn withdrawn_count(&self) -> usize {
+        self.withdrawals.len()
     }
 
     /// The last epoch in which that changed.
@@ -56,6 +67,9 @@ impl Map {
                 self.bucket(*id).is_none() && !self.removed_buckets.contains(id)
             }
             CatalogEntry::Revoked { id, times } => self.revocations.get(id) < Some(times),
+            CatalogEntry::Withdrawn { privilege, times } => {
+                self.withdrawals.get(privilege) < Some(times)
+            }
         }
     }
 }

@@ -173,6 +173,12 @@ impl Change {
         )
     }
 
+    /// Whether it sets a [privilege](crate::Privilege). If that takes something away, it changes
+    /// the shape and the catalog too.
+    pub fn sets_a_privilege(&self) -> bool {
+        matches!(self, Self::Grant { .. } | Self::SetPublicRead { .. } | Self::SetCors { .. })
+    }
+
     /// Whether it changes the [catalog](crate::Map::catalog).
     pub fn changes_catalog(&self) -> bool {
         matches!(

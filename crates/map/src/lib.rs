@@ -37,7 +37,7 @@ mod rule;
 mod tenant;
 mod trouble;
 
-pub use access::{AccessKey, Grant};
+pub use access::{AccessKey, Grant, Privilege};
 pub use catalog::CatalogEntry;
 pub use change::{Change, Grade, Refusal, Shortfall, Synced};
 pub use codec::Undecodable;

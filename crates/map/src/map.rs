@@ -11,7 +11,7 @@ use crate::history::{Landmark, Trail};
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
-    PartitionId, PartitionSet, Partitioner, Rule,
+    PartitionId, PartitionSet, Partitioner, Privilege, Rule,
 };
 
 /// The rules for changing the map that the deltas of format 7 did not have.
@@ -60,6 +60,8 @@ pub struct Map {
     pub(crate) access_keys: OrdMap<String, Arc<AccessKey>>,
     /// How often the access key of each id has been revoked.
     pub(crate) revocations: OrdMap<String, u64>,
+    /// How often each privilege has been withdrawn or reduced.
+    pub(crate) withdrawals: OrdMap<Privilege, u64>,
     pub(crate) catalog_changed_at: Epoch,
     pub(crate) floor_rose_at: Epoch,
     /// For each rebuild, the epochs since the last rise of a floor that its copy knew of.
@@ -96,6 +98,7 @@ impl Map {
             removed_buckets: OrdSet::new(),
             access_keys: OrdMap::new(),
             revocations: OrdMap::new(),
+            withdrawals: OrdMap::new(),
             catalog_changed_at: Epoch(0),
             floor_rose_at: Epoch(0),
             without_floors: Vec::new(),

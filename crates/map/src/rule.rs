@@ -41,7 +41,7 @@ pub enum Rule {
     WitnessesConfirm,
     /// A replica acknowledges a write only once its node cannot forget the map that it rests on.
     Vows,
-    /// A disk gives the map the buckets, removals and revocations that the map has forgotten.
+    /// A disk gives the map the buckets, removals, revocations and withdrawals that the map has forgotten.
     Catalogs,
     /// The end of a move changes who makes a quorum only once it is ratified.
     Probation,

@@ -1,16 +1,20 @@
 //! Which other sites' pages a browser may let use a bucket.
 //!
 //! These rules grant nothing: a request that they allow still needs its signature. Each node applies
-//! those in its own map, so a stranger's preflight never reaches the registry.
+//! those in its own map, so once it has confirmed that, a stranger's preflight costs no call.
 
-use cairn_cluster::Node;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use cairn_cluster::Coordinator;
+use cairn_map::Map;
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::dto::CORSRule;
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
-use crate::error::unlisted;
+use crate::error::{OrS3Error, unlisted};
 use crate::metadata::Record;
 use crate::text;
 
@@ -62,9 +66,10 @@ impl Rules {
     }
 
     /// Those that this node knows for the bucket.
-    pub fn of(node: &Node, bucket: &str) -> Self {
-        let stored = node.peek_map().bucket_named(bucket).map(|bucket| bucket.cors.clone());
-        stored.and_then(|stored| Self::decode(&stored).ok()).unwrap_or_default()
+    pub async fn of(coordinator: &Arc<Coordinator>, bucket: &str) -> S3Result<Self> {
+        let find = |map: &Map| Ok::<_, Infallible>(map.bucket_named(bucket).cloned());
+        let Ok(bucket) = coordinator.look_up(find).await.or_s3_error()?;
+        Ok(bucket.and_then(|bucket| Self::decode(&bucket.cors).ok()).unwrap_or_default())
     }
 
     /// What to add to the answer to an ordinary request.

@@ -65,13 +65,20 @@ impl Handler for Frontend {
         let head = self.guard.read_head(parts);
         let operation = head.as_ref().ok().and_then(|head| head.operation);
 
-        let browser = head.as_ref().ok().and_then(|head| self.headers_for_browser(head));
+        let (browser, head) = match head {
+            Ok(head) => match self.headers_for_browser(&head).await {
+                Ok(browser) => (browser, Ok(head)),
+                Err(error) => (None, Err(error)),
+            },
+            Err(error) => (None, Err(error)),
+        };
 
         let mut charge = None;
         let (mut response, read_all) = match head {
             Ok(head) if head.parts.method == Method::OPTIONS => {
-                let rules = Rules::of(self.coordinator.node(), head.bucket());
-                (rules.preflight(&head.parts.headers).unwrap_or_else(refusal), false)
+                let rules = Rules::of(&self.coordinator, head.bucket()).await;
+                let answer = rules.and_then(|rules| rules.preflight(&head.parts.headers));
+                (answer.unwrap_or_else(refusal), false)
             }
             Ok(head) => self.pass(head, body, connection, &id, &mut charge).await,
             Err(error) => (refusal(error), false),
@@ -136,12 +143,13 @@ impl Frontend {
         }
     }
 
-    fn headers_for_browser(&self, head: &Head) -> Option<Box<HeaderMap>> {
+    async fn headers_for_browser(&self, head: &Head) -> S3Result<Option<Box<HeaderMap>>> {
         let Parts { method, headers, .. } = &head.parts;
-        let rules = headers
-            .contains_key(ORIGIN)
-            .then(|| Rules::of(self.coordinator.node(), head.bucket()))?;
-        rules.headers_for(method, headers).map(Box::new)
+        if !headers.contains_key(ORIGIN) {
+            return Ok(None);
+        }
+        let rules = Rules::of(&self.coordinator, head.bucket()).await?;
+        Ok(rules.headers_for(method, headers).map(Box::new))
     }
 
     /// The answer, and whether the request's body was read to its end. Sets the `charge` for its work.

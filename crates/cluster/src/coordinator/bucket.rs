@@ -152,7 +152,7 @@ impl Coordinator {
     }
 
     async fn change(self: &Arc<Self>, change: Change) -> Result<Arc<Map>, Error> {
-        let made = if change.reshapes() {
+        let made = if change.reshapes() || change.sets_a_privilege() {
             self.guard.reshape(change).await
         } else {
             self.node.propose(change).await

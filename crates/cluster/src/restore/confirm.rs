@@ -11,7 +11,7 @@ use crate::RestoreGuard;
 use crate::message::{Answer, Question, Refusal};
 
 impl RestoreGuard {
-    /// Whether this node's map may have a revoked key or a removed bucket back. A running node
+    /// Whether this node's map may have a key, a right or a bucket back. A running node
     /// follows no registry that has gone back, so that takes a start or a rebuild.
     pub(crate) fn must_confirm_catalog(&self) -> bool {
         !self.has_confirmed_catalog.load(SeqCst) || self.node.peek_map().unheard().next().is_some()

@@ -15,7 +15,16 @@ const NODES_AT_ONCE: usize = 256;
 impl RestoreGuard {
     /// Makes a change of shape, and gives a map that has it once no rebuilt registry can lack it.
     pub async fn reshape(&self, change: Change) -> Result<Arc<Map>, ProposeError> {
-        let changes_catalog = change.changes_catalog();
+        // The disks may know of withdrawals that this map lacks, and recalling those would undo the
+        // change or outnumber it. It must not wait for them, so it is made both before and after.
+        if change.sets_a_privilege() && self.must_confirm_catalog() {
+            self.reshape_once(change.clone()).await?;
+        }
+        self.reshape_once(change).await
+    }
+
+    async fn reshape_once(&self, change: Change) -> Result<Arc<Map>, ProposeError> {
+        let changes_catalog = change.changes_catalog() || change.sets_a_privilege();
         let map = self.node.propose(change).await?;
         self.ratify(self.node.config.quorum_timeout / 2).await;
         self.secure(map.shape()).await.map_err(|_| ProposeError::Unratified)?;

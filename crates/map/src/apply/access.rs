@@ -1,24 +1,77 @@
 //! Changes to who may do what.
 
+use std::mem::replace;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::Applied;
-use crate::{BucketAccess, BucketId, Grant, Map, Refusal};
+use crate::{BucketAccess, BucketId, Grant, Map, Privilege, Refusal};
 
 impl Map {
     pub(super) fn grant(&mut self, id: &str, grant: Grant) -> Applied {
         let key = self.access_keys.get_mut(id).ok_or(Refusal::NoSuchAccessKey)?;
-        match grant {
-            Grant::AllBuckets(right) => Arc::make_mut(key).all_buckets = right,
-            Grant::Creation(allowed) => Arc::make_mut(key).creates_buckets = allowed,
-            Grant::Bucket(bucket, Some(right)) => {
-                self.access_to(bucket)?.grants.insert(id.into(), right);
+        let (privilege, is_withdrawn) = match grant {
+            Grant::AllBuckets(right) => {
+                let old = replace(&mut Arc::make_mut(key).all_buckets, right);
+                (Privilege::AllBuckets(id.into()), right.is_none() || right < old)
             }
-            Grant::Bucket(bucket, None) => {
-                self.access_to(bucket)?.grants.remove(id);
+            Grant::Creation(allowed) => {
+                Arc::make_mut(key).creates_buckets = allowed;
+                (Privilege::Creation(id.into()), !allowed)
             }
+            Grant::Bucket(bucket, right) => {
+                let grants = &mut self.access_to(bucket)?.grants;
+                let old = match right {
+                    Some(right) => grants.insert(id.into(), right),
+                    None => grants.remove(id),
+                };
+                (Privilege::Bucket(id.into(), bucket), right.is_none() || right < old)
+            }
+        };
+        if is_withdrawn {
+            self.count_withdrawal(privilege);
         }
         Ok(())
+    }
+
+    pub(super) fn set_public_read(&mut self, id: BucketId, public_read: bool) -> Applied {
+        self.access_to(id)?.public_read = public_read;
+        if !public_read {
+            self.count_withdrawal(Privilege::PublicRead(id));
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_cors(&mut self, id: BucketId, cors: &Bytes) -> Applied {
+        let bucket = self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?;
+        let old = replace(&mut Arc::make_mut(bucket).cors, cors.clone());
+        if cors.is_empty() || !(old.is_empty() || old == cors) {
+            self.count_withdrawal(Privilege::Cors(id));
+        }
+        Ok(())
+    }
+
+    /// To withdraw what this map does not grant counts too, as some backup may grant it.
+    fn count_withdrawal(&mut self, privilege: Privilege) {
+        if !self.follows_format_7 {
+            *self.withdrawals.entry(privilege).or_default() += 1;
+            (self.reshaped_at, self.catalog_changed_at) = (self.epoch, self.epoch);
+        }
+    }
+
+    /// Leaves nothing of a privilege, since the catalog does not say how much of it remained. Its
+    /// key or its bucket may be missing from this map.
+    pub(super) fn recall_withdrawal(&mut self, privilege: &Privilege, times: u64) {
+        let withdrawn = match *privilege {
+            Privilege::Bucket(ref id, bucket) => self.grant(id, Grant::Bucket(bucket, None)),
+            Privilege::AllBuckets(ref id) => self.grant(id, Grant::AllBuckets(None)),
+            Privilege::Creation(ref id) => self.grant(id, Grant::Creation(false)),
+            Privilege::PublicRead(bucket) => self.set_public_read(bucket, false),
+            Privilege::Cors(bucket) => self.set_cors(bucket, &Bytes::new()),
+        };
+        withdrawn.ok();
+        self.withdrawals.insert(privilege.clone(), times);
     }
 
     pub(super) fn remove_access_key(&mut self, id: &str) -> Applied {
@@ -31,7 +84,7 @@ impl Map {
         Ok(())
     }
 
-    pub(super) fn access_to(&mut self, id: BucketId) -> Result<&mut BucketAccess, Refusal> {
+    fn access_to(&mut self, id: BucketId) -> Result<&mut BucketAccess, Refusal> {
         Ok(&mut Arc::make_mut(self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?).access)
     }
 }

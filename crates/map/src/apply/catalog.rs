@@ -28,6 +28,10 @@ impl Map {
                 self.revocations.insert(id.clone(), times);
                 Ok(())
             }
+            CatalogEntry::Withdrawn { ref privilege, times } => {
+                self.recall_withdrawal(privilege, times);
+                Ok(())
+            }
         }
     }
 
@@ -56,6 +60,7 @@ impl Map {
         self.bucket_names.remove(&bucket.name);
         // A coordinator that has not heard of the doubt must not be answered.
         self.fenced_at = self.epoch;
-        self.add_bucket(Bucket { name, access, in_doubt: true, ..Bucket::clone(&bucket) })
+        let cors = if self.follows_format_7 { bucket.cors.clone() } else { Default::default() };
+        self.add_bucket(Bucket { name, access, cors, in_doubt: true, ..Bucket::clone(&bucket) })
     }
 }

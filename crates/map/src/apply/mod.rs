@@ -90,7 +90,7 @@ impl Map {
                 self.create_bucket(name, created_ms, grouping_depth, access)
             }
             Change::SetPublicRead { bucket, public_read } => {
-                self.access_to(bucket).map(|access| access.public_read = public_read)
+                self.set_public_read(bucket, public_read)
             }
             Change::SetCors { bucket, ref cors } => self.set_cors(bucket, cors),
             Change::CloseBucket { bucket } => self.close_bucket(bucket),

@@ -3,7 +3,6 @@
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use siphasher::sip::SipHasher13;
 
 use super::{Applied, require};
@@ -31,11 +30,6 @@ impl Map {
         self.last_bucket = self.last_bucket.max(bucket.id);
         self.bucket_names.insert(bucket.name.clone(), bucket.id);
         self.buckets.insert(bucket.id, Arc::new(bucket));
-        Ok(())
-    }
-
-    pub(super) fn set_cors(&mut self, id: BucketId, cors: &Bytes) -> Applied {
-        Arc::make_mut(self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?).cors = cors.clone();
         Ok(())
     }
 

@@ -32,6 +32,8 @@ const CHANGE_BYTES: usize = 1024;
 const CHANGES_PER_SNAPSHOT: usize = 256;
 /// The map keeps the id of each bucket that was removed.
 const REMOVED_BYTES: usize = 10;
+/// It also keeps a count for each privilege that was withdrawn.
+const WITHDRAWN_BYTES: usize = 12;
 /// What a bucket takes of the map beside its rules, and what those of one key may take.
 pub const BUCKET_BYTES: usize = 256;
 const OWNED_BYTES: usize = 16 << 20;
@@ -111,7 +113,8 @@ fn bucket_bytes(bucket: &Arc<Bucket>) -> usize {
 
 fn change_bytes(map: &Map) -> usize {
     let removed_bytes = map.removed_buckets().len() * REMOVED_BYTES;
-    let map_bytes = map.buckets().map(bucket_bytes).sum::<usize>() + removed_bytes;
+    let past_bytes = removed_bytes + map.withdrawn_count() * WITHDRAWN_BYTES;
+    let map_bytes = map.buckets().map(bucket_bytes).sum::<usize>() + past_bytes;
     CHANGE_BYTES + map_bytes / CHANGES_PER_SNAPSHOT
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cairn_cluster::{Error, key};
 use cairn_map::registry::State;
-use cairn_map::{AccessKey, Bucket, Change, Map, NodeId, Rule};
+use cairn_map::{AccessKey, Bucket, Change, Grant, Map, NodeId, Right, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -230,6 +230,166 @@ fn a_restored_registry_does_not_bring_a_revoked_key_back_while_the_disks_are_clo
         stage.until_whole().await?;
         assert!(!accepts_the_revoked_key(&stage).await);
         Ok(())
+    });
+}
+
+/// No node has had time to save its map, but for the one that answered. That one is then lost.
+#[test]
+fn a_revocation_outlasts_a_power_cut_that_follows_at_once_and_takes_the_registry() {
+    holds(async |stage| {
+        let backup = revoke_after_a_backup(&stage).await;
+        stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
+        stage.machine(WRITER).folder().replace(backup.folders[WRITER.0 as usize - 1].clone());
+        stage.registry.restore(State::default());
+        stage.machines().iter().for_each(|machine| machine.start());
+        until("it has started", || stage.machine(READER).host().is_some()).await?;
+        assert!(!accepts_the_revoked_key(&stage).await);
+        stage.order(REBUILD).await?;
+        assert!(!accepts_the_revoked_key(&stage).await);
+        stage.until_whole().await?;
+        assert_eq!(stage.map().access_key("leaked"), None);
+        Ok(())
+    });
+}
+
+const PRIVILEGES: [&str; 5] = ["owner", "all buckets", "creation", "public", "cors"];
+
+fn grant(grant: Grant) -> Change {
+    Change::Grant { id: "app".into(), grant }
+}
+
+/// Gives all [`PRIVILEGES`] or, if not `on`, takes them away. Two are only reduced or replaced.
+async fn set_privileges(stage: &Stage, bucket: &Bucket, on: bool) {
+    let (bucket, right) = (bucket.id, if on { Right::Owner } else { Right::Read });
+    reshape(stage, grant(Grant::Bucket(bucket, Some(right)))).await;
+    reshape(stage, grant(Grant::AllBuckets(on.then_some(Right::Read)))).await;
+    reshape(stage, grant(Grant::Creation(on))).await;
+    let set = stage.machine(WRITER);
+    let set = set.perform(async move |host| {
+        host.coordinator().set_public_read(bucket, on).await?;
+        host.coordinator().set_cors(bucket, if on { "anybody" } else { "few" }.into()).await
+    });
+    set.await.expect("it runs").expect("all is well");
+}
+
+/// Those that READER would honour, unless it gives an error.
+async fn privileges(stage: &Stage) -> Option<Vec<&'static str>> {
+    let list = |map: &Map| {
+        let (key, bucket) = map.access_key("app").zip(map.bucket_named(NAME)).ok_or(())?;
+        let held = [
+            bucket.allows(Some(key), Right::Owner),
+            key.all_buckets.is_some(),
+            key.creates_buckets,
+            bucket.access.public_read,
+            bucket.cors == "anybody",
+        ];
+        Ok::<_, ()>(PRIVILEGES.into_iter().zip(held).filter(|it| it.1).map(|it| it.0).collect())
+    };
+    let reader = stage.machine(READER);
+    reader.perform(async move |host| host.coordinator().look_up(list).await).await?.ok()?.ok()
+}
+
+async fn expect_privileges(stage: &Stage, expected: &[&str]) -> Played {
+    let mut held = None;
+    until_nothing(async || {
+        held = privileges(stage).await;
+        held.is_none().then(|| "no answer".into())
+    })
+    .await?;
+    assert_eq!(held.expect("it has answered"), expected);
+    Ok(())
+}
+
+async fn give_privileges(stage: &Stage) -> Arc<Bucket> {
+    let (id, secret, name) = ("app".into(), "secret".into(), "app".into());
+    let key = AccessKey { id, secret, name, all_buckets: None, creates_buckets: false };
+    reshape(stage, Change::PutAccessKey(key)).await;
+    let bucket = create(stage).await;
+    set_privileges(stage, &bucket, true).await;
+    bucket
+}
+
+/// The power fails as soon as the last withdrawal is answered, and C has heard of none.
+#[test]
+fn withdrawn_privileges_stay_away_under_a_restored_registry_and_can_be_given_again() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        let backup = Backup::of(&stage).await;
+        stage.machine(C).crash(Crash::Power);
+        set_privileges(&stage, &bucket, false).await;
+        backup.restore(&stage);
+        stage.machines().iter().for_each(|machine| machine.start());
+        expect_privileges(&stage, &[]).await?;
+        set_privileges(&stage, &bucket, true).await;
+        stage.restart(C);
+        stage.until_whole().await?;
+        expect_privileges(&stage, &PRIVILEGES).await
+    });
+}
+
+/// The backup has the first withdrawal of each, and lacks the second.
+#[test]
+fn withdrawn_privileges_stay_away_under_a_rebuilt_registry() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        set_privileges(&stage, &bucket, false).await;
+        set_privileges(&stage, &bucket, true).await;
+        let backup = Backup::of(&stage).await;
+        set_privileges(&stage, &bucket, false).await;
+        backup.rebuild(&stage).await?;
+        expect_privileges(&stage, &[]).await
+    });
+}
+
+#[test]
+fn a_restore_takes_no_privilege_that_was_last_withdrawn_before_the_backup() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        set_privileges(&stage, &bucket, false).await;
+        set_privileges(&stage, &bucket, true).await;
+        let backup = Backup::of(&stage).await;
+        set_privileges(&stage, &bucket, true).await;
+        backup.rebuild(&stage).await?;
+        expect_privileges(&stage, &PRIVILEGES).await
+    });
+}
+
+#[test]
+fn a_right_that_is_granted_before_the_disks_are_heard_is_not_undone_by_them() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        let backup = Backup::of(&stage).await;
+        set_privileges(&stage, &bucket, false).await;
+        let unheard = [A, B, C].map(|node| stage.hold_change(node, "Recall"));
+        backup.rebuild(&stage).await?;
+        until("it follows", || stage.machine(WRITER).host().is_some()).await?;
+        futures::join!(reshape(&stage, grant(Grant::Creation(true))), async {
+            sleep(ms(1000)).await;
+            drop(unheard);
+        });
+        stage.until_whole().await?;
+        expect_privileges(&stage, &["creation"]).await
+    });
+}
+
+/// Neither is answered, as most nodes are away. Both are in force.
+#[test]
+fn a_withdrawal_and_a_revocation_need_only_the_registry() {
+    holds(async |stage| {
+        give_privileges(&stage).await;
+        [A, B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        stage.restart(WRITER);
+        until("it has started", || stage.machine(WRITER).host().is_some()).await?;
+        let made = async |change, is_made: fn(Option<&Arc<AccessKey>>) -> bool| {
+            let seen = until("it is in force", || is_made(stage.map().access_key("app")));
+            match select(pin!(seen), pin!(reshape(&stage, change))).await {
+                futures::future::Either::Left((seen, _)) => seen,
+                _ => Err(Violation("it was answered without most nodes".into())),
+            }
+        };
+        made(grant(Grant::Creation(false)), |key| key.is_some_and(|it| !it.creates_buckets))
+            .await?;
+        made(Change::RemoveAccessKey { id: "app".into() }, |key| key.is_none()).await
     });
 }
 

@@ -538,8 +538,7 @@ fn known_issue_nodes_that_are_turned_back_with_their_memory_believe_a_restored_r
 }
 
 #[test]
-#[should_panic(expected = "a right that was withdrawn is back")]
-fn known_issue_a_withdrawn_right_returns_with_a_restored_registry() {
+fn a_withdrawn_right_does_not_return_with_a_restored_registry() {
     holds(async |stage| {
         let reshape = async |change| {
             let writer = stage.machine(WRITER);
