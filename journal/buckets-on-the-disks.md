@@ -36,7 +36,7 @@ the flush before a disk's first write, one does. That scene at first passed with
 **What it costs.** A write looks its bucket up in a set. Each disk has one index entry for each bucket that there has been, and each revoked key. Creating or removing a bucket, revoking a key,
 listing the buckets and `NoSuchBucket` each take calls to most nodes, and fail without them; requests that arrive together share the calls. None of this was timed.
 
-**What is left.** Grants, CORS rules and new access keys are not in the catalog, as they can be taken back and would need an order between histories. If the registry and the folders all go back, they do too. If most nodes go back whole, disks and all, with the registry, they cannot tell that from the day of the backup until a disk that knows better opens.
+**What is left.** Grants, CORS rules and new access keys are not in the catalog, as they can be taken back and would need an order between histories. If the registry and the folders all go back, they are lost. Their [withdrawals](bugs/a-withdrawn-right-returns.md) were added later. If most nodes go back whole, disks and all, with the registry, they cannot tell that from the day of the backup until a disk that knows better opens.
 
 ## What a second look found
 

@@ -1,22 +1,38 @@
 # A right that was withdrawn returns when the registry and the nodes' folders are restored
 
-Kind: security. Status: open.
+Kind: security. Status: fixed.
 
 ## How it showed
 
 By reading, and then in a staged scene. A key's right is withdrawn. The registry and every `state_dir` are restored to before that, and the disks are left as they are. The key has
-the right again. The same goes for public reads and CORS rules. By reading, a revoked key also returns if the registry is lost and all nodes crash within seconds of the revocation.
+the right again. The same went for public reads and CORS rules.
+
+The threat model also said that a revoked key may return if the registry is lost and all nodes crash within seconds. For a revocation that was answered, that had stopped being true when the disks got their
+catalog. It now has a scene, which needed no fix.
 
 ## Cause
 
-The disks' [catalog](../buckets-on-the-disks.md) keeps only what never stops being true: buckets, removals and revocations. A right can be granted and withdrawn again and again, so
-its entries would need an order between two histories of the map.
+The disks' [catalog](../buckets-on-the-disks.md) keeps only what never stops being true, and a right can be granted and withdrawn again and again. Also, CORS rules were neither ratified nor confirmed
+with other nodes: a node applied whatever its own map had.
 
-## Attempts
+## Fix
 
-None was made, for lack of time. A fix seems possible: the disks of most nodes could flush the place in the map's history of the last withdrawal, and a map that lacks it could grant nothing until an
-operator has looked through the rights. Until then, do that by hand after such a restore, with `cairn admin keys` and `buckets`.
+"It has been withdrawn so many times" does stay true. The map keeps that count for each *privilege*: a key's right on a bucket or on all, its leave to create buckets, a bucket's public reads, and its
+CORS rules. Reducing a right and replacing rules count too. The disks keep the counts, and a map with a lower one loses that privilege and no other. The operator's next step is to grant it again.
+
+A change of a privilege is in force as soon as the registry has it, as before, and is answered once the disks of most nodes have it. A node that has yet to hear the disks makes it a second time
+afterwards, so that an old withdrawal does not undo a new grant. Preflights now wait for the same first check as other requests.
+
+Not covered: a withdrawal that commit 13e223f made was never counted. Repeating it after the upgrade counts it.
 
 ## Test
 
-`known_issue_a_withdrawn_right_returns_with_a_restored_registry`, in `crates/sim/tests/cluster/registry_runs.rs`.
+`a_withdrawn_right_does_not_return_with_a_restored_registry` in `registry_runs.rs`, the scenes about privileges in `catalogs.rs`, and on real processes
+`cors_rules_that_were_replaced_do_not_return_with_the_folders`.
+
+## Cost
+
+- Changes of CORS rules need most nodes to be answered. Those and changes of rights need their disks too, and each withdrawal is one flush on every disk. None of this was timed.
+- The map and each disk keep one count for each privilege that was ever withdrawn, even after its bucket or key has gone. The map's format and the catalog's have one more item.
+- After a restore, a right that was only reduced since the backup, or withdrawn and granted again, is gone altogether. So are CORS rules that were replaced.
+- A node that has started answers preflights with 503 until it has heard most nodes.

@@ -36,6 +36,24 @@ impl S3 {
         body(self.agent.put(url.as_str()).send_empty()).map(drop)
     }
 
+    /// Lets the pages of `origin`, and no others, get from the bucket.
+    pub fn allow_origin(&self, origin: &str) -> Result<(), String> {
+        let mut action = self.bucket.create_bucket(&self.credentials);
+        action.query_mut().insert("cors", "");
+        let rules = format!(
+            "<CORSConfiguration><CORSRule><AllowedOrigin>{origin}</AllowedOrigin>\
+             <AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
+        );
+        body(self.agent.put(action.sign(SIGNED_FOR).as_str()).send(rules)).map(drop)
+    }
+
+    /// The status that a browser gets when it asks whether a page of `origin` may get from the bucket.
+    pub fn preflight(&self, origin: &str) -> Result<u16, String> {
+        let request = self.agent.options(self.bucket.base_url().as_str()).header("origin", origin);
+        let answer = request.header("access-control-request-method", "GET").call();
+        answer.map(|it| it.status().as_u16()).map_err(|error| error.to_string())
+    }
+
     /// A presigned URL to put `key` with.
     pub fn put_url(&self, key: &str) -> String {
         self.bucket.put_object(Some(&self.credentials), key).sign(SIGNED_FOR).into()

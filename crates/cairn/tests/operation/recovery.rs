@@ -86,6 +86,37 @@ fn a_registry_that_holds_another_cluster_is_neither_rebuilt_nor_reported_to() {
 }
 
 #[test]
+fn cors_rules_that_were_replaced_do_not_return_with_the_folders() {
+    const OLD: &str = "https://old.example";
+    const NEW: &str = "https://new.example";
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.allow_origin(OLD).unwrap();
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    let files = (0..3).flat_map(|node| ["map", "vow"].map(|name| (node, name)));
+    let paths =
+        files.map(|(node, name)| cluster.manifest.nodes[node].disks[0].with_file_name(name));
+    let backup: Vec<_> = paths.filter_map(|path| Some((fs::read(&path).ok()?, path))).collect();
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    cluster.wait_until_whole();
+    assert_eq!(eventually("a preflight", || s3.preflight(OLD)), 200);
+    s3.allow_origin(NEW).unwrap();
+
+    (0..3).for_each(|node| cluster.end(node, Signal::KILL));
+    etcd.wipe();
+    backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    start_without_a_registry(&mut cluster);
+    assert_eq!(eventually("a preflight", || s3.preflight(OLD)), 503);
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    cluster.wait_until_whole();
+    assert_eq!([OLD, NEW].map(|origin| s3.preflight(origin)), [Ok(403), Ok(403)]);
+    s3.allow_origin(NEW).unwrap();
+    assert_eq!([OLD, NEW].map(|origin| s3.preflight(origin)), [Ok(403), Ok(200)]);
+}
+
+#[test]
 fn the_disks_alone_bring_back_a_cluster_that_has_lost_etcd_and_every_state_dir() {
     let mut etcd = EtcdCluster::start();
     let mut cluster = stopped_cluster(&etcd);
