@@ -90,10 +90,11 @@ impl Catalog {
         let (held, map) = loop {
             let rebuilt_at = self.node.peek_map().rebuilt_at();
             let held = self.recall().await?;
-            // What is not ratified may be undone, and the disk would then bring it back.
-            let is_ratified = |map: &Map| map.catalog_changed_at() <= map.ratified();
-            let map = self.node.map_where(is_ratified).await;
-            if map.rebuilt_at() == rebuilt_at {
+            // What is not ratified may be undone, and the disk would then bring it back. Later
+            // changes are not waited for, as clients may never stop making them.
+            let map = self.node.map();
+            let later = self.node.map_where(|it| map.catalog_changed_at() <= it.ratified()).await;
+            if later.rebuilt_at() == rebuilt_at {
                 break (held, map);
             }
         };

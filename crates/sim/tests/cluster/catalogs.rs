@@ -393,6 +393,31 @@ fn a_withdrawal_and_a_revocation_need_only_the_registry() {
     });
 }
 
+#[test]
+fn a_key_is_revoked_while_its_holder_keeps_changing_cors_rules() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await.id;
+        let reader = stage.machine(READER);
+        let flood = reader.perform(async move |host| {
+            for number in 0u32.. {
+                let cors = number.to_string().into();
+                host.node().propose(Change::SetCors { bucket, cors }).await.ok();
+                if host.node().map().access_key("last").is_some() {
+                    break;
+                }
+            }
+        });
+        futures::join!(flood, async {
+            sleep(ms(100)).await;
+            reshape(&stage, Change::RemoveAccessKey { id: "app".into() }).await;
+            let (id, secret, name) = ("last".into(), "secret".into(), "last".into());
+            let key = AccessKey { id, secret, name, all_buckets: None, creates_buckets: false };
+            reshape(&stage, Change::PutAccessKey(key)).await;
+        });
+        Ok(())
+    });
+}
+
 /// Only C still has the value, and the others have dropped its tombstone with the bucket.
 #[test]
 fn a_value_does_not_come_back_with_a_removed_bucket() {
