@@ -49,7 +49,7 @@ pub use coordinator::{Coordinator, Description, Object, Put};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
 pub use follower::{IdentityLost, ProposeError};
 pub use jobs::{JobState, JobStatus};
-pub use message::{Call, DiskReport, NodeReport, OperationError, Step, Trust};
+pub use message::{Call, DiskReport, NodeReport, OperationError, ProcessId, Step, Trust};
 pub use node::{ClusterTime, Node};
 pub use policy::{Budget, Share};
 pub use replica::Replica;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::digest::{Digest, Root, SLICES, Selection, Slices};
-pub use self::report::{DiskReport, NodeReport, Trust};
+pub use self::report::{DiskReport, NodeReport, ProcessId, Trust};
 pub use self::upkeep::OperationError;
 pub(crate) use self::upkeep::{Answer, Knowledge, Listing, Question, Roster, Stretch};
 use crate::{ByteRange, Frame, Lane};

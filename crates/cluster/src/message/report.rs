@@ -25,7 +25,15 @@ pub struct NodeReport {
     pub severed: Vec<NodeId>,
     /// Whether it could have been restored together with the registry.
     pub trust: Trust,
+    /// Who wrote it.
+    pub process: ProcessId,
+    /// The last other process that it has seen reporting as this node, since it began to itself.
+    pub twin: Option<ProcessId>,
 }
+
+/// Drawn at random each time that a node starts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessId(pub u64);
 
 /// How a node stands with the registry's [run](cairn_map::registry::Run).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

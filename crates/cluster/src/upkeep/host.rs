@@ -18,9 +18,11 @@ use super::disk::{ServingDisk, Slot};
 use super::enrol::Enrolment;
 use super::latch::Latch;
 use super::reach::Reach;
-use super::report::Revision;
+use super::report::LastReport;
+use super::twin::TwinWatch;
 use crate::follower::{Follower, IdentityLost, ProposeError};
 use crate::jobs::Blocker;
+use crate::message::ProcessId;
 use crate::server::Server;
 use crate::{
     Archive, Config, Coordinator, DiskReport, Env, Node, Replica, RestoreGuard, Trust, Upkeep,
@@ -61,6 +63,8 @@ pub enum StartError {
 /// A [`Node`] with its disks and their upkeep.
 pub struct Host {
     pub(super) name: String,
+    pub(super) process: ProcessId,
+    pub(super) twin_watch: Latch<TwinWatch>,
     pub(super) node: Arc<Node>,
     pub(super) guard: Arc<RestoreGuard>,
     pub(super) server: Arc<Server>,
@@ -73,7 +77,7 @@ pub struct Host {
     pub(super) unreported: Mutex<Option<(crate::Instant, String)>>,
     /// How often this node has begun to check its last report; and the last check to end, by number.
     pub(super) confirmations_begun: AtomicU64,
-    pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<Revision>)>,
+    pub(super) latest_confirmation: tokio::sync::Mutex<(u64, Option<LastReport>)>,
     pub(super) phase: Latch<Phase>,
     pub(super) trust: Latch<Trust>,
     /// By path.
@@ -131,6 +135,8 @@ impl Host {
         let guard = RestoreGuard::new(node.clone(), upkeep.clone(), archive, vowed, &archived);
         let host = Arc::new(Self {
             name: enrolment.name.clone(),
+            process: ProcessId(env.runtime.random()),
+            twin_watch: Latch::default(),
             server: Server::new(node.clone(), guard.clone()),
             node,
             guard,

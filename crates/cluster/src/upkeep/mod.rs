@@ -18,6 +18,7 @@ mod reach;
 mod readiness;
 mod report;
 mod roll_call;
+mod twin;
 mod vouching;
 
 pub use disk::{DiskSpec, DiskState, Format, read_label};

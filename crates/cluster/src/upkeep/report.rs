@@ -1,6 +1,7 @@
 //! What a node says about itself, and whether the cluster is whole.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use cairn_map::{DiskId, Map, NodeId, Trouble, registry};
@@ -16,6 +17,8 @@ const NODES_AT_ONCE: usize = 256;
 
 /// Which of its reports a node found in the registry, if any.
 pub(super) type Revision = Option<u64>;
+/// The same, with what it says if that can be read.
+pub(super) type LastReport = (Revision, Option<Arc<NodeReport>>);
 
 /// What an operator should know of a cluster.
 #[derive(Debug, Clone, Default)]
@@ -142,6 +145,8 @@ impl Host {
             unreported,
             severed,
             trust: self.trust(),
+            process: self.process,
+            twin: self.twin_watch.read(|watch| watch.twin),
         }
     }
 
@@ -188,24 +193,24 @@ impl Host {
     /// from a snapshot with its memory never opens its disks, so nothing else would find it out.
     ///
     /// Those who ask while the registry is being read share the next reading.
-    pub(super) async fn confirm_last_report(&self) -> Option<Revision> {
+    pub(super) async fn confirm_last_report(&self) -> Option<LastReport> {
         let asked_after = self.confirmations_begun.load(SeqCst);
         let mut latest = self.latest_confirmation.lock().await;
         if latest.0 <= asked_after {
             let number = self.confirmations_begun.fetch_add(1, SeqCst) + 1;
             *latest = (number, self.compare_last_report().await);
         }
-        latest.1
+        latest.1.clone()
     }
 
-    async fn compare_last_report(&self) -> Option<Revision> {
+    async fn compare_last_report(&self) -> Option<LastReport> {
         if self.registry_problem() == Some(registry::Error::OtherCluster) {
             return None;
         }
         let reports = self.node.env.registry.reports(Some(self.id())).await.ok()?;
         let revision = reports.first().map(|report| report.revision);
         let Some(last) = reports.first().and_then(|it| NodeReport::decode(&it.body)) else {
-            return Some(revision);
+            return Some((revision, None));
         };
         let serving: Vec<_> = self.serving.lock().values().cloned().collect();
         let is_turned_back = serving.iter().any(|disk| {
@@ -219,7 +224,7 @@ impl Host {
             );
             serving.iter().for_each(|disk| disk.turned_back.notify_one());
         }
-        (!is_turned_back).then_some(revision)
+        (!is_turned_back).then(|| (revision, Some(Arc::new(last))))
     }
 
     /// Gives what was sent.
@@ -228,9 +233,17 @@ impl Host {
         if self.follower().may_be_in_another_cluster() {
             return Err("the registry does not have this cluster's map".into());
         }
-        let last = self.confirm_last_report().await;
-        let last = last.ok_or("the registry did not confirm the last report")?;
-        self.replace_report(last).await.map_err(|error| error.to_string())
+        let mut may_retry = true;
+        loop {
+            let last = self.confirm_last_report().await;
+            let (revision, last) = last.ok_or("the registry did not confirm the last report")?;
+            last.map_or(Ok(()), |it| self.watch_for_twin(&it)).map_err(|why| why.to_string())?;
+            match self.replace_report(revision).await {
+                // A twin that is always just ahead would otherwise never hear of this process.
+                Err(registry::Error::Conflict) if may_retry => may_retry = false,
+                sent => return sent.map_err(|error| error.to_string()),
+            }
+        }
     }
 
     pub(super) async fn replace_report(
@@ -245,7 +258,9 @@ impl Host {
                 serving.reported_flush_count.fetch_max(disk.flush_count, SeqCst);
             }
         }
-        self.node.env.registry.report(self.id(), last, Some(report.encode())).await.map(|()| report)
+        self.node.env.registry.report(self.id(), last, Some(report.encode())).await?;
+        self.count_quiet_time();
+        Ok(report)
     }
 
     /// Notes the flushes that no request has waited for, so that they too can be reported.

@@ -1,13 +1,15 @@
 //! Drives that hold a disk of this cluster, and cannot serve as that disk where they are.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use cairn_cluster::{DiskSpec, DiskState, Env, Format, Host, Operation, Setup};
 use cairn_disk::Image;
 use cairn_map::NodeId;
 use cairn_map::registry::Call;
 use cairn_sim::cluster::machinery::executor::{Process, sleep};
-use cairn_sim::cluster::machinery::{Drive, SimRuntime};
+use cairn_sim::cluster::machinery::{Drive, Message, REGISTRY, SimRuntime};
 use cairn_sim::cluster::{Crash, Folder, Layout, ms, until};
 
 use crate::accepting::lose_a_put;
@@ -105,29 +107,94 @@ fn leave_to_format_ends_with_the_attempt_that_is_refused() {
     });
 }
 
-/// The clone has A's name and address, an empty folder and a blank drive. Calls to A still reach A.
-#[test]
-#[should_panic(expected = "the clone had a healthy disk recorded as lost")]
-fn known_issue_a_clone_with_the_same_ip_address_has_a_healthy_disk_recorded_as_lost() {
-    holds_in_production(async |stage| {
-        let (process, map) = (Process::start("clone".into()), stage.map());
-        let Layout { geometry, timing, store, upkeep, config, .. } = stage.layout.clone();
-        let drive = Drive::new(geometry.disk_bytes, geometry.sector_bytes as usize, timing);
-        let (path, device) = (stage.disk(A).path, drive.plug_into(process));
-        let disks = vec![DiskSpec { path, device, geometry, store, format: Format::Never }];
-        let cairn_map::Node { name, zone, address, .. } = map.node(A).expect("it joined").clone();
-        let archive = Arc::new(Folder::default());
-        let setup = Setup { name, zone, address, holds_address: true, disks, upkeep, archive };
-        let env = Env {
-            runtime: Arc::new(SimRuntime::new(process)),
-            transport: stage.network.transport(WRITER),
-            registry: stage.registry.client(WRITER),
-        };
-        process.spawn(async move { drop(Host::start(env, config, setup).await) });
-        sleep(ms(3000)).await;
-        process.kill();
+/// Starts a process with A's name and address, an empty folder, and `image` on its drive. Calls to A
+/// still reach A. The flag is set when the clone ends itself.
+fn start_clone(stage: &Stage, image: Option<Image>) -> (Process, Arc<AtomicBool>) {
+    let (process, map) = (Process::start("clone".into()), stage.map());
+    let Layout { geometry, timing, store, upkeep, config, .. } = stage.layout.clone();
+    let drive = Drive::new(geometry.disk_bytes, geometry.sector_bytes as usize, timing);
+    image.into_iter().for_each(|image| drive.disk().roll_back(image));
+    let (path, device) = (stage.disk(A).path, drive.plug_into(process));
+    let disks = vec![DiskSpec { path, device, geometry, store, format: Format::Never }];
+    let cairn_map::Node { name, zone, address, .. } = map.node(A).expect("it joined").clone();
+    let archive = Arc::new(Folder::default());
+    let setup = Setup { name, zone, address, holds_address: true, disks, upkeep, archive };
+    let env = Env {
+        runtime: Arc::new(SimRuntime::new(process)),
+        transport: stage.network.transport(WRITER),
+        registry: stage.registry.client(WRITER),
+    };
+    let has_ended = Arc::new(AtomicBool::new(false));
+    let flag = has_ended.clone();
+    process.spawn(async move {
+        let host = Host::start(env, config, setup).await.expect("the map is readable");
+        host.until_identity_is_lost().await;
+        flag.store(true, SeqCst);
+    });
+    (process, has_ended)
+}
+
+/// The clone is left running after it should have ended. A must be none the worse for it.
+async fn outlast_a_clone(stage: &Stage, image: Option<Image>) -> Played {
+    let (process, has_ended) = start_clone(stage, image);
+    for _ in 0..300 {
+        sleep(ms(20)).await;
         assert!(!stage.disk(A).is_lost(), "the clone had a healthy disk recorded as lost");
-        Ok(())
+        assert!(stage.disk(A).rolled_back.is_empty(), "it had one recorded as rolled back");
+    }
+    process.kill();
+    assert!(has_ended.load(SeqCst), "the clone runs on");
+    Ok(())
+}
+
+#[test]
+fn a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost() {
+    let counters = holds_in_production(async |stage| outlast_a_clone(&stage, None).await);
+    assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+#[test]
+fn a_clone_with_the_same_ip_address_and_an_old_disk_has_none_recorded_as_rolled_back() {
+    let counters = holds_in_production(async |stage| {
+        let image = stage.snapshot(A);
+        stage.put().await?;
+        stage.let_reports_pass().await;
+        outlast_a_clone(&stage, Some(image)).await
+    });
+    assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+#[test]
+fn a_node_that_starts_together_with_its_clone_keeps_its_disk() {
+    let counters = holds_in_production(async |stage| {
+        stage.restart(A);
+        outlast_a_clone(&stage, None).await
+    });
+    assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+/// Each gets one report through, as every start must, and so neither learns that it is alone.
+#[test]
+fn only_a_start_that_misses_a_disk_waits_to_see_whether_it_has_a_twin() {
+    holds_in_production(async |stage| {
+        stage.machine(A).crash(Crash::Power);
+        stage.roll_back(B, 0, Image::default());
+        let unreported = [A, B].map(|node| {
+            let sent = Cell::new(0);
+            stage.network.hold(move |it: &Message| {
+                let is_report = it.from == node && it.to == REGISTRY && (it.text)() == "Report";
+                is_report && sent.replace(sent.get() + 1) > 0
+            })
+        });
+        [A, B].into_iter().for_each(|node| stage.machine(node).start());
+        until("A serves", || !stage.machine(A).replicas().is_empty()).await?;
+        until("B says why it waits", || {
+            state(&stage, B, 0).is_some_and(|it| it.to_string().ends_with("takes reports"))
+        })
+        .await?;
+        assert!(!stage.disk(B).is_lost());
+        drop(unreported);
+        until("the loss is recorded", || stage.disk(B).is_lost()).await
     });
 }
 

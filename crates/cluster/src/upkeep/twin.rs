@@ -1,0 +1,87 @@
+//! Finding out whether another process runs as this node, at the same address.
+//!
+//! A copy of a node's machine looks like the node itself after a restart, but for one thing: the
+//! original goes on reporting. So each report names its process, and one that has started records no
+//! disk as lost or rolled back until it has had the node's report to itself for a while. A start that
+//! finds its disks in order never waits for that.
+
+use std::time::Duration;
+
+use super::Host;
+use crate::follower::IdentityLost;
+use crate::message::ProcessId;
+use crate::{Instant, NodeReport};
+
+/// What this process has seen of others that report as its node.
+#[derive(Default)]
+pub(super) struct TwinWatch {
+    /// The last one whose report has replaced one of this process.
+    pub twin: Option<ProcessId>,
+    /// When this process last reported, unless another has since.
+    reported_at: Option<Instant>,
+    /// How long it has been reporting undisturbed.
+    quiet_for: Duration,
+    /// Whether that has ever been long enough. Any twin is then the newcomer.
+    is_alone: bool,
+}
+
+impl Host {
+    /// Notes a report that the registry has taken. A long gap counts as one period, since whatever
+    /// held this process up may have held up a twin too.
+    pub(super) fn count_quiet_time(&self) {
+        let now = self.node.now();
+        self.twin_watch.update(|watch| {
+            let gap = watch.reported_at.replace(now).map(|last| now - last);
+            watch.quiet_for += gap.unwrap_or_default().min(self.upkeep.report_every * 5 / 4);
+            watch.is_alone |= watch.quiet_for >= self.upkeep.silent_after;
+        });
+    }
+
+    /// Looks at the report that is about to be replaced. An error if this process must end instead.
+    pub(super) fn watch_for_twin(&self, last: &NodeReport) -> Result<(), IdentityLost> {
+        if last.process == self.process {
+            return Ok(());
+        }
+        let is_alone = self.twin_watch.update(|watch| {
+            if watch.twin.replace(last.process) != Some(last.process) {
+                tracing::warn!(
+                    path = "twin",
+                    "another process has reported as this node; unless the registry was restored, \
+                     look for a copy of this machine"
+                );
+            }
+            (watch.reported_at, watch.quiet_for) = (None, Duration::ZERO);
+            watch.is_alone
+        });
+        // A restored registry has reports of earlier processes, but those cannot name this one.
+        let is_running = last.twin == Some(self.process);
+        let serves_more =
+            last.disks.iter().filter(|it| it.serving).count() > self.serving.lock().len();
+        if is_alone || !is_running || !serves_more {
+            return Ok(());
+        }
+        let address = self.node.map().node(self.id()).map(|node| node.address.clone());
+        let (name, address) = (self.name.clone(), address.unwrap_or_default());
+        let duplicate = IdentityLost::Duplicate { name, address };
+        self.follower().give_up_identity(duplicate.clone());
+        Err(duplicate)
+    }
+
+    /// Whether what this process finds on its drives may be held against the node's disks.
+    pub(super) fn is_alone(&self) -> bool {
+        self.twin_watch.read(|watch| watch.is_alone)
+    }
+
+    /// Done when that is so. If it takes much longer than it should, gives the reason instead.
+    pub(super) async fn until_alone(&self) -> Result<(), String> {
+        let alone = self.twin_watch.until(|watch| watch.is_alone);
+        let waited = self.node.env.runtime.within(self.upkeep.silent_after * 2, alone).await;
+        waited.ok_or_else(|| {
+            let what = "it is not the disk that this node had here, or is an old copy";
+            match self.twin_watch.read(|watch| watch.twin) {
+                Some(_) => format!("{what}, and another process reports as this node; stop one"),
+                None => format!("{what}, which is recorded once the registry takes reports"),
+            }
+        })
+    }
+}
