@@ -33,7 +33,7 @@ impl Host {
         self.twin_watch.update(|watch| {
             let gap = watch.reported_at.replace(now).map(|last| now - last);
             watch.quiet_for += gap.unwrap_or_default().min(self.upkeep.report_every * 5 / 4);
-            watch.is_alone |= watch.quiet_for >= self.upkeep.silent_after;
+            watch.is_alone |= watch.quiet_for >= self.upkeep.alone_after;
         });
     }
 
@@ -74,8 +74,23 @@ impl Host {
 
     /// Done when that is so. If it takes much longer than it should, gives the reason instead.
     pub(super) async fn until_alone(&self) -> Result<(), String> {
-        let alone = self.twin_watch.until(|watch| watch.is_alone);
-        let waited = self.node.env.runtime.within(self.upkeep.silent_after * 2, alone).await;
+        let runtime = &self.node.env.runtime;
+        let time_left = |watch: &TwinWatch| {
+            let since = watch.reported_at.map_or(Duration::ZERO, |at| self.node.now() - at);
+            self.upkeep.alone_after.saturating_sub(watch.quiet_for + since)
+        };
+        let alone = async {
+            loop {
+                let left = self.twin_watch.read(time_left).max(self.upkeep.retry_after);
+                if runtime.within(left, self.twin_watch.until(|it| it.is_alone)).await.is_some() {
+                    break;
+                }
+                // Only a report can show it, and the next may not be due for a whole period.
+                self.report_due.notify_one();
+            }
+        };
+        let waited =
+            runtime.within(self.upkeep.alone_after + self.upkeep.silent_after, alone).await;
         waited.ok_or_else(|| {
             let what = "it is not the disk that this node had here, or is an old copy";
             match self.twin_watch.read(|watch| watch.twin) {

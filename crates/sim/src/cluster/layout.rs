@@ -85,6 +85,8 @@ impl Layout {
                 partitions_per_disk: 0,
                 report_every: ms(500),
                 silent_after: ms(1500),
+                // Scripts hold a call back while a loss is recorded, and calls time out in a second.
+                alone_after: ms(750),
                 rebuild_after: NEVER,
                 lease: ms(2000),
                 retry_after: ms(50),
@@ -131,6 +133,7 @@ impl Layout {
         config.memory_snapshots = dice::chance(0.5);
         upkeep.partitions_per_disk = dice::one_of([0, 0, 1, 2, 4]);
         upkeep.rebuild_after = dice::one_of([ms(2000), ms(4000), NEVER]);
+        upkeep.alone_after = dice::one_of([ms(750), ms(2000)]);
         upkeep.seal_every = dice::one_of([ms(300), ms(1000), ms(3000)]);
         upkeep.scrub_every = dice::one_of([ms(3000), NEVER]);
         upkeep.compact_every = dice::one_of([3, 20, 300]);

@@ -134,6 +134,11 @@ fn start_clone(stage: &Stage, image: Option<Image>) -> (Process, Arc<AtomicBool>
     (process, has_ended)
 }
 
+fn as_in_production(layout: &mut Layout) {
+    layout.formats_unasked = false;
+    layout.upkeep.alone_after = layout.upkeep.report_every * 4;
+}
+
 /// The clone is left running after it should have ended. A must be none the worse for it.
 async fn outlast_a_clone(stage: &Stage, image: Option<Image>) -> Played {
     let (process, has_ended) = start_clone(stage, image);
@@ -149,13 +154,13 @@ async fn outlast_a_clone(stage: &Stage, image: Option<Image>) -> Played {
 
 #[test]
 fn a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost() {
-    let counters = holds_in_production(async |stage| outlast_a_clone(&stage, None).await);
+    let counters = holds_with(as_in_production, async |stage| outlast_a_clone(&stage, None).await);
     assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
 }
 
 #[test]
 fn a_clone_with_the_same_ip_address_and_an_old_disk_has_none_recorded_as_rolled_back() {
-    let counters = holds_in_production(async |stage| {
+    let counters = holds_with(as_in_production, async |stage| {
         let image = stage.snapshot(A);
         stage.put().await?;
         stage.let_reports_pass().await;
@@ -166,7 +171,7 @@ fn a_clone_with_the_same_ip_address_and_an_old_disk_has_none_recorded_as_rolled_
 
 #[test]
 fn a_node_that_starts_together_with_its_clone_keeps_its_disk() {
-    let counters = holds_in_production(async |stage| {
+    let counters = holds_with(as_in_production, async |stage| {
         stage.restart(A);
         outlast_a_clone(&stage, None).await
     });
