@@ -33,6 +33,9 @@ A copy with an old disk reports it as old at once, lest a crash hide that. The o
 The wait was first the simulator's 1.5 s of silence. One scene in `erasing.rs` holds a call to the registry while two losses are recorded, and the call then timed out, so the scene missed its danger.
 The wait is therefore a setting: 0.75 s in scripts, four reporting periods in those about clones as in production, and either in random runs.
 
+With that timing a scene in `remains.rs` stuck on 2 seeds of 24. Two wiped disks rejoined 60 ms apart, and the controller reseated their partition in between, which left a lost disk in a seat.
+It now holds its plan back for half a period more when one replacement has opened and another is about to.
+
 ## Cost
 
 Behind address translation that does not lead back to the node, each start takes 4 s more, and one with a missing or old disk waits until that is given up.

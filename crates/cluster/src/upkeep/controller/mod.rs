@@ -37,6 +37,8 @@ struct Controller<'a> {
     /// What the last plan was made for, and until when it is good.
     planned: Option<(u64, Instant)>,
     lost_disks: usize,
+    /// How many had been added then, and had yet to open.
+    unopened_disks: usize,
     /// How many partitions were moving when it last looked.
     moving: usize,
     /// No plan is made before then.
@@ -82,6 +84,7 @@ impl<'a> Controller<'a> {
             liveness: Liveness::default(),
             planned: None,
             lost_disks: 0,
+            unopened_disks: 0,
             moving: 0,
             hold_until: Instant::default(),
             compacted_at: host.node.map().epoch(),
@@ -154,8 +157,12 @@ impl<'a> Controller<'a> {
     fn plan(&mut self, map: &Map) -> Vec<Change> {
         let (now, upkeep) = (self.host.node.now(), &self.host.upkeep);
         let lost_disks = map.disks().filter(|disk| disk.is_lost()).count();
-        if lost_disks > std::mem::replace(&mut self.lost_disks, lost_disks) {
+        let unopened = map.disks().filter(|it| !it.is_lost() && it.opened_at == Epoch(0)).count();
+        let more_are_lost = lost_disks > std::mem::replace(&mut self.lost_disks, lost_disks);
+        let has_changed = unopened != std::mem::replace(&mut self.unopened_disks, unopened);
+        if more_are_lost || (lost_disks > 0 && unopened > 0 && has_changed) {
             // A disk that was wiped rejoins within moments, and is the best place for what it held.
+            // Where several were, the first to open must not set off a plan that lacks the others.
             self.hold_until = self.hold_until.max(now + upkeep.report_every / 2);
         }
         // Until it is ratified, to start or cancel a move only makes quorums harder to find.
