@@ -125,7 +125,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | Disks that are restored from a backup serve again | holds, but for the deadlock above | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
 | A lost or restored registry is noticed, and can be rebuilt | **broken**: [late node], [memory restored] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
 | `accept-survivors` gives up only what is out of reach | holds | case `original-beside-its-backup` |
-| A node can move, has no double, and formats only blank disks | **broken**: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
+| A node can move, has no double, and formats only blank disks | holds since [twin] was fixed | test `a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost`; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
 | Neither etcd's size of requests nor one lost member stops the map | holds | rule `service`; cases `etcd-starved`, `etcd-full` |
 | The embedded registry keeps what it has answered | holds | case `registry-disk-full`; test `a_file_cut_anywhere_keeps_every_whole_flush` |
 | `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks`, `export-beyond-lost-leaf` |
@@ -138,7 +138,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 |---|---|---|
 | A key reaches only its buckets, and a stranger none that is private | holds | cases `rights`, `host-spelling`, `bucket-made-again` |
 | A signed link or form does only what was signed | **broken**: [Version 2 links] | its known issue's test; cases `presigned`, `forms`, `presign-overrides` |
-| Grants hold at once, and revocations for ever | **broken**: [withdrawn right] | its known issue's test; cases `revocation`, `etcd-full` |
+| Grants hold at once, and revocations for ever | holds since [withdrawn right] was fixed | test `a_withdrawn_right_does_not_return_with_a_restored_registry`; cases `revocation`, `etcd-full` |
 | The admin port needs its token, and the console runs no object's script | holds | cases `admin-port`, `console-script`, `console-link-outlives-bucket` |
 | Nodes talk in secret, and no secret is logged or left readable | holds | cases `wrong-node`, `secrets` |
 | No input ends a node, or costs it far more than the sender | holds | cases `list-memory`, `delete-echo`, `hash-flood` |
