@@ -393,27 +393,28 @@ fn a_withdrawal_and_a_revocation_need_only_the_registry() {
     });
 }
 
+/// The rules change again before each call for vows is answered, so the catalog is never all ratified.
 #[test]
 fn a_key_is_revoked_while_its_holder_keeps_changing_cors_rules() {
     holds(async |stage| {
         let bucket = give_privileges(&stage).await.id;
-        let reader = stage.machine(READER);
-        let flood = reader.perform(async move |host| {
+        let hold_vows = || stage.network.hold(|it| (it.text)().starts_with("Vow"));
+        let flood = async {
+            let mut vows = hold_vows();
             for number in 0u32.. {
-                let cors = number.to_string().into();
-                host.node().propose(Change::SetCors { bucket, cors }).await.ok();
-                if host.node().map().access_key("last").is_some() {
-                    break;
-                }
+                sleep(ms(20)).await;
+                let change = Change::SetCors { bucket, cors: number.to_string().into() };
+                let reader = stage.machine(READER);
+                let made = reader.perform(async |host| host.node().propose(change).await).await;
+                made.expect("it runs").expect("the registry is well");
+                std::mem::replace(&mut vows, hold_vows()).release();
             }
-        });
-        futures::join!(flood, async {
+        };
+        let revocation = async {
             sleep(ms(100)).await;
             reshape(&stage, Change::RemoveAccessKey { id: "app".into() }).await;
-            let (id, secret, name) = ("last".into(), "secret".into(), "last".into());
-            let key = AccessKey { id, secret, name, all_buckets: None, creates_buckets: false };
-            reshape(&stage, Change::PutAccessKey(key)).await;
-        });
+        };
+        select(pin!(flood), pin!(revocation)).await;
         Ok(())
     });
 }
