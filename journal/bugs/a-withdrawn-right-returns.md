@@ -23,6 +23,8 @@ CORS rules. Reducing a right and replacing rules count too. The disks keep the c
 A change of a privilege is in force as soon as the registry has it, as before, and is answered once the disks of most nodes have it. A node that has yet to hear the disks makes it a second time
 afterwards, so that an old withdrawal does not undo a new grant. Preflights now wait for the same first check as other requests.
 
+A disk used to flush the catalog only at a moment when all of it was ratified, so a flood of changes could keep a revocation from being answered. It now waits only for what it is about to flush.
+
 Not covered: a withdrawal that commit 13e223f made was never counted. Repeating it after the upgrade counts it.
 
 ## Test
