@@ -23,7 +23,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **open** |
-| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
@@ -34,6 +33,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A device that has grown is lost with its first superblock area](a-grown-device-loses-its-second-superblock.md) | fixed |
 | [After drives are renumbered, `declare-lost` by path loses the healthy disk too](a-path-names-two-disks.md) | fixed |
 | [Restoring a backup erases the buckets that were removed since](a-restore-erases-removed-buckets.md) | fixed |
+| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | fixed |
 | [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |
 | [A former member erases its copy on the word of a single member](erasing-on-one-members-word.md) | fixed |
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
@@ -119,8 +119,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | **partly fixed** |
-| [A right that was withdrawn returns when the registry and the nodes' folders are restored](a-withdrawn-right-returns.md) | **open** |
 | [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
+| [A right that was withdrawn returns when the registry and the nodes' folders are restored](a-withdrawn-right-returns.md) | fixed |
 | [A bucket's owner fills etcd in two minutes, and then no key can be revoked](an-owner-fills-etcd.md) | fixed |
 | [A node at a dead node's address is taken for both](calls-do-not-name-their-callee.md) | fixed |
 | [Listings, and batches of deletes, take memory without bound](listings-take-memory-without-bound.md) | fixed |
