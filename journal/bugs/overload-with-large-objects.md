@@ -22,7 +22,7 @@ With objects of just over 1 MiB, puts fell to about 2 a second of 55. Up to 29% 
 - While memory is short, a get finds out its size and is charged before it reads (`s3/src/clients/charge.rs`).
 - A request that moves a whole window counts as three. A get is taken to be as large as the last few. Puts and gets count as long from the same size on.
 - A write of over 128 KiB is judged again just before its body is sent (`Node::admit_commit`). It gets `SlowDown` if the queue of commits is at its limit, or if it needs a disk that has just refused a call.
-- A disk that gets through 16 MiB of its queue in a second has not stalled.
+- A disk that gets through 16 MiB of large writes in a second has not stalled.
 - While a commit waits, the elevator sends no more than a turn's bytes of first reads at once.
 
 The same scene on real processes, on a machine with three times as much work as processors. The last column has `ServiceUnavailable`, and in brackets the connections that closed with no answer.
@@ -43,6 +43,9 @@ A commit that times out gets `ServiceUnavailable`, because it may yet take effec
 ## What did not work
 
 Judging a put again when its body has come, and before it reserves its version, changed nothing in simulation. Nor did the rule for stalls help by itself.
+
+That rule at first covered small writes too. The long audit's `a_crowd_is_turned_away` (small puts, disks slowed a hundredfold) then failed 4 runs of 6, so it was narrowed.
+Without the rule it failed 2 of 7 on the same busy machine: none of the last 1,000 puts was acknowledged. The cause of that has not been found.
 
 ## Test
 

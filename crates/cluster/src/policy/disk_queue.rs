@@ -34,11 +34,12 @@ impl DiskQueue {
         self.waiting.take(CALL_OVERHEAD_BYTES + payload_bytes)
     }
 
-    pub fn wrote(&self, began: Instant, now: Instant) {
-        // A write waits for all before it. A disk is only busy if it gets through a short queue's
-        // worth of them in the time that makes a stall.
-        let short_queues = (self.waiting.used() / self.short_bytes().max(1)).max(1);
-        if now - began <= self.stall.threshold * short_queues as u32 {
+    pub fn wrote(&self, is_large: bool, began: Instant, now: Instant) {
+        // A large write waits for all before it. A disk is only busy if it gets through a short
+        // queue's worth of them in the time that makes a stall. Small ones share a flush.
+        let short_queues =
+            if is_large { self.waiting.used() / self.short_bytes().max(1) } else { 1 };
+        if now - began <= self.stall.threshold * short_queues.max(1) as u32 {
             self.progressed(now);
         }
     }
@@ -61,10 +62,11 @@ mod tests {
     #[test]
     fn a_disk_with_a_long_queue_has_stalled_only_if_it_gets_through_little_of_it() {
         let at = |seconds| Instant(Duration::from_secs(seconds));
-        for (took, has_stalled) in [(2, false), (10, true)] {
+        for (is_large, took, has_stalled) in [(true, 2, false), (true, 10, true), (false, 2, true)]
+        {
             let queue = DiskQueue::new(&Config::default());
             let _waiting = queue.enter(64 << 20, at(0)).unwrap();
-            queue.wrote(at(0), at(took));
+            queue.wrote(is_large, at(0), at(took));
             assert_eq!(queue.enter(0, at(took)).is_none(), has_stalled);
         }
     }

@@ -175,6 +175,7 @@ impl Handler<'_> {
     async fn serve(&self, op: Op) -> Response {
         let (replica, began) = (self.replica, self.node.now());
         let writes = matches!(op, Op::Append { .. } | Op::Commit { .. });
+        let is_large = length(op.blocks()) > crate::message::SMALL_LANE_BYTES;
         let _waiting = match &op {
             Op::Renew { .. } | Op::Release { .. } | Op::Lock { .. } | Op::Unlock { .. } => None,
             op => Some(replica.queue.enter(length(op.blocks()), began).ok_or(Refusal::Busy)?),
@@ -237,7 +238,7 @@ impl Handler<'_> {
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
         if writes {
-            replica.queue.wrote(began, self.node.now());
+            replica.queue.wrote(is_large, began, self.node.now());
         }
         Ok(reply)
     }
