@@ -81,11 +81,15 @@ pub enum Rule {
     RegistryRuns,
     /// Its disks then get their votes back only from a peer with no mark, or from all members.
     UnvouchedDisks,
+    /// A claim whose parts cannot be linked is freed before its proposer says that nothing was written.
+    Withdrawals,
+    /// It says so only if no higher ballot has been reserved by then.
+    ConfirmedWithdrawals,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 38] = [
+    pub const ALL: [Self; 40] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -124,5 +128,7 @@ impl Rule {
         Self::Horizon,
         Self::RegistryRuns,
         Self::UnvouchedDisks,
+        Self::Withdrawals,
+        Self::ConfirmedWithdrawals,
     ];
 }

@@ -97,6 +97,12 @@ impl Register {
         self.end(client, Some(value));
     }
 
+    /// Ends a write that says that it did nothing, and never will.
+    pub fn withdraw(&mut self, client: usize) {
+        self.possibilities.retain(|possibility| possibility.effects[client].is_none());
+        self.end(client, None);
+    }
+
     /// Ends a request that wrote or read `value`, or with `None` one that is known to have had no
     /// further effect.
     pub fn end(&mut self, client: usize, value: Option<Value>) {

@@ -19,6 +19,8 @@ fn the_promises_hold_in_every_state() {
         Bounds::new(&[Put, Replace, Get], &[Fail, Restart]),
         Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
         Bounds::new(&[Replace, Replace, Sweep], &[]),
+        Bounds::new(&[Replace, Remove], &[ReplacePart, Restart, Seal]),
+        Bounds::absent(&[Create, Vet], &[Fail, RestoreTwice, Seal]),
     ] {
         expect_no_fault(&bounds);
     }
@@ -52,6 +54,8 @@ fn every_rule_is_needed() {
         (Rule::ClaimsExpire, Bounds::new(&[Replace, Delete, Sweep], &[Seal, Expire])),
         (Rule::ExpiredClaimsSought, Bounds::absent(&[Create, Create, Get], &[Seal])),
         (Rule::OnlyYoungClaimsAreLifted, Bounds::absent(&[Create, Delete, Get], &[Seal, Expire])),
+        (Rule::Withdrawals, Bounds::new(&[Replace, Sweep], &[ReplacePart])),
+        (Rule::ConfirmedWithdrawals, Bounds::new(&[Replace, Sweep], &[ReplacePart])),
         (Rule::Horizon, Bounds::new(&[Replace, Delete, Get], &[Seal, Leave])),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),

@@ -54,6 +54,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::ClaimsExpire
         | Rule::ExpiredClaimsSought
         | Rule::OnlyYoungClaimsAreLifted
+        | Rule::Withdrawals
+        | Rule::ConfirmedWithdrawals
         | Rule::FailedPutsFirst
         | Rule::RenewedReservations
         | Rule::RestoredWritesAreVetted

@@ -93,6 +93,8 @@ enum Phase {
     Accept(Claim),
     Confirm(Claim),
     Commit(Claim, Members),
+    Withdraw,
+    ConfirmWithdrawal,
     Free,
     Done,
 }
@@ -181,6 +183,7 @@ impl World {
         let Client { request, phase, ballot, ballots_taken, proposed, failed, .. } =
             self.clients[at];
         let is_fresh = ballot.0 == self.epoch || !self.obeys(Rule::FreshBallots);
+        let is_outbid = self.promised > ballot.1 && self.obeys(Rule::ConfirmedClaims);
         Some(match (phase, members.count_ones()) {
             (Phase::TakeBallot, 0) if ballots_taken < MAX_BALLOTS => {
                 self.promised += 1;
@@ -194,8 +197,11 @@ impl World {
                 _ => Phase::ReadKey,
             },
             (Phase::Judge(claim, asked_all), 2) => self.judge(at, claim, asked_all, members),
-            (Phase::AskAll(claim), 3) => {
-                self.read(ALL);
+            // A member that vets a write does without its own answer.
+            (Phase::AskAll(claim), 2 | 3)
+                if members == ALL || (request == Request::Vet && self.unvetted.is_some()) =>
+            {
+                self.read(members);
                 Phase::Judge(claim, true)
             }
             (Phase::ReadKey, 0) if request == Request::Sweep => Phase::Free,
@@ -209,10 +215,11 @@ impl World {
                 }
                 if failed { Phase::Done } else { Phase::Confirm(claim) }
             }
-            (Phase::Confirm(claim), 0) if !failed => {
-                let is_outbid = self.promised > ballot.1 && self.obeys(Rule::ConfirmedClaims);
-                if is_fresh && !is_outbid { Phase::Commit(claim, 0) } else { Phase::TakeBallot }
-            }
+            (Phase::Confirm(claim), 0) if !failed => match is_fresh && !is_outbid {
+                true if claim.is_done => self.succeed(at, claim),
+                true => Phase::Commit(claim, 0),
+                false => Phase::TakeBallot,
+            },
             (Phase::Commit(..), 0) if !is_fresh && !failed => Phase::TakeBallot,
             (Phase::Commit(claim, flushed), 1) if is_fresh => {
                 let born =
@@ -226,6 +233,20 @@ impl World {
                     _ => Phase::TakeBallot,
                 }
             }
+            (Phase::Withdraw, 0) if ballot.0 >= self.seal => {
+                if ballot >= self.claim.0 && self.obeys(Rule::Withdrawals) {
+                    self.claim = (ballot, true, None);
+                }
+                Phase::ConfirmWithdrawal
+            }
+            (Phase::ConfirmWithdrawal, 0) => {
+                if (is_fresh && !is_outbid) || !self.obeys(Rule::ConfirmedWithdrawals) {
+                    self.register.withdraw(at);
+                    Phase::Done
+                } else {
+                    Phase::TakeBallot
+                }
+            }
             (Phase::Free, 0) if ballot.0 >= self.seal && ballot >= self.claim.0 => {
                 self.claim = (ballot, true, None);
                 Phase::Done
@@ -236,7 +257,8 @@ impl World {
 
     fn judge(&mut self, at: usize, claim: Claim, asked_all: bool, members: Members) -> Phase {
         let (found, Record { order, step, .. }) = (self.read(members), claim.write);
-        let is_done = found.is_some_and(|found| (found.order, found.step) >= (order, step));
+        let is_done =
+            claim.is_done || found.is_some_and(|found| (found.order, found.step) >= (order, step));
         let is_expired = !is_done
             && value_of(found) == Value::Absent
             && order.0 < self.floor
@@ -254,11 +276,13 @@ impl World {
                 Phase::Accept(Claim { write, ..claim })
             }
             true if is_expired || is_undone => self.give_up(at),
+            // A rival may have written the same version, so this too has to be confirmed.
+            true if is_done => Phase::Accept(Claim { is_done, ..claim }),
             false if is_done => Phase::ReadKey,
             false if is_expired => {
                 let void =
                     Record { order: (self.floor, 0), step: 1, born: 0, value: Value::Absent };
-                Phase::Accept(Claim { proposer: NOBODY, write: void })
+                Phase::Accept(Claim { proposer: NOBODY, write: void, is_done: false })
             }
             _ => Phase::Accept(claim),
         }
@@ -276,7 +300,7 @@ impl World {
         }
         let (born, value) = (self.clients[at].ballot.0, operation.writes?);
         let write = Record { order: base.0, step: base.1 + 1, born, value };
-        let claim = Claim { proposer: at, write };
+        let claim = Claim { proposer: at, write, is_done: false };
         self.clients[at].proposed = true;
         Some(if self.obeys(Rule::Claims) { Phase::Accept(claim) } else { Phase::Commit(claim, 0) })
     }
@@ -288,7 +312,7 @@ impl World {
             return Some(Phase::Done);
         }
         self.clients[at].proposed = true;
-        Some(Phase::Accept(Claim { proposer: at, write }))
+        Some(Phase::Accept(Claim { proposer: at, write, is_done: false }))
     }
 
     fn succeed(&mut self, at: usize, claim: Claim) -> Phase {
@@ -307,6 +331,16 @@ impl World {
     fn give_up(&mut self, at: usize) -> Phase {
         self.register.fail(at);
         Phase::Done
+    }
+
+    /// The worst case: whoever reads the claim before it is freed finds it.
+    pub(super) fn replace_part(&mut self, at: usize) -> Option<()> {
+        let Client { phase, ballots_taken, failed, .. } = self.clients[at];
+        // A later try links the claim's own bytes.
+        let is_own = matches!(phase, Phase::Accept(claim) if claim.proposer == at);
+        (is_own && ballots_taken == 1 && !failed).then(|| self.step(at, 0))??;
+        self.clients[at].phase = Phase::Withdraw;
+        Some(())
     }
 
     pub(super) fn fail(&mut self, at: usize) -> Option<()> {

@@ -31,6 +31,8 @@ pub(super) struct Record {
 pub(super) struct Claim {
     pub proposer: usize,
     pub write: Record,
+    /// Its proposer has found that the write needs no commit.
+    pub is_done: bool,
 }
 
 /// A failure, or a change that nothing forces.
@@ -38,6 +40,8 @@ pub(super) struct Claim {
 pub enum Fault {
     /// A write is answered with an error. What it has sent may still arrive.
     Fail,
+    /// A part that a claim was to link is replaced, so that only some members accept the claim.
+    ReplacePart,
     /// The members restart, and forget all reservations.
     Restart,
     /// Every epoch so far is sealed.
@@ -57,6 +61,8 @@ pub enum Action {
     Step(usize, Members),
     /// A client's write fails.
     Fail(usize),
+    /// See [`Fault::ReplacePart`].
+    ReplacePart(usize),
     /// See [`Fault::Restart`].
     Restart,
     /// See [`Fault::Seal`].
@@ -171,7 +177,7 @@ impl World {
     pub(super) fn actions(&self, actions: &mut Vec<Action>) {
         for client in 0..self.clients.len() {
             actions.extend((0..=ALL).map(|members| Action::Step(client, members)));
-            actions.push(Action::Fail(client));
+            actions.extend([Action::Fail(client), Action::ReplacePart(client)]);
         }
         actions.extend(PAIRS.into_iter().chain([ALL]).map(Action::Copy));
         actions.extend((0..MEMBERS).map(Action::Forget));
@@ -206,6 +212,9 @@ impl World {
             }
             Action::Step(client, members) => next.step(client, members)?,
             Action::Fail(client) => next.spend(Fault::Fail).and_then(|()| next.fail(client))?,
+            Action::ReplacePart(client) => {
+                next.spend(Fault::ReplacePart).and_then(|()| next.replace_part(client))?
+            }
             Action::Restart => {
                 next.spend(Fault::Restart)?;
                 (next.reserved, next.promised, next.unfinished) = (0, 0, None);
