@@ -202,3 +202,22 @@ Destroyed copies:
 11. A running store may write over what a fault slipped under it. A key whose last good copy is there is given up.
 12. The value before a spoiled put need not be kept if two drives were harmed, or two members were declared lost and the key has not had three copies since.
 13. A removed bucket's entries may go. If it comes back in doubt, it is removed again without its values being compared.
+
+## A second reading of the changes since 13e223f
+
+By somebody who wrote none of them. The three that were weaker have been mended.
+
+| Change | Verdict |
+|---|---|
+| Tags in the object's metadata: a get | **Weaker.** It compared the whole metadata, and had come to ignore the tags in it. Every get is now a reading of tags too. |
+| The same: the last look at the drives | **Weaker.** Copies could differ in their tags. They must be alike again. |
+| `b8ea678`, tags that are acknowledged with no write | It restores a check, but **a lapse of any older write excused it**. Now only one above the object does. |
+| `tags.rs` otherwise; `history.rs` | Stricter. Two excuses are gone, and with them the only callers of what `history.rs` lost. |
+| `flushed.rs`, `limits.rs`, `errors.rs`, the autopsy | Stricter. |
+| `marks.rs` | One excuse is gone. A tombstone below the horizon now counts as absence, as it does for the replica. |
+| `versions.rs` | As strict. It already forgot the marks of a disk that shows nothing. What that disk drops is left to `last_copy.rs`. |
+| `last_copy.rs` | Stricter about hand-overs. `had_lapsed_when_passed_over` is a new excuse, which is needed and is not counted. It asks for a limit first, and for the conditional write on two drives. |
+| `01533ab`, a stream that outlives an overwrite; `f7f64d7`, a newer map of another history | Stricter. |
+| `cccdefc`, `08e8e6e`, `5f62982` | They only add tests. |
+| `5e7b869`, scenes that wait before they accept survivors | The same assertions, in the guide's order. They no longer try an early `accept-survivors`, which has to be repeated. |
+| `70c47bb`, an operator trusts a restored registry | Stricter. The tests make a second history again, and ask for the exact complaint. |
