@@ -11,7 +11,6 @@ Its commit may lie on a disk that is away, so the claim is replaced by that of a
 
 **Test.** `crates/sim/tests/cluster/failed_completions.rs`, and the abort and the part in `returning_disks.rs`.
 
-**Cost.** A round that settles seals scans its disk's claims. Tombstones wait for a completion that cannot be finished. An upload [still ends with no object](a-rotten-claim-ends-an-upload.md) if every copy of its
-completion's claim rots; and a claim that the floor passed under an earlier release leaves its upload open even if its object was written and deleted (reasoned).
+**Cost.** A round that settles seals scans its disk's claims. Tombstones wait for a completion that cannot be finished. A claim that the floor passed under an earlier release leaves its upload open even if its object was written and deleted (reasoned).
 
-Attacked: `void` and the wait of the floor were read against the horizon, and no fault was found; a rise of the floor ends the ballot's epoch. The rotten claim was staged, and loses the upload.
+Attacked: `void` and the wait of the floor were read against the horizon, and no fault was found; a rise of the floor ends the ballot's epoch. The rotten claim was staged, and [lost the upload](a-rotten-claim-ends-an-upload.md).

@@ -11,3 +11,5 @@ Kind: lost data. Status: fixed.
 **Test.** `a_failed_put_that_there_is_nobody_to_send_to_does_not_become_a_delete`, in `crates/sim/tests/cluster/returning_disks.rs`.
 
 **Cost.** None.
+
+Attacked: only read. No other way was found for a hand-over to write a tombstone that the disk does not have.

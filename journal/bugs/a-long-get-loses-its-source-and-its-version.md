@@ -11,3 +11,5 @@ Kind: hang or crash. Status: fixed.
 **Test.** `a_long_get_outlives_its_source_however_soon_the_key_is_overwritten`, in `crates/cluster/src/tests/gets.rs`. The test that expected the error now gets it only where no member would hold the version.
 
 **Cost.** One more round trip before the first byte of a get of over a window; not timed. Both waits are bounded, so that a busy key stays readable: after three fresh starts, or 250 ms without an answer, the get depends on its source as before.
+
+Attacked: only read, with standbys that lag, are silent or refuse, and with ranges and damaged objects. No wrong answer and no wait without a bound was found. A standby counts even if its copy has rotted unnoticed.

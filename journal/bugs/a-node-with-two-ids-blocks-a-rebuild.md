@@ -23,3 +23,5 @@ Equally good maps are ranked by name, so that two nodes cannot each defer to the
 ## Cost
 
 One question has a name in it.
+
+Attacked: only read, for a rebuild by the wrong node and for nodes that defer to each other. Nothing was found.

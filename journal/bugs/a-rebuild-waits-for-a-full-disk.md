@@ -23,3 +23,5 @@ In `crates/sim/tests/cluster/full_disks.rs`: `a_rebuild_passes_over_a_disk_that_
 ## Cost
 
 What a cancelled move had copied is thrown away. Where no disk reports room, the planner looks twice (not measured).
+
+Attacked: only read, for a move that is started and cancelled without end, with zones and with two partitions that want the same room. None was found.

@@ -13,4 +13,4 @@ The completion then looks the parts up again without leaving the queue. With the
 
 **Cost.** A new refusal between nodes, and one more claim for each such race. If the partition changes epoch during the withdrawal, the completion gets 503 at once, and its repeat works (reasoned).
 
-Attacked: only read. No way was found for a withdrawn claim to take effect. The withdrawal is not in the model.
+Attacked: only read. No way was found for a withdrawn claim to take effect. The model now has the withdrawal, and goes wrong without `Rule::Withdrawals` or `Rule::ConfirmedWithdrawals`.

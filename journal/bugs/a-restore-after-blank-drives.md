@@ -28,3 +28,5 @@ Attacked: two faults were staged and mended, and each test failed before.
 - After a `Reseat` that had left a lost disk in its seat, `Readmit` could make two members of one node. It is now refused then. `a_lost_disk_is_not_taken_back_beside_a_member_of_its_own_node`.
 
 `Readmit` beside floors, horizons and writes in flight was only read, and nothing was found. An `accept-survivors` that comes before the members' rounds have ended succeeds, and the doubt is cast again. That was seen and left, as it gives only errors until the command is repeated.
+
+Attacked again: only read. `Readmit` with no doubt was held against conditional writes, moves to the same node and deleted values. Nothing was found.

@@ -11,4 +11,9 @@ the search for the commit of an expired claim, and the read of a key on which an
 
 **Test.** `a_restored_disk_with_the_commit_of_an_expired_claim_does_not_wait_for_itself` and `a_restored_disk_does_not_wait_for_a_key_that_waits_for_it`, in `crates/sim/tests/cluster/returning_disks.rs`. Neither step is in the model.
 
-**Cost.** Two more calls for each such write. By reading, the disk still waits if the damaged key also has an unfinished claim, until a client writes the key; and so do a restored member and a restored joiner that have the same such write.
+**Cost.** Two more calls for each such write.
+
+Attacked: two more waits were staged, each without end on all 24 seeds, and mended.
+
+- The damaged key also had an unfinished claim. Every read of the key under that ballot now goes by what the voters say. `a_restored_disk_does_not_wait_for_a_claim_that_waits_for_it`. Its scene has production's lease of 60 s: with the simulator's, which is shorter than a script's wait for a turn, the body expired first on two seeds.
+- A member and a joiner were both restored with a failed put, so the next three had no quorum. The planner now cancels such a move, and what the joiner had copied is thrown away. `a_restored_member_and_a_restored_joiner_do_not_wait_for_each_other`.

@@ -21,3 +21,5 @@ After its delay the node waits until no drive is being opened, and looks at that
 ## Cost
 
 None. Offers of several drives that overlap without any gap would still hold the answer up, for as long as they go on (reasoned).
+
+Attacked: only read. The new wait ends whenever the opening of a drive does. Nothing was found.

@@ -18,3 +18,5 @@ and does not report success if it finds itself replaced by a write from before i
 until the voter returns or is declared lost; if they have no room for it, the disk waits for room. A put that every disk had lost with no record is dropped when a backup brings it back, if a conditional write has been made since: to keep it would undo that write.
 
 Attacked: staged. The disk [could wait for itself](a-restored-disk-waits-for-itself.md) in two ways, both mended.
+
+Attacked again: a put that [could not be read for a while](a-restored-put-that-cannot-be-read-for-a-while.md) stayed with no claim. Mended.

@@ -29,3 +29,5 @@ A member that was rolled back past the floor, and finds a newer object on only o
 
 Attacked: staged a rolled-back member that dropped its old value for a newer one on a single disk, which then died, and the key was gone. Mended, with `a_restored_member_does_not_erase_an_old_value_for_a_newer_one_that_a_single_member_has`, which failed before.
 The wait for two members also [hung a cluster of three](a-restore-after-blank-drives.md), which is mended too. The partial `Reseat` was read, and staged only beside `Readmit`.
+
+Attacked again: only read. The copy of a newer object was held against failed puts, a floor that rises, rot at its source and a disk that leaves meanwhile. Nothing was found.

@@ -16,3 +16,5 @@ Kind: hang or crash. Status: fixed.
 **Cost.** One more round trip and two more calls for each write that reads first, and no more flushes. Not timed. A writer can still be outbid, and get 503, if it is silent for 1.25 s or two members do not answer it in time.
 
 Attacked: only read. `lift` was held against the floor and the horizon, and the two queues against deadlock. No fault was found.
+
+In the model, leaving out `Rule::OnlyYoungClaimsAreLifted` is caught only with a second floor, as the tombstone must be forgotten first. With one, 181,453 states show nothing; with two seals, or a seal and `Expire`, it is found.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cairn_map::Bucket;
 use cairn_store::{Key, Version};
 
-use super::claim::{Claim, Proposer, Write};
+use super::claim::{Claim, Ending, Proposer, Write, fingerprint};
 use super::quorum_read::Goal;
 use super::reserve::Author;
 use crate::message::Source;
@@ -67,7 +67,8 @@ impl Coordinator {
             return self.remove_upload(upload).await.and(Err(Error::Unavailable));
         }
         finding.certain(false)?.ok_or(Error::NoSuchUpload)?;
-        let claim = Claim { write: None, ends: Some(id), body: Source::Nothing, size_bytes: 0 };
+        let ends = Some(Ending { upload: id, replaces: None });
+        let claim = Claim { write: None, ends, body: Source::Nothing, size_bytes: 0 };
         proposer.propose(claim).await.map(drop)
     }
 
@@ -91,7 +92,8 @@ impl Coordinator {
         let upload = key::upload_for(&key, id);
         loop {
             // The record is read last, as the parts of an upload that has ended are missing too.
-            let found = self.find_parts(&upload, parts).await;
+            let (found, before) =
+                futures::join!(self.find_parts(&upload, parts), proposer.read_key());
             self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
             let (version, dating) = match condition {
@@ -103,7 +105,10 @@ impl Coordinator {
             let size_bytes = sizes.iter().sum();
             let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
             let body = Source::Parts(upload.clone(), versions);
-            match proposer.propose(Claim { write, ends: Some(id), body, size_bytes }).await {
+            // A key that cannot be read can still be replaced.
+            let replaces = Some(fingerprint(&before.ok().and_then(|it| it.holding)));
+            let ends = Some(Ending { upload: id, replaces });
+            match proposer.propose(Claim { write, ends, body, size_bytes }).await {
                 // A part has been sent again, perhaps with the same bytes.
                 Err(Error::Conflict) => proposer.prepare_again().await?,
                 written => {

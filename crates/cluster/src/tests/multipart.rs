@@ -251,25 +251,65 @@ async fn a_completion_goes_on_with_a_repeated_part_and_is_refused_for_a_changed_
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the upload has ended with no object")]
-async fn known_issue_an_upload_is_lost_if_every_copy_of_its_failed_completions_claim_rots() {
-    let (stage, metadata) = (Stage::new().await, body(7, 100));
-    let id = stage.begin("k").await;
+/// A completion fails after its claim is stored. Its commit reaches the nodes in `reached`, and then
+/// every copy of the claim rots.
+async fn rot_a_failed_completion(stage: &Stage, reached: &[u32]) -> UploadId {
+    let (id, metadata) = (stage.begin("k").await, body(7, 100));
     stage.put_part(id, 1, body(1, 10)).await.unwrap();
     stage.calls("").await;
-    // The first commit is that of the claim, and no other arrives.
+    // The first commit is that of the claim.
     stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(500 * HOP))));
     let (parts, describe) = ([(1, [1; 16])], |_| metadata.clone());
     let completion =
         stage.client.complete_upload(&stage.bucket, "k", id, &parts, [0; 16], describe);
     let (failed, ()) = futures::join!(completion, async {
         sleep(250 * HOP).await;
-        stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Refused)));
+        let missed = (1..=3).filter(|node| !reached.contains(node));
+        stage.obstruct(&Vec::from_iter(missed.map(|node| (node, "Commit", Fate::Refused))));
     });
     assert_eq!(failed, Err(Error::Unavailable));
     (1..=3).for_each(|disk| stage.rot(disk, &metadata));
     stage.obstruct(&[]);
-    stage.complete(id, &[1]).await.ok();
-    assert!(stage.get("k").await.is_ok(), "the upload has ended with no object");
+    id
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_kept_though_every_copy_of_its_failed_completions_claim_rots() {
+    for before in ["absent", "present", "deleted", "damaged"] {
+        let (stage, old) = (Stage::new().await, body(2, 1000));
+        if before != "absent" {
+            stage.put("k", &old).await.unwrap();
+            stage.calls("").await;
+        }
+        if before == "deleted" {
+            stage.client.delete(&stage.bucket, "k").await.unwrap();
+        } else if before == "damaged" {
+            (1..=3).for_each(|disk| stage.rot(disk, &old[100..116]));
+        }
+        let held = stage.get("k").await;
+        let id = rot_a_failed_completion(&stage, &[]).await;
+        let part = stage.put_part(id, 2, body(3, 10)).await;
+        assert!(part.is_ok(), "{before}: the upload has ended with no object: {part:?}");
+        assert_eq!(stage.get("k").await, held, "{before}");
+        stage.complete(id, &[1]).await.unwrap();
+        assert_eq!(stage.get("k").await, Ok(body(1, 10)), "{before}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_whose_claim_has_rotted_does_not_happen_twice() {
+    for is_deleted in [false, true] {
+        let stage = Stage::new().await;
+        let id = rot_a_failed_completion(&stage, &[1]).await;
+        let get = || stage.client.get(&stage.bucket, "k", ByteRange::ALL.into());
+        let size = async || get().await.map(|object| object.info.size_bytes);
+        if is_deleted {
+            stage.down(&[2]);
+            assert_eq!(size().await, Ok(10));
+            stage.down(&[]);
+            stage.client.delete(&stage.bucket, "k").await.unwrap();
+        }
+        assert_eq!(stage.complete(id, &[1]).await, Err(Error::NoSuchUpload));
+        assert_eq!(size().await, if is_deleted { Err(Error::NoSuchKey) } else { Ok(10) });
+    }
 }

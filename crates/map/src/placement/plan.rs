@@ -8,7 +8,7 @@ use super::fleet::DiskIndex;
 use super::layout::{Claim, Layout};
 use super::room::{PLANNED_FILL_PERCENT, REBUILD_FILL_PERCENT};
 use crate::Shortfall;
-use crate::{Change, DiskId, Map, NodeId, Partition, PartitionId, Presence, REPLICAS};
+use crate::{Change, DiskId, Map, Move, NodeId, Partition, PartitionId, Presence, REPLICAS};
 
 /// What the nodes have found to stand in the way of moves, and the map does not show.
 #[derive(Debug, Clone, Default)]
@@ -135,12 +135,26 @@ impl<'a> Planner<'a> {
                 && (self.layout.is_active(from)
                     || !self.fits(to, 0, REBUILD_FILL_PERCENT)
                     || self.has_room_elsewhere(id, to));
-            if !self.layout.fleet.in_service[to] || overfull || self.is_stranded(id, from, to) {
+            let is_stuck = self.is_stranded(id, from, to) || self.blocks_vetting(id, moving);
+            if !self.layout.fleet.in_service[to] || overfull || is_stuck {
                 self.layout.hand_over(id, to, from);
                 let change = Change::CancelMove { partition: id };
                 self.plan.steps.push(Step { reason: Reason::Cancel, change });
             }
         }
+    }
+
+    /// Whether a joiner and a member that stays were both rolled back, and show nothing. Each may need
+    /// a quorum of the next three to vet its writes, though the other two members would make one.
+    fn blocks_vetting(&self, id: PartitionId, moving: Move) -> bool {
+        let hides = |disk| self.map.seated(disk).leftover.contains(id);
+        let votes = |&disk: &DiskId| {
+            !self.map.seated(disk).is_lost() && !self.map.seated(disk).unsynced.contains(id)
+        };
+        let seats = self.partition(id).seats;
+        hides(moving.to)
+            && seats.iter().any(|&seat| seat != moving.from && hides(seat))
+            && seats.into_iter().filter(votes).count() > 1
     }
 
     /// Whether some disk has the room to join a partition instead of `to`.
