@@ -26,3 +26,6 @@ and so refuses a commit that has taken five minutes, where it was ten.
 
 Attacked: only read, beside a floor that falls, `Readmit`, and the lifting and voiding of claims. Nothing was found in the code.
 The scene `a_newer_map_of_another_history_does_not_undo_a_floor_whose_tombstones_are_gone` had come to restore a registry that already had the floor. It again restores one from before that.
+
+The model had a proposer commit its own claim again after it was done, which the code does not do, and missed `Rule::Horizon` only through that. It now follows the code, and misses the rule in a run with a sweep and a get.
+That takes four clients, so the search begins after a fixed opening. The former bounds are still searched with every rule.

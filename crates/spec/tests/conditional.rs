@@ -1,9 +1,9 @@
 //! Exhaustive searches of the model of conditional writes.
 
 use cairn_map::Rule;
-use cairn_spec::conditional::Bounds;
 use cairn_spec::conditional::Fault::*;
 use cairn_spec::conditional::Request::*;
+use cairn_spec::conditional::{Action, Bounds};
 
 fn expect_no_fault(bounds: &Bounds) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
@@ -19,7 +19,8 @@ fn the_promises_hold_in_every_state() {
         Bounds::new(&[Put, Replace, Get], &[Fail, Restart]),
         Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
         Bounds::new(&[Replace, Replace, Sweep], &[]),
-        Bounds::new(&[Replace, Remove], &[ReplacePart, Restart, Seal]),
+        Bounds::new(&[Replace, Delete, Get], &[Seal, Leave]),
+        Bounds::new(&[Replace, Remove], &[ReplacePart, Restart]),
         Bounds::absent(&[Create, Vet], &[Fail, RestoreTwice, Seal]),
     ] {
         expect_no_fault(&bounds);
@@ -38,9 +39,19 @@ fn the_promises_hold_with_more_requests_and_faults() {
         Bounds::new(&[Replace, Delete, Create], &[Seal]),
         Bounds::absent(&[Create, Delete, Create], &[Seal]),
         Bounds::new(&[Put, Remove, Vet], &[Fail, RestoreTwice]),
+        Bounds::new(&[Replace, Remove], &[ReplacePart, Restart, Seal]),
     ] {
         expect_no_fault(&bounds);
     }
+}
+
+/// The claim is stored, the delete reaches one member, and their epoch is sealed. The sweep then has
+/// the claim chosen by the other two.
+fn a_claim_that_is_finished_after_a_delete() -> Bounds {
+    let steps = |client, all: &[u8]| Vec::from_iter(all.iter().map(|&it| Action::Step(client, it)));
+    let (claim, delete) = (steps(0, &[0, 0b011, 0, 0, 0b011, 0]), steps(1, &[0, 0b100]));
+    let opening = [claim, delete, vec![Action::Seal], steps(2, &[0, 0, 0, 0b011, 0, 0])].concat();
+    Bounds { opening, ..Bounds::new(&[Replace, Delete, Sweep, Get], &[Seal, Leave]) }
 }
 
 #[test]
@@ -56,7 +67,7 @@ fn every_rule_is_needed() {
         (Rule::OnlyYoungClaimsAreLifted, Bounds::absent(&[Create, Delete, Get], &[Seal, Expire])),
         (Rule::Withdrawals, Bounds::new(&[Replace, Sweep], &[ReplacePart])),
         (Rule::ConfirmedWithdrawals, Bounds::new(&[Replace, Sweep], &[ReplacePart])),
-        (Rule::Horizon, Bounds::new(&[Replace, Delete, Get], &[Seal, Leave])),
+        (Rule::Horizon, a_claim_that_is_finished_after_a_delete()),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
         (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),

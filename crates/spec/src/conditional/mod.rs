@@ -24,6 +24,8 @@ pub struct Bounds {
     pub requests: Vec<Request>,
     /// Each may happen once.
     pub faults: Vec<Fault>,
+    /// Steps that every run begins with, where all orders of them would be too many.
+    pub opening: Vec<Action>,
     /// A rule to do without.
     pub omitted: Option<Rule>,
 }
@@ -32,7 +34,7 @@ impl Bounds {
     /// With every rule, on a key that has a value.
     pub fn new(requests: &[Request], faults: &[Fault]) -> Self {
         let (requests, faults) = (requests.to_vec(), faults.to_vec());
-        Self { starts_present: true, requests, faults, omitted: None }
+        Self { starts_present: true, requests, faults, opening: Vec::new(), omitted: None }
     }
 
     /// The same, on a key that has never had one.
@@ -53,7 +55,8 @@ impl Model for Bounds {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::new(self)]
+        let opened = self.opening.iter().try_fold(World::new(self), |world, &it| world.after(it));
+        vec![opened.expect("each step of the opening is possible")]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
