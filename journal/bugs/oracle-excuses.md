@@ -40,7 +40,8 @@ Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgo
 Every random run and every scene is judged by the narrower oracle. `planted_faults.rs` plants a wrong answer or an erasure beside each of 1, 2, 5, 6, 9, 10 and 13, and demands that it is caught. In 24,306 runs that were thick with restores and harmed drives, the narrowings of these six found no fault of Cairn's.
 No test is expected to fail for what is left of 4, 7 and 8, as no run is known in which it hides a fault.
 
-In the other direction, two of those runs were false alarms. A write had failed on its way to a second drive, and was rightly dropped below the floor, but a harmed drive passed for a second holder.
+In the other direction, two of those runs were false alarms. A write had failed on its way to a second drive, and was rightly dropped below the floor, but a harmed drive passed for a second holder. A value that no answer has named now needs a second holder that is seen, as one that was passed over already did
+(`a_failed_put_on_one_drive_may_be_dropped_below_the_floor_though_the_others_were_harmed`).
 
 ## Cost
 
