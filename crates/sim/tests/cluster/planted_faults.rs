@@ -1,5 +1,6 @@
 //! The oracle itself: a wrong answer or an erasure is planted just beside an excuse, and is caught.
 
+use cairn_bench::history::Condition;
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Operation};
 use cairn_disk::Image;
@@ -11,7 +12,7 @@ use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
 use cairn_store::{Key, Version};
 
-use crate::excuses::{undo, undo_a_put};
+use crate::excuses::{drop_a_failed_put_beside_harmed_drives, undo, undo_a_put};
 use crate::stage::*;
 
 fn as_in_production(layout: &mut Layout) {
@@ -200,6 +201,37 @@ fn a_bucket_that_has_come_back_in_doubt_keeps_what_is_put_into_it() {
             erase(&stage, A, &key::object(&bucket, KEY).expect("it is short")).await;
         }
         sleep(ms(200)).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_is_seen_on_one_drive_may_not_be_dropped_once_it_has_been_read() {
+    is_caught("which the members lack", async |stage, plants| {
+        let key = stage.store_key("failed");
+        let read_it = async || {
+            let stat = stage.machine(A).drives()[0].contents().autopsy().stat(&key);
+            let found = stat.as_ref().and_then(ObjectInfo::of).expect("A has it");
+            if plants {
+                stage.history.read(READER, &key, stage.history.begin_read("failed"), Some(&found));
+            }
+        };
+        drop_a_failed_put_beside_harmed_drives(&stage, "failed", read_it).await
+    });
+}
+
+/// That answer names no version, so the erasure passes. The next read does not.
+#[test]
+fn a_put_that_is_seen_on_one_drive_may_not_vanish_once_it_has_failed_a_condition() {
+    is_caught("is not linearizable", async |stage, plants| {
+        let refuse_a_creation = async || {
+            if plants {
+                let start = stage.history.begin_read("failed");
+                stage.history.unmet(READER, &stage.store_key("failed"), start, Condition::Absent);
+            }
+        };
+        drop_a_failed_put_beside_harmed_drives(&stage, "failed", refuse_a_creation).await?;
+        assert_eq!(stage.client(READER).get("failed").await, Ok(None));
         Ok(())
     });
 }
