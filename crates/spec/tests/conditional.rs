@@ -20,7 +20,7 @@ fn the_promises_hold_in_every_state() {
         Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
         Bounds::new(&[Replace, Replace, Sweep], &[]),
         Bounds::new(&[Replace, Delete, Get], &[Seal, Leave]),
-        Bounds::new(&[Replace, Remove], &[ReplacePart, Restart]),
+        Bounds::new(&[Replace, Remove], &[ReplacePart, Restart, Seal]),
         Bounds::absent(&[Create, Vet], &[Fail, RestoreTwice, Seal]),
     ] {
         expect_no_fault(&bounds);
@@ -39,7 +39,6 @@ fn the_promises_hold_with_more_requests_and_faults() {
         Bounds::new(&[Replace, Delete, Create], &[Seal]),
         Bounds::absent(&[Create, Delete, Create], &[Seal]),
         Bounds::new(&[Put, Remove, Vet], &[Fail, RestoreTwice]),
-        Bounds::new(&[Replace, Remove], &[ReplacePart, Restart, Seal]),
     ] {
         expect_no_fault(&bounds);
     }

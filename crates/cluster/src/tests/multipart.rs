@@ -274,6 +274,14 @@ async fn rot_a_failed_completion(stage: &Stage, reached: &[u32]) -> UploadId {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_completion_whose_claim_has_rotted_can_be_repeated_at_once() {
+    let stage = Stage::new().await;
+    let id = rot_a_failed_completion(&stage, &[]).await;
+    stage.complete(id, &[1]).await.unwrap();
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_upload_is_kept_though_every_copy_of_its_failed_completions_claim_rots() {
     for before in ["absent", "present", "deleted", "damaged"] {
         let (stage, old) = (Stage::new().await, body(2, 1000));
