@@ -221,3 +221,21 @@ By somebody who wrote none of them. The three that were weaker have been mended.
 | `cccdefc`, `08e8e6e`, `5f62982` | They only add tests. |
 | `5e7b869`, scenes that wait before they accept survivors | The same assertions, in the guide's order. They no longer try an early `accept-survivors`, which has to be repeated. |
 | `70c47bb`, an operator trusts a restored registry | Stricter. The tests make a second history again, and ask for the exact complaint. |
+
+## A second reading of the changes since 70c47bb
+
+Again by somebody who wrote none of them. "Read" means that nothing was run to test the verdict.
+
+| Change | Verdict |
+|---|---|
+| A scene was given a lease of 60 s | **It hid a hang.** The scene has its short lease again, and [Cairn is mended](bugs/a-restored-disk-waits-for-itself.md). |
+| `last_copy.rs`, a harmed drive is no second holder of a value that nobody was told of | Sound. [Two planted losses](bugs/oracle-excuses.md#test) are caught. |
+| `ea8db28`, narrower excuses | Stricter (read). Its one loosening, that a write does not bind a read of itself under another `born`, is right. |
+| `4f3385e` | It adds a scene, and changes no oracle. |
+| `9e8a5c1`, a scenario of the audit may end in a doubt | [The old one was wrong](bugs/an-audit-scenario-forbids-a-right-doubt.md) (read). The judge takes no notice of the acceptance, so every write must still be served. |
+| `versions.rs`, a version may go back to a disputed one | Needed (read). The floor must have passed what was dropped, and a disputed value is not served. |
+| `errors.rs`, a disputed key may be given up | Needed (read), but **not counted**. After a second history it covers even the last write that was acknowledged. The drives keep that write until the operator gives it up. |
+| The model's bounds for `Horizon` | As strict. They hold with the rule and fail without it, and the former bounds are still searched. But the same commit **moved a search of withdrawals across a seal out of CI**. It is back. |
+| `alone_after` of 0.75 s in scripts | It hides no fault. With 2 s, two scenes fail by their own timing: one misses its danger, and one looks too seldom to see a mark that lasts 0.1 s. Random runs draw both values. |
+| The rotten claim's test, no longer expected to fail | It had come to add a part before it repeats the completion. The repeat with nothing before it is tested again. |
+| The other tests that changed | The same limits, seeds and assertions, or stricter ones (read). |

@@ -15,5 +15,8 @@ the search for the commit of an expired claim, and the read of a key on which an
 
 Attacked: two more waits were staged, each without end on all 24 seeds, and mended.
 
-- The damaged key also had an unfinished claim. Every read of the key under that ballot now goes by what the voters say. `a_restored_disk_does_not_wait_for_a_claim_that_waits_for_it`. Its scene has production's lease of 60 s: with the simulator's, which is shorter than a script's wait for a turn, the body expired first on two seeds.
+- The damaged key also had an unfinished claim. Every read of the key under that ballot now goes by what the voters say. `a_restored_disk_does_not_wait_for_a_claim_that_waits_for_it`.
+- On some seeds of that scene the wait still had no end, and the scene was given a longer lease. A second reader took that back, as the fault was Cairn's. The disk sent the body and then queued for its turn, behind members whose repairs
+  were waiting for this very disk. If that took longer than the lease, the body was gone, on every try. It now renews the lease until the claim is made, at one call to each member every 15 s. A member of an earlier release refuses that call, and is as before.
+  The defaults, with 5 s for a turn and 60 s for a lease, make this hard to reach. Nobody else has attacked this mend.
 - A member and a joiner were both restored with a failed put, so the next three had no quorum. The planner now cancels such a move, and what the joiner had copied is thrown away. `a_restored_member_and_a_restored_joiner_do_not_wait_for_each_other`.

@@ -42,6 +42,7 @@ No test is expected to fail for what is left of 4, 7 and 8, as no run is known i
 
 In the other direction, two of those runs were false alarms. A write had failed on its way to a second drive, and was rightly dropped below the floor, but a harmed drive passed for a second holder. A value that no answer has named now needs a second holder that is seen, as one that was passed over already did
 (`a_failed_put_on_one_drive_may_be_dropped_below_the_floor_though_the_others_were_harmed`).
+A second reader planted two losses there, and both are caught: a value that a get had shown, and one that had only failed a condition. The second passes if the key is written again before any read, as under 10.
 
 ## Cost
 

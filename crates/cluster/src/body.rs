@@ -550,18 +550,9 @@ impl Source {
     }
 
     fn keep_renewing(&mut self) {
-        if self.renewal.is_some() {
-            return;
+        if self.renewal.is_none() {
+            self.renewal = Some(self.node.keep_renewing(&self.route, self.seat, self.lease));
         }
-        let (renewal, mut dropped) = oneshot::channel();
-        self.renewal = Some(renewal);
-        let (node, route) = (self.node.clone(), self.route.clone());
-        let (seat, lease) = (self.seat, self.lease);
-        self.node.spawn(async move {
-            while node.env.runtime.within(node.config.lease / 4, &mut dropped).await.is_none() {
-                node.ask_once(&route, seat, Op::Renew { lease }).await.ok();
-            }
-        });
     }
 
     /// The block that has the byte at `offset`.

@@ -120,7 +120,7 @@ pub(crate) enum Op {
     Hold { key: Key, version: Version, lease: LeaseId },
     /// More of an opened object, from within one window. Gives [`Reply::Window`].
     Read { lease: LeaseId, range: Range<u64> },
-    /// The reader is still wanted, though its client is slow. Gives [`Reply::Done`].
+    /// The reader or the upload is still wanted, though nothing moves. Gives [`Reply::Done`].
     Renew { lease: LeaseId },
     /// How long the first window of a get would wait. Gives [`Reply::Queue`].
     Queue,

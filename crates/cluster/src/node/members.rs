@@ -7,6 +7,7 @@ use cairn_map::{DiskId, Map, Member, Presence, REPLICAS};
 use cairn_store::Key;
 use futures::future::{BoxFuture, Either, select};
 use smallvec::SmallVec;
+use tokio::sync::oneshot;
 
 use super::Node;
 use crate::message::{LeaseId, Op, Opener, Refusal, Reply, Request, Response};
@@ -72,6 +73,23 @@ impl Node {
             let asked = self.ask(route, seat, Op::IsOpening { key: key.clone() });
             is_lost = matches!(runtime.within(pause, asked).await, Some(Err(Refusal::Missing)));
         }
+    }
+
+    /// Renews a lease at a member until the result is dropped.
+    pub(crate) fn keep_renewing(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        lease: LeaseId,
+    ) -> oneshot::Sender<()> {
+        let (renewal, mut dropped) = oneshot::channel();
+        let (node, route) = (self.clone(), route.clone());
+        self.spawn(async move {
+            while node.env.runtime.within(node.config.lease / 4, &mut dropped).await.is_none() {
+                node.ask_once(&route, seat, Op::Renew { lease }).await.ok();
+            }
+        });
+        renewal
     }
 
     /// Tells a member that a lease is no longer needed. If it never hears, the lease expires.

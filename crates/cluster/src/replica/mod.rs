@@ -210,7 +210,10 @@ impl Handler<'_> {
             Op::Append { lease, size_bytes, offset, home, blocks } => {
                 Box::pin(self.append(lease, size_bytes, offset, home, blocks)).await?
             }
-            Op::Renew { lease } => replica.readers.renew(lease, began).map(|_| Reply::Done)?,
+            Op::Renew { lease } => {
+                let upload = replica.uploads.renew(lease, began).map(drop);
+                replica.readers.renew(lease, began).map(drop).or(upload).map(|()| Reply::Done)?
+            }
             Op::Release { lease } => {
                 replica.readers.release(lease);
                 replica.uploads.release(lease);
