@@ -47,7 +47,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | A failed disk is rebuilt under load, never from a stale copy | holds | rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
 | A kill, pause, cut or restart costs no right answer | holds | rule `order`; case `failed-put-undoes-tags` |
 | An old or empty disk catches up before it answers | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
-| Confirmed data is never lost | **broken**: [late node]; [rotten claim], fixed since | its known issue's test; rules `order`, `upload`, `readable` |
+| Confirmed data is never lost | **broken**: [late node]; [rotten claim], partly fixed since | its known issue's test; rules `order`, `upload`, `readable` |
 | The cluster works on when machines fail | **broken**: [no registry], [unratified move], [no room] | its known issue's test; rule `service` |
 | Objects of 4 KB to 2 GB are served | holds | rule `bytes`; cases `large-put`, `large-multipart` |
 | The real store is tested against a plain map, under faults | holds | test `any_scenario_conforms` |
@@ -106,7 +106,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | One of several racing conditions wins, with no needless 503 | holds | rules `order`, `error`; test `conditional_writes_of_two_keys_do_not_make_each_other_fail` |
 | A copy onto itself undoes nothing | holds | rule `order`; test `a_copy_onto_itself_is_not_given_the_tags_of_an_earlier_object` |
 | Tags belong to one object and undo nothing | holds | rule `order`; cases `failed-put-undoes-tags`, `failed-put-returns-over-tags` |
-| An upload is completed or aborted, once | **broken** then, and fixed since: [rotten claim] | that bug's tests; rule `upload`; case `lost-upload` |
+| An upload is completed or aborted, once | **broken**, and partly fixed since: [rotten claim] | that bug's tests; rule `upload`; case `lost-upload` |
 | A failed condition leaves the upload open; parts stay until it ends | holds | rule `upload`; case `failed-completion-undoes-part` |
 | Bytes, ranges, parts and metadata are of one put | holds | rule `bytes`; case `one-put` |
 | Conditions on reads are honoured | holds | rule `date`; case `wrong-clock` |

@@ -18,5 +18,5 @@ Attacked: two more waits were staged, each without end on all 24 seeds, and mend
 - The damaged key also had an unfinished claim. Every read of the key under that ballot now goes by what the voters say. `a_restored_disk_does_not_wait_for_a_claim_that_waits_for_it`.
 - On some seeds of that scene the wait still had no end, and the scene was given a longer lease. A second reader took that back, as the fault was Cairn's. The disk sent the body and then queued for its turn, behind members whose repairs
   were waiting for this very disk. If that took longer than the lease, the body was gone, on every try. It now renews the lease until the claim is made, at one call to each member every 15 s. A member of an earlier release refuses that call, and is as before.
-  The defaults, with 5 s for a turn and 60 s for a lease, make this hard to reach. Nobody else has attacked this mend.
+  The defaults, with 5 s for a turn and 60 s for a lease, make this hard to reach. Two disks with the same write also made each other's body expire, on 18 seeds of 24, and with this mend do not: `two_disks_that_hand_over_one_key_do_not_make_each_others_bodies_expire`.
 - A member and a joiner were both restored with a failed put, so the next three had no quorum. The planner now cancels such a move, and what the joiner had copied is thrown away. `a_restored_member_and_a_restored_joiner_do_not_wait_for_each_other`.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cairn_map::Bucket;
 use cairn_store::{Key, Version};
 
-use super::claim::{Claim, Ending, Proposer, Write, fingerprint};
+use super::claim::{Claim, Ending, Proposer, Replaced, Write};
 use super::quorum_read::Goal;
 use super::reserve::Author;
 use crate::message::Source;
@@ -92,22 +92,34 @@ impl Coordinator {
         let upload = key::upload_for(&key, id);
         loop {
             // The record is read last, as the parts of an upload that has ended are missing too.
-            let (found, before) =
-                futures::join!(self.find_parts(&upload, parts), proposer.read_key());
+            let found = self.find_parts(&upload, parts).await;
             self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
-            let (version, dating) = match condition {
-                Some(condition) => self.version_if(&mut proposer, condition).await?,
-                None => self.choose_version(&key, Author::Claim).await?,
+            let (replaces, (version, dating)) = match condition {
+                Some(condition) => {
+                    let finding = proposer.read_key().await?;
+                    let replaces = Replaced::only(&finding.holding);
+                    (replaces, self.version_if(&mut proposer, finding, condition)?)
+                }
+                None => {
+                    let (version, dating) = self.choose_version(&key, Author::Claim).await?;
+                    // The ballot could not be confirmed now, and the counter is not of its epoch.
+                    if version.epoch > proposer.epoch().0 {
+                        proposer.prepare_again().await?;
+                        continue;
+                    }
+                    (
+                        Replaced::Below { epoch: version.epoch, counter: version.counter },
+                        (version, dating),
+                    )
+                }
             };
             let attributes =
                 self.attributes_of_claim(etag, count, dating.date_ms(&self.node).await);
             let size_bytes = sizes.iter().sum();
             let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
             let body = Source::Parts(upload.clone(), versions);
-            // A key that cannot be read can still be replaced.
-            let replaces = Some(fingerprint(&before.ok().and_then(|it| it.holding)));
-            let ends = Some(Ending { upload: id, replaces });
+            let ends = Some(Ending { upload: id, replaces: Some(replaces) });
             match proposer.propose(Claim { write, ends, body, size_bytes }).await {
                 // A part has been sent again, perhaps with the same bytes.
                 Err(Error::Conflict) => proposer.prepare_again().await?,

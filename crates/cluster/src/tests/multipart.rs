@@ -1,8 +1,10 @@
 use bytes::Bytes;
+use cairn_store::{Attributes, Block, Header, Version};
 use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, timed};
 use super::world::{Fate, HOP};
+use crate::key::{self, Kind};
 use crate::{ByteRange, Config, Error, ListQuery, ObjectInfo, UploadId};
 
 impl Stage {
@@ -253,15 +255,29 @@ async fn a_completion_goes_on_with_a_repeated_part_and_is_refused_for_a_changed_
 
 /// A completion fails after its claim is stored. Its commit reaches the nodes in `reached`, and then
 /// every copy of the claim rots.
-async fn rot_a_failed_completion(stage: &Stage, reached: &[u32]) -> UploadId {
-    let (id, metadata) = (stage.begin("k").await, body(7, 100));
+async fn rot_a_failed_completion(stage: &Stage, reached: &[u32], is_conditional: bool) -> UploadId {
+    let id = stage.begin("k").await;
     stage.put_part(id, 1, body(1, 10)).await.unwrap();
     stage.calls("").await;
+    rot_the_completion_of(id, stage, reached, is_conditional).await;
+    id
+}
+
+async fn rot_the_completion_of(id: UploadId, stage: &Stage, reached: &[u32], is_conditional: bool) {
+    let (client, bucket, metadata) = (&stage.client, &stage.bucket, body(7, 100));
     // The first commit is that of the claim.
     stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(500 * HOP))));
     let (parts, describe) = ([(1, [1; 16])], |_| metadata.clone());
-    let completion =
-        stage.client.complete_upload(&stage.bucket, "k", id, &parts, [0; 16], describe);
+    let completion = async {
+        match is_conditional {
+            true => {
+                client
+                    .complete_upload_if(bucket, "k", id, &parts, [0; 16], describe, &|_| true)
+                    .await
+            }
+            false => client.complete_upload(bucket, "k", id, &parts, [0; 16], describe).await,
+        }
+    };
     let (failed, ()) = futures::join!(completion, async {
         sleep(250 * HOP).await;
         let missed = (1..=3).filter(|node| !reached.contains(node));
@@ -270,20 +286,20 @@ async fn rot_a_failed_completion(stage: &Stage, reached: &[u32]) -> UploadId {
     assert_eq!(failed, Err(Error::Unavailable));
     (1..=3).for_each(|disk| stage.rot(disk, &metadata));
     stage.obstruct(&[]);
-    id
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_completion_whose_claim_has_rotted_can_be_repeated_at_once() {
     let stage = Stage::new().await;
-    let id = rot_a_failed_completion(&stage, &[]).await;
+    let id = rot_a_failed_completion(&stage, &[], false).await;
     stage.complete(id, &[1]).await.unwrap();
     assert_eq!(stage.get("k").await, Ok(body(1, 10)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_is_kept_though_every_copy_of_its_failed_completions_claim_rots() {
-    for before in ["absent", "present", "deleted", "damaged"] {
+    let befores = ["absent", "present", "deleted", "damaged"];
+    for (before, is_conditional) in befores.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (stage, old) = (Stage::new().await, body(2, 1000));
         if before != "absent" {
             stage.put("k", &old).await.unwrap();
@@ -295,7 +311,7 @@ async fn an_upload_is_kept_though_every_copy_of_its_failed_completions_claim_rot
             (1..=3).for_each(|disk| stage.rot(disk, &old[100..116]));
         }
         let held = stage.get("k").await;
-        let id = rot_a_failed_completion(&stage, &[]).await;
+        let id = rot_a_failed_completion(&stage, &[], is_conditional).await;
         let part = stage.put_part(id, 2, body(3, 10)).await;
         assert!(part.is_ok(), "{before}: the upload has ended with no object: {part:?}");
         assert_eq!(stage.get("k").await, held, "{before}");
@@ -306,9 +322,10 @@ async fn an_upload_is_kept_though_every_copy_of_its_failed_completions_claim_rot
 
 #[tokio::test(start_paused = true)]
 async fn a_completion_whose_claim_has_rotted_does_not_happen_twice() {
-    for is_deleted in [false, true] {
+    for (is_deleted, is_conditional) in [(false, false), (true, false), (false, true), (true, true)]
+    {
         let stage = Stage::new().await;
-        let id = rot_a_failed_completion(&stage, &[1]).await;
+        let id = rot_a_failed_completion(&stage, &[1], is_conditional).await;
         let get = || stage.client.get(&stage.bucket, "k", ByteRange::ALL.into());
         let size = async || get().await.map(|object| object.info.size_bytes);
         if is_deleted {
@@ -320,4 +337,69 @@ async fn a_completion_whose_claim_has_rotted_does_not_happen_twice() {
         assert_eq!(stage.complete(id, &[1]).await, Err(Error::NoSuchUpload));
         assert_eq!(size().await, if is_deleted { Err(Error::NoSuchKey) } else { Ok(10) });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_whose_claim_has_rotted_is_not_ended_by_a_put_that_began_before_its_completion() {
+    let (stage, earlier) = (Stage::new().await, body(2, 10));
+    let id = stage.begin("k").await;
+    stage.put_part(id, 1, body(1, 10)).await.unwrap();
+    stage.calls("").await;
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Delayed(400 * HOP))));
+    let (put, ()) = futures::join!(stage.put("k", &earlier), async {
+        sleep(50 * HOP).await;
+        rot_the_completion_of(id, &stage, &[], false).await;
+    });
+    put.unwrap();
+    assert_eq!(stage.get("k").await, Ok(earlier));
+    assert_eq!(stage.complete(id, &[1]).await.err(), None);
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+}
+
+async fn put_on_every_disk(stage: &Stage, header: Header) {
+    for disk in 1..=3 {
+        stage.store(disk).put(header.clone(), vec![Block::new(body(9, 10))]).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_whose_claim_has_rotted_still_replaces_a_disputed_value() {
+    let stage = Stage::new().await;
+    let ObjectInfo { version, attributes, .. } = stage.put("k", &body(2, 10)).await.unwrap();
+    let (key, version) = (key::object(&stage.bucket, "k").unwrap(), version.disputed());
+    put_on_every_disk(&stage, Header { key, version, attributes, metadata: "metadata".into() })
+        .await;
+    let id = rot_a_failed_completion(&stage, &[], false).await;
+    assert_eq!(stage.put_part(id, 2, body(3, 10)).await.err(), None);
+    assert_eq!(stage.get("k").await, Err(Error::PossiblyStale));
+    stage.complete(id, &[1]).await.unwrap();
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+}
+
+/// In the index, such a claim has nothing but its upload's id and its size.
+async fn complete_after_an_earlier_releases_claim_has_rotted(stage: &Stage) {
+    let (id, metadata) = (stage.begin("k").await, body(7, 100));
+    let part = stage.put_part(id, 1, body(1, 10)).await.unwrap();
+    stage.calls("").await;
+    let key = key::as_kind(&key::object(&stage.bucket, "k").unwrap(), Kind::Claim);
+    let version = Version { counter: part.version.counter + 1000, ..part.version };
+    let attributes = Attributes { etag: id.0.to_be_bytes(), ..Attributes::default() };
+    put_on_every_disk(stage, Header { key, version, attributes, metadata: metadata.clone() }).await;
+    (1..=3).for_each(|disk| stage.rot(disk, &metadata));
+    let completed = stage.complete(id, &[1]).await;
+    assert_ne!(completed, Err(Error::NoSuchUpload), "the upload has ended with no object");
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_of_a_new_key_is_kept_though_an_earlier_releases_claim_rots() {
+    complete_after_an_earlier_releases_claim_has_rotted(&Stage::new().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the upload has ended with no object")]
+async fn known_issue_an_upload_over_an_object_is_lost_if_an_earlier_releases_claim_rots() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(2, 10)).await.unwrap();
+    complete_after_an_earlier_releases_claim_has_rotted(&stage).await;
 }
