@@ -635,9 +635,10 @@ def two_machines_and_the_registry_go_back_while_the_third_is_away(rig, client, _
         rig.wait_for("the registry is rebuilt", lambda: rig.order("rebuild-registry"))
 
     def is_whole_once_accepted():
-        """If the map that A last saved shows B and C to be old, a doubt is right. A has every write, so none is excused."""
+        """Only if the map that A last saved shows B and C to be old is a doubt right. A has every write, so none is excused."""
         status, troubles = rig.admin(A, "/health/whole")
-        if "accepts the survivors" in str(troubles):
+        found_old = [node for node in rig.nodes if "lacks writes that it had flushed" in (rig.home(node) / "log").read_text()]
+        if "accepts the survivors" in str(troubles) and found_old == [B, C]:
             rig.order("accept-survivors")
         return status == 200
 

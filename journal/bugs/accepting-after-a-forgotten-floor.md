@@ -35,6 +35,16 @@ the last that was acknowledged unless the registry has forked.
 Attacked, by its author: a second history, a second restore, a forgotten split, an old claim, an aborted upload, a disk that returns after the acceptance, witnesses with no seat or no id, and disks with no notes.
 That found [a loss of data](members-that-left-after-the-backup.md), which was older than this fix.
 
+Attacked again, by somebody else. Conditional writes, tags and copies that depend on a disputed value all fail, as they should. Three things did not hold:
+
+| What broke | The rule now | Test |
+|---|---|---|
+| Two members finished an old claim before the one witness had seen it, and so wrote a deleted value anew. | No claim from before a rebuild is finished while its partition is in doubt. | `an_old_claim_is_not_finished_before_a_witness_has_seen_it` |
+| An aborted upload was handed over after the acceptance, and two members with no note completed it. | Whoever hands over an upload or a claim asks the members first. If one disputes it, all get it as disputed. | `an_aborted_upload_that_is_handed_over_late_is_disputed_on_every_member` |
+| `check-disk --export` gave a disputed object as any other. | `objects.jsonl` marks it. | `an_export_says_which_objects_are_disputed` |
+
+Both scenes fail on 24 seeds of 24 without their rule. The oracle now wants the floor behind a dispute to be from before the last rebuild.
+
 ## Cost
 
 - Each rise of a floor costs each member one small entry, and each pass one flush. None of it was timed.
@@ -42,6 +52,7 @@ That found [a loss of data](members-that-left-after-the-backup.md), which was ol
 - A put that had failed, or a write of a second history, is disputed too if it lies below the floor and a witness lacks it.
 - After such a rebuild, each witness with no seat lists the whole index of each member that it hands over to.
 - After any rebuild, `accept-survivors` waits for the roll call, and merges twice.
+- While a partition is in doubt, a key with an unfinished claim from before the rebuild takes only plain puts and deletes.
 - The top bit of a version's `born` has a meaning, and there are three new messages and one new change to the map.
 
 ## What is left

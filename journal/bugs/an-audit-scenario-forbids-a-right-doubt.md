@@ -17,7 +17,7 @@ The scenario's operator accepts the survivors if there is a doubt. The judge exc
 
 ## Test
 
-The scenario, which held with the pause and without it. A second reader agrees. It would now let a needless doubt pass, but `a_write_of_a_lost_history_does_not_undo_one_that_was_acknowledged_later` stages the case in which none is due, and accepts none.
+The scenario, which held with the pause and without it. A second reader agrees. It accepts a doubt only if the two restored nodes, and no other, have logged that their disks are old. `a_write_of_a_lost_history_does_not_undo_one_that_was_acknowledged_later` stages the case in which none is due, and accepts none.
 
 ## Cost
 

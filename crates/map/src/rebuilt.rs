@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Bucket, Epoch, Map};
+use crate::{Bucket, DiskId, Epoch, Map, PartitionId};
 
 /// More epochs than any copy can lag by. Disks may hold versions from all of those.
 const EPOCH_MARGIN: u64 = 1 << 24;
@@ -41,6 +41,23 @@ impl Map {
             map.disks.insert(disk);
         }
         map
+    }
+
+    /// Whether `disk`, which turns up at the roll call with keys of partition `id`, got them after the
+    /// copy that this map was rebuilt from. If the map lacks it, it is newer than the copy's disks
+    /// and has `seen` a map as late as the floor, or else it was removed long ago.
+    pub fn may_have_joined_unseen(&self, id: PartitionId, disk: DiskId, seen: Epoch) -> bool {
+        let mut of_the_copy = self.disks().filter(|it| it.id.0 + ID_MARGIN <= self.last_disk.0);
+        self.awaits_roll_call(id)
+            && match self.disk(disk) {
+                Some(it) => {
+                    !it.is_lost() && !it.partitions.contains(id) && !it.leftover.contains(id)
+                }
+                None => {
+                    of_the_copy.all(|it| it.id < disk)
+                        && self.partition(id).is_some_and(|it| it.floor <= seen)
+                }
+            }
     }
 
     /// This map with no access keys and every bucket private, for a copy that is kept on a drive.

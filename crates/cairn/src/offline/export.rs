@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cairn_cluster::key::Parsed;
-use cairn_store::ObjectStat;
+use cairn_store::{ObjectStat, Version};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
@@ -45,13 +45,20 @@ impl Export {
         create(named).or_else(|_: anyhow::Error| create(format!("numbered/{}", self.files).into()))
     }
 
-    pub fn keep(&mut self, path: &Path, key: &Parsed, object: &ObjectStat) -> Result<()> {
+    pub fn keep(
+        &mut self,
+        path: &Path,
+        key: &Parsed,
+        version: Version,
+        object: &ObjectStat,
+    ) -> Result<()> {
         let line = serde_json::json!({
             "file": path,
             "bucket": key.bucket.0,
             "key": String::from_utf8_lossy(key.name),
             "size_bytes": object.size_bytes,
             "modified_ms": object.attributes.modified_ms,
+            "disputed": version.is_disputed(),
         });
         Ok(writeln!(self.list, "{line}")?)
     }

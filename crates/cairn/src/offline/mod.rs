@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use cairn_cluster::key::{Kind, Parsed};
 use cairn_disk::Priority;
-use cairn_store::{Config, Error, Handle, Key, ObjectStat, Span, Start, Tail};
+use cairn_store::{Config, Error, Handle, Key, ObjectStat, Span, Start, Tail, Version};
 use futures::executor::block_on;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -76,7 +76,7 @@ async fn check(args: &CheckArgs) -> Result<Report> {
 
     let mut next = Some(Key::new());
     while next.is_some() {
-        for (key, object) in next_batch(&store, &mut next).await? {
+        for (key, version, object) in next_batch(&store, &mut next).await? {
             let Some(parsed) = Parsed::of(&key).filter(|parsed| parsed.kind == Kind::Object) else {
                 if !copy(&store, &key, &mut io::sink()).await? {
                     report.damaged.push(describe(&key));
@@ -91,7 +91,7 @@ async fn check(args: &CheckArgs) -> Result<Report> {
             };
             if let Some((export, (path, _))) = export.as_mut().zip(file) {
                 if intact {
-                    export.keep(&path, &parsed, &object)?
+                    export.keep(&path, &parsed, version, &object)?
                 } else {
                     export.discard(&path)?
                 }
@@ -129,14 +129,21 @@ fn describe(key: &Key) -> String {
     format!("{what}{}", String::from_utf8_lossy(parsed.name))
 }
 
-async fn next_batch(store: &Handle, next: &mut Option<Key>) -> Result<Vec<(Key, ObjectStat)>> {
+async fn next_batch(
+    store: &Handle,
+    next: &mut Option<Key>,
+) -> Result<Vec<(Key, Version, ObjectStat)>> {
     let mut batch = Vec::new();
     while let Some(start) = next.take_if(|_| batch.len() < BATCH_OBJECTS) {
         let page = store.scan_readable(start, None, BATCH_OBJECTS).await?;
-        batch.extend(page.entries.into_iter().filter_map(|(key, stat)| Some((key, stat.object?))));
+        batch.extend(
+            page.entries
+                .into_iter()
+                .filter_map(|(key, stat)| Some((key, stat.version, stat.object?))),
+        );
         *next = page.next;
     }
-    batch.sort_by_key(|(_, object)| object.position);
+    batch.sort_by_key(|(_, _, object)| object.position);
     Ok(batch)
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use cairn_cluster::key::{self, Kind};
 use cairn_disk::Options;
-use cairn_store::{Block, Geometry, Handle, Header, Key, Label, Start};
+use cairn_store::{Block, Geometry, Handle, Header, Key, Label, Start, Version};
 use futures::executor::block_on;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 use crate::harness::cairn;
 
 const DISK_BYTES: u64 = 64 << 20;
+/// An object with this body is stored as disputed.
+const DISPUTED: &str = "probably deleted";
 
 struct Image(tempfile::TempDir);
 
@@ -30,7 +32,10 @@ impl Image {
             Start::Format { label: Label([1; 32]), geometry: Geometry::new(DISK_BYTES, None) };
         let store = block_on(Handle::start(device, format, Default::default(), 0, drop)).unwrap().0;
         let puts = entries.into_iter().map(|(key, body)| {
-            let (version, attributes, metadata) = Default::default();
+            let (mut version, attributes, metadata): (Version, _, _) = Default::default();
+            if body == DISPUTED {
+                version = version.disputed();
+            }
             store.put(Header { key, version, attributes, metadata }, vec![Block::new(body.into())])
         });
         block_on(try_join_all(puts)).unwrap();
@@ -101,4 +106,18 @@ fn damage_to_what_is_not_an_object_is_reported_too() {
 fn a_file_that_cannot_be_opened_for_writing_is_read() {
     let output = cairn().arg("check-disk").arg(std::env::current_exe().unwrap()).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("not a Cairn disk"), "{output:?}");
+}
+
+#[test]
+fn an_export_says_which_objects_are_disputed() {
+    let image = Image::of([(object_key("a"), "body".into()), (object_key("b"), DISPUTED.into())]);
+    let folder = image.0.path().join("export");
+    let mut check = cairn();
+    let output = check.arg("check-disk").arg(image.path()).arg("--export").arg(&folder).output();
+    assert!(output.unwrap().status.success());
+    let list = fs::read_to_string(folder.join("objects.jsonl")).unwrap();
+    let lines = list.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    let mut found = Vec::from_iter(lines.map(|it| format!("{} {}", it["key"], it["disputed"])));
+    found.sort();
+    assert_eq!(found, [r#""a" false"#, r#""b" true"#]);
 }

@@ -57,6 +57,8 @@ pub(crate) enum Question {
     NoteFloors { disk: DiskId, opened_at: Epoch, floors: Floors },
     /// Whether the disk would dispute a copy of this value. Gives [`Answer::Disputed`].
     Judge { disk: DiskId, key: Key, version: Version },
+    /// Whether the disk's own notes show it to have settled the partition. Gives [`Answer::Settled`].
+    IsSettled { disk: DiskId, partition: PartitionId },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,6 +83,8 @@ pub(crate) enum Answer {
     },
     Refounded(Result<(), OperationError>),
     Disputed(bool),
+    /// `None` if no note says.
+    Settled(Option<bool>),
 }
 
 impl Question {

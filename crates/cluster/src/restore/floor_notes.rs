@@ -69,6 +69,16 @@ impl Table {
         }
     }
 
+    /// Whether the disk has settled a floor of partition `id` of `map`, or has left that since `map`
+    /// last heard of it. To join again it would have raised the map's stamp. `None` if no note says.
+    fn is_settled(&self, map: &Map, disk: &Disk, id: PartitionId) -> Option<bool> {
+        let notes = || self.pieces(map.partition_count(), id).flat_map(|it| self.notes.get(&it));
+        if notes().any(|it| matches!(it, Note::Left { stamp } if *stamp >= disk.stamp)) {
+            return Some(false);
+        }
+        notes().any(|it| matches!(it, Note::Settled(_))).then_some(true)
+    }
+
     /// The floor of `piece`, if it is from before the last rebuild and `map` lacks it.
     fn forgotten(&self, map: &Map, piece: PartitionId) -> Option<Epoch> {
         let (noted, known) = (self.floor(piece), map.partition(whole_of(map, piece))?.floor);
@@ -89,10 +99,16 @@ impl FloorNotes {
         Self { node, store, table: OnceCell::new(), writing: Default::default() }
     }
 
-    /// Notes the floors of `map` that `disk` has settled.
+    /// Notes the floors of `map` that `disk` has settled. A rebuilt map may be wrong about that, until
+    /// the disk has recalled what it has left and the roll call has found the true members.
     pub async fn settle(&self, map: &Map, disk: &Disk) -> Result<(), Error> {
-        let is_settled =
-            |id| map.settled_members(id).any(|it| it == disk.id) && !disk.rolled_back.contains(id);
+        let table = self.table(map.partition_count()).await?;
+        let is_settled = |id| {
+            map.settled_members(id).any(|it| it == disk.id)
+                && !disk.rolled_back.contains(id)
+                && !map.awaits_roll_call(id)
+                && table.read().is_settled(map, disk, id) != Some(false)
+        };
         let settled = map.partitions_of(disk).filter(|&(id, _)| is_settled(id));
         let floors = settled.map(|(id, partition)| (id, partition.floor)).collect();
         self.raise(Floors { partition_count: map.partition_count(), floors }).await
@@ -126,8 +142,7 @@ impl FloorNotes {
     }
 
     /// The partitions in which `map` takes `disk` for a settled member, though that has left them
-    /// since. It has raised its stamp to `found` meanwhile, and to join again it would have raised
-    /// the map's.
+    /// since. It has raised its stamp to `found` meanwhile.
     pub async fn left_since(
         &self,
         map: &Map,
@@ -139,12 +154,10 @@ impl FloorNotes {
         for (id, partition) in map.partitions_of(disk) {
             if partition.floor > Epoch(0) && map.settled_members(id).any(|it| it == disk.id) {
                 let table = table.read();
-                let notes =
-                    Vec::from_iter(table.pieces(count, id).flat_map(|it| table.notes.get(&it)));
-                if notes.iter().any(|it| matches!(it, Note::Left { stamp } if *stamp >= disk.stamp))
-                {
+                let has_note = table.pieces(count, id).any(|it| table.notes.contains_key(&it));
+                if table.is_settled(map, disk, id) == Some(false) {
                     left.push(id);
-                } else if notes.is_empty() && found > disk.stamp {
+                } else if !has_note && found > disk.stamp {
                     unnoted.insert(id);
                 }
             }
@@ -160,6 +173,16 @@ impl FloorNotes {
         }
         left.extend(unnoted);
         Ok(left)
+    }
+
+    /// Whether the notes bear out that `disk` has settled partition `id` of `map`, if they say.
+    pub async fn is_settled(
+        &self,
+        map: &Map,
+        disk: &Disk,
+        id: PartitionId,
+    ) -> Result<Option<bool>, Error> {
+        Ok(self.table(map.partition_count()).await?.read().is_settled(map, disk, id))
     }
 
     /// The floors that the disk has settled, and that a rebuild has cost `map`.

@@ -111,6 +111,12 @@ impl Host {
                 let judged = serving(disk)?.replica.floors.judge(&key, version).await?();
                 Ok(Answer::Disputed(judged.is_disputed()))
             }
+            Question::IsSettled { disk, partition } => {
+                let (serving, map) = (serving(disk)?, self.node.map());
+                let entry = map.disk(disk).ok_or(Refusal::Unreachable)?;
+                let is_settled = serving.replica.floors.is_settled(&map, entry, partition);
+                Ok(Answer::Settled(is_settled.await?))
+            }
             Question::Refound(roster) => Ok(Answer::Refounded(self.guard.refound(&roster).await)),
         }
     }

@@ -5,8 +5,9 @@ use cairn_cluster::{Error, ListQuery, Operation, key};
 use cairn_map::registry::State;
 use cairn_map::{DiskId, NodeId};
 use cairn_sim::Violation;
-use cairn_sim::cluster::machinery::{executor::sleep, trace};
+use cairn_sim::cluster::machinery::{Message, executor::sleep, trace};
 use cairn_sim::cluster::{Crash, Files, Layout, Machine, Value, ms, until, until_nothing};
+use cairn_store::Version;
 
 use crate::old_copies::delete_without_trace;
 use crate::stage::*;
@@ -403,13 +404,7 @@ async fn forget_that_all_members_have_left(stage: &Stage, without_notes: &[NodeI
     drain(stage, &[A, B, C]).await?;
     erase_floor_notes(stage, without_notes).await;
     rebuild_from(stage, &folders).await?;
-    until_nothing(async || {
-        stage.operate(READER, Operation::AcceptSurvivors).await.ok();
-        let found = stage.client(READER).get(KEPT).await;
-        assert_ne!(found, Ok(None), "the key has been erased");
-        (found != Ok(Some(kept))).then(|| format!("it gives {found:?}"))
-    })
-    .await
+    expect_kept(stage, kept).await
 }
 
 #[test]
@@ -464,5 +459,259 @@ fn survivors_are_not_accepted_during_the_roll_call() {
         assert!(stage.operate(READER, Operation::AcceptSurvivors).await.is_err());
         drop(answer);
         accept_and_check(&stage, kept).await
+    });
+}
+
+/// Accepts whatever is in doubt, until [`KEPT`] is served.
+async fn expect_kept(stage: &Stage, kept: Value) -> Played {
+    until_nothing(async || {
+        stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+        let found = stage.client(READER).get(KEPT).await;
+        assert_ne!(found, Ok(None), "the key has been erased");
+        (found != Ok(Some(kept))).then(|| format!("it gives {found:?}"))
+    })
+    .await
+}
+
+/// All members leave. A is cut off during the rebuild, so its disk meets the rebuilt map while it serves.
+async fn rebuild_without_a_former_member(stage: &Stage, away: &[NodeId]) -> Played {
+    let kept = prepare(stage, 3).await?;
+    // So that a majority is left.
+    for _ in away {
+        stage.add_machine(0).start();
+    }
+    stage.raise_the_floor().await?;
+    let folders = folders(stage).await;
+    drain(stage, &[A, B, C]).await?;
+    let cut_off = stage.isolate(A);
+    stage.registry.restore(State::default());
+    for (machine, files) in stage.machines().into_iter().zip(folders).filter(|it| it.0.id != A) {
+        machine.crash(Crash::Power);
+        machine.folder().replace(files);
+        if !away.contains(&machine.id) {
+            machine.start();
+        }
+    }
+    let without = [A].iter().chain(away).map(|&node| Machine::name(node)).collect();
+    stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
+    sleep(ms(1000)).await;
+    drop(cut_off);
+    sleep(stage.layout.upkeep.seal_every * 2).await;
+    assert_ne!(stage.client(READER).get(KEPT).await, Ok(None), "it is taken for deleted");
+    // An operator who accepted the survivors before these had handed over would give up their keys.
+    away.iter().for_each(|&node| stage.machine(node).start());
+    sleep(stage.layout.upkeep.seal_every * 2).await;
+    expect_kept(stage, kept).await
+}
+
+#[test]
+fn a_member_that_has_left_and_serves_through_the_rebuild_has_no_key_dropped() {
+    holds(async |stage| rebuild_without_a_former_member(&stage, &[]).await);
+}
+
+#[test]
+fn nor_does_it_if_the_true_members_return_later() {
+    holds(async |stage| rebuild_without_a_former_member(&stage, &[D, E, F]).await);
+}
+
+/// An earlier release left no note, and had forgotten only some keys when it was stopped.
+async fn forget_halfway(stage: &Stage, are_known: bool) -> Played {
+    let spares = Vec::from_iter((0..3).map(|_| stage.add_machine(usize::from(are_known))));
+    spares.iter().for_each(|machine| machine.start());
+    until("they serve", || spares.iter().all(|it| it.host().is_some())).await?;
+    let kept = prepare(stage, 0).await?;
+    stage.raise_the_floor().await?;
+    let folders = folders(stage).await;
+    spares.iter().filter(|_| !are_known).for_each(|machine| machine.add_drive());
+    until("they have disks", || spares.iter().all(|it| !it.replicas().is_empty())).await?;
+    drain(stage, &[A, B, C]).await?;
+    for node in [A, B, C] {
+        // Any key will do for those that it had not come to.
+        let (key, epoch) = (stage.store_key("unreached"), stage.map().epoch().0);
+        let machine = stage.machine(node);
+        let leave_one = machine.perform(async move |host| {
+            let version = Version { epoch, born: epoch, ..Version::default() };
+            host.replicas()[0].store.delete(key, version).await.expect("it has room");
+        });
+        leave_one.await;
+        erase_floor_notes(stage, &[node]).await;
+    }
+    // They have time to note the floors that the rebuilt map has for them, which they must not.
+    let hand_over = stage.network.hold(|it: &Message| (it.text)().starts_with("LookUp"));
+    let release = async {
+        let caught = stage.until_caught(&hand_over, 1).await;
+        sleep(stage.layout.upkeep.seal_every * 2).await;
+        hand_over.release();
+        caught
+    };
+    futures::try_join!(rebuild_from(stage, &folders), release)?;
+    expect_kept(stage, kept).await
+}
+
+#[test]
+fn members_that_an_earlier_release_stopped_halfway_through_leaving_have_no_key_dropped() {
+    holds(async |stage| forget_halfway(&stage, true).await);
+    holds(async |stage| forget_halfway(&stage, false).await);
+}
+
+/// D had the highest id, so that does not tell it from a disk that was added after the backup.
+async fn plug_in_a_forgotten_disk(stage: &Stage, without_notes: &[NodeId]) -> Played {
+    let kept = prepare(stage, 1).await?;
+    drain(stage, &[A]).await?;
+    stage.order(Operation::Undrain(vec![stage.disk(A).id])).await?;
+    let disks = vec![stage.disk(D).id];
+    replace_while_away(stage, D).await?;
+    stage.order(Operation::DeclareLost(disks.clone())).await?;
+    until_nothing(async || {
+        stage.operate(READER, Operation::ForgetDisks(disks.clone())).await.ok();
+        stage.map().disk(disks[0]).map(|_| "it is still in the map".into())
+    })
+    .await?;
+    delete_without_trace(stage).await?;
+    erase_floor_notes(stage, without_notes).await;
+    rebuild_from(stage, &folders(stage).await).await?;
+    expect_kept(stage, kept).await?;
+    let found = stage.client(READER).get(KEY).await;
+    assert!(!matches!(found, Ok(Some(_))), "the deleted value is back");
+    Ok(())
+}
+
+#[test]
+fn a_forgotten_disk_at_the_roll_call_brings_no_deleted_value_back() {
+    holds(async |stage| plug_in_a_forgotten_disk(&stage, &[]).await);
+    holds(async |stage| plug_in_a_forgotten_disk(&stage, &[A, B, C]).await);
+}
+
+/// A has the claim and B has left. They vote before the one witness has copied it.
+#[test]
+fn an_old_claim_is_not_finished_before_a_witness_has_seen_it() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 2).await?;
+        let (value, folders) = (put(&stage, KEY).await?, folders(&stage).await);
+        let commits = stage.hold_commits([A, B, C], false);
+        let write = stage.client(WRITER).put_if(KEY, 300, Condition::Is(value.id));
+        stage.until_caught(&commits, 3).await?;
+        stage.machine(A).crash(Crash::Power);
+        commits.release();
+        write.await.expect("two are well");
+        replace_while_away(&stage, A).await?;
+        drain(&stage, &[B]).await?;
+        delete_without_trace(&stage).await?;
+        erase_floor_notes(&stage, &[D, E]).await;
+        let late = stage.hold_rounds(C);
+        rebuild_from(&stage, &folders).await?;
+        sleep(stage.layout.config.sweep_every * 4).await;
+        late.release();
+        accept_and_check(&stage, kept).await
+    });
+}
+
+/// The members had yet to note the floor and to drop the tombstone when the first rebuild came.
+#[test]
+fn no_tombstone_is_dropped_without_a_note_during_a_roll_call() {
+    holds(async |stage| {
+        let (kept, key) = (prepare(&stage, 1).await?, stage.store_key(KEY));
+        let older = folders(&stage).await;
+        replace_while_away(&stage, A).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        let held = |node| stage.machine(node).replicas()[0].store.peek(&key).flatten();
+        let tombstone = [B, C, D].into_iter().filter_map(held).map(|it| it.version).max().unwrap();
+        stage.raise_the_floor().await?;
+        sleep(stage.layout.upkeep.seal_every).await;
+        let newer = folders(&stage).await;
+        for node in [B, C, D] {
+            let (machine, key) = (stage.machine(node), key.clone());
+            let put_back = machine.perform(async move |host| {
+                host.replicas()[0].store.delete(key, tombstone).await.expect("it has room");
+            });
+            put_back.await;
+        }
+        erase_floor_notes(&stage, &[B, C, D]).await;
+        go_back(&stage, State::default(), &newer);
+        stage.machines().iter().filter(|it| it.id != A).for_each(|machine| machine.start());
+        let away = vec![Machine::name(A)];
+        stage.order(Operation::RebuildRegistry { without: away.clone(), with: away }).await?;
+        sleep(stage.layout.upkeep.seal_every * 2).await;
+        rebuild_from(&stage, &older).await?;
+        expect_kept(&stage, kept).await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_that_depends_on_a_disputed_value_takes_effect() {
+    holds(async |stage| {
+        let (kept, value) = (prepare(&stage, 1).await?, put(&stage, KEY).await?);
+        rebuild_from(&stage, &delete_without_a(&stage).await?).await?;
+        accept_and_check(&stage, kept).await?;
+        let (client, stale) = (stage.client(WRITER), Err(Error::PossiblyStale));
+        for condition in [Condition::Is(value.id), Condition::Absent] {
+            assert_eq!(client.put_if(KEY, 100, condition).await.map(drop), stale);
+        }
+        assert_eq!(client.delete_if(KEY, Condition::Is(value.id)).await.map(drop), stale);
+        assert_eq!(client.set_tags(KEY).await, stale);
+        assert_eq!(client.get_tags(KEY).await, stale);
+        assert_eq!(client.copy_onto_itself(KEY).await, stale);
+        assert_eq!(client.remove_bucket().await.ok(), None);
+        expect_disputed(&stage, KEY).await?;
+
+        let mut upload = client.create_upload(KEY, 100).await.expect("all are well");
+        client.put_part(&mut upload, 100).await.expect("all are well");
+        until_served(&stage, KEY, client.complete(upload).await.expect("all are well")).await
+    });
+}
+
+/// Only C is a witness, and the completion does not reach it.
+#[test]
+fn an_aborted_upload_that_is_handed_over_late_is_disputed_on_every_member() {
+    let for_long = |layout: &mut Layout| layout.config.upload_lifetime = ms(3_600_000);
+    holds_with(for_long, async |stage| {
+        let (kept, client) = (prepare(&stage, 1).await?, stage.client(WRITER));
+        let mut upload = client.create_upload("upload", 100).await.expect("all are well");
+        client.put_part(&mut upload, 100).await.expect("all are well");
+        sleep(ms(100)).await;
+        replace_while_away(&stage, A).await?;
+        let folders = folders(&stage).await;
+        client.abort(&upload).await.expect("all are well");
+        delete_without_trace(&stage).await?;
+        erase_floor_notes(&stage, &[B, D]).await;
+        go_back(&stage, State::default(), &folders);
+        stage.machines().iter().filter(|it| it.id != A).for_each(|machine| machine.start());
+        let without = vec![Machine::name(A)];
+        stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
+        let votes = || stage.map().members(PARTITION).unwrap().disks.iter().all(|it| it.votes);
+        until("the members vote", votes).await?;
+        let no_rounds = [B, D].map(|node| stage.hold_change(node, "FinishRound"));
+        accept(&stage).await?;
+        let no_merges = [B, D].map(|node| stage.hold_rounds(node));
+        stage.machine(A).start();
+        until("it has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        let cut = stage.cut(WRITER, [C]);
+        assert_eq!(client.complete(upload).await, Err(Error::PossiblyStale));
+        drop((cut, no_rounds, no_merges));
+        until_served(&stage, KEPT, kept).await
+    });
+}
+
+/// The end of A's move is not ratified, so A has forgotten nothing.
+#[test]
+fn a_member_that_was_only_about_to_forget_a_partition_still_counts() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        stage.raise_the_floor().await?;
+        let (folders, finish) = (folders(&stage).await, stage.hold_change(D, "FinishRound"));
+        stage.order(Operation::Drain(vec![stage.disk(A).id])).await?;
+        stage.until_caught(&finish, 1).await?;
+        let unratified = [A, B, C, D, WRITER, READER].map(|it| stage.hold_change(it, "Ratify"));
+        finish.release();
+        until("A has left", || stage.disk(A).partitions.is_empty()).await?;
+        sleep(ms(1000)).await;
+        assert!(stage.map().ratified() < stage.map().shape().epoch);
+        go_back(&stage, State::default(), &folders);
+        drop(unratified);
+        rebuild_from(&stage, &folders).await?;
+        assert_eq!(trace::counted("leaving-recalled"), 0);
+        expect_kept(&stage, kept).await
     });
 }

@@ -33,6 +33,7 @@ pub use self::label::read as read_label;
 use self::open::{DiskOpener, OpenFailure};
 use self::serving::Ending;
 pub(super) use self::serving::ServingDisk;
+pub(super) use self::stamp::Stamp;
 use super::Host;
 use super::host::Phase;
 

@@ -13,6 +13,7 @@ use super::open::ReadyDisk;
 use super::stamp::Stamp;
 use super::watchdog::Watchdog;
 use crate::policy::{Budget, RateLimiter};
+use crate::restore::FloorNotes;
 use crate::upkeep::Host;
 use crate::upkeep::anti_entropy::{Digests, Lane, PartialWrites};
 use crate::{DiskReport, Node, Replica};
@@ -186,6 +187,7 @@ impl Host {
             self.keep_comparing(disk).boxed(),
             self.keep_sealing(disk).boxed(),
             self.keep_collecting_garbage(disk).boxed(),
+            self.keep_recalling_leaving(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),
             disk.replica.catalog.keep_synced().boxed(),
             disk.watchdog.watch(&*self.node.env.runtime, &self.upkeep).boxed(),
@@ -197,6 +199,36 @@ impl Host {
         let turned_back = disk.turned_back.notified().map(|()| Ending::TurnedBack);
         let endings = [turned_back.boxed(), failure.boxed(), dismissal.boxed(), jobs.boxed()];
         futures::future::select_all(endings).await.0
+    }
+
+    /// A disk serves on under a rebuilt map, if that has its opening.
+    async fn keep_recalling_leaving(&self, disk: &ServingDisk) {
+        let mut recalled = Epoch(0);
+        loop {
+            recalled = self.follower().until(|map| map.rebuilt_at() != recalled).await.rebuilt_at();
+            self.persist(|| self.recall_leaving(disk.id(), &disk.replica.floors, 0)).await;
+        }
+    }
+
+    /// A rebuilt map may seat the disk in partitions that it has since left and forgotten. Their true
+    /// members would take what it lacks below the floor for deleted, and drop it.
+    pub(super) async fn recall_leaving(
+        &self,
+        disk: DiskId,
+        notes: &FloorNotes,
+        stamp: u64,
+    ) -> Result<(), Error> {
+        let map = self.node.map();
+        let Some(entry) = map.disk(disk).filter(|_| map.rebuilt_at() > Epoch(0)) else {
+            return Ok(());
+        };
+        let partitions = notes.left_since(&map, entry, stamp).await?;
+        if !partitions.is_empty() {
+            tracing::warn!(path = "leaving-recalled", "{disk} has left {partitions:?}");
+            // It is refused only for a disk that is lost, and that does not serve.
+            self.insist(Change::RecallLeaving { disk, partitions }).await.ok();
+        }
+        Ok(())
     }
 
     /// Has a failed disk's partitions rebuilt at once.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::Node;
 use crate::restore::DiskVow;
 
-pub(super) struct Stamp {
+pub(in crate::upkeep) struct Stamp {
     count: Mutex<u64>,
     /// Where the node's map was when it was last raised before this opening, or the disk's vow if
     /// that is later. The epoch alone would not do, as a restored registry may have come as far by

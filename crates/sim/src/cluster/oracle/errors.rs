@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Operation, key};
 use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
-use cairn_store::{Key, Version};
+use cairn_store::Key;
 
 use super::Excuse;
 use super::copies::{Copies, Timeline};
@@ -113,9 +113,30 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let Some(disputed) = newest.filter(|it| it.is_disputed()) else { return false };
     let acknowledged = world.history.newest_acknowledged().get(key).map(|write| write.version);
     let is_live = acknowledged.is_some_and(|it| it.is_same_write(disputed));
-    map.rebuilt_at() > Epoch(0)
-        && world.was_below_floor(key, Version { born: disputed.epoch, ..disputed })
+    let had_it_below_floor = |old: &Map| {
+        let partition = key::partition(old, key).and_then(|id| old.partition(id));
+        old.epoch() < map.rebuilt_at() && partition.is_some_and(|it| disputed.epoch < it.floor.0)
+    };
+    world.registry.last_map_where(had_it_below_floor).is_some()
         && (!is_live || world.registry.has_forked())
+}
+
+/// Whether a member was said to have left `partition`, though no map before had it leave.
+fn is_leaving_made_up(world: &World, partition: PartitionId) -> bool {
+    let revisions = world.registry.revisions();
+    revisions.iter().enumerate().any(|(at, Revision { map, changes, .. })| {
+        let count = map.partition_count().max(1);
+        let id = PartitionId(partition.0 % count);
+        let has_left = |disk, old: &Map| {
+            let both = count.min(old.partition_count());
+            let is_it = |it: PartitionId| it.0 % both == id.0 % both;
+            old.disk(disk).is_some_and(|it| it.leftover.iter().any(is_it))
+        };
+        changes.iter().any(|change| {
+            matches!(change, Change::RecallLeaving { disk, partitions } if partitions.contains(&id)
+                && !revisions[..at].iter().any(|it| has_left(*disk, &it.map)))
+        })
+    })
 }
 
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and
@@ -124,6 +145,8 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
 pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
     if is_doubted_for_a_floor(world, partition) {
         return true;
+    } else if is_leaving_made_up(world, partition) {
+        return false;
     }
     let is_declared = |disk: &Disk| {
         let names_it =
