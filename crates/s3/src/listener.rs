@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
@@ -154,8 +155,7 @@ async fn attend(
         Ok(true) => {
             // Closing with bytes unread resets the connection, and the client might then never
             // see why its upload was refused.
-            account.admit();
-            let _ = timeout(LINGER, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
+            let _ = timeout(LINGER, socket.discard()).await;
         }
         Ok(false) => {}
         Err(error) => tracing::debug!(%error, "a client's connection broke"),
@@ -180,7 +180,13 @@ async fn converse(
         // dropped halfway because its client left.
         .half_close(true);
     let service = service_fn(|request| {
-        handler.answer(request, account).inspect(|_| account.answered()).map(Ok::<_, Infallible>)
+        handler.answer(request, account).map(|mut response| {
+            account.answered();
+            if account.should_close() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
+        })
     });
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {

@@ -9,6 +9,7 @@ import itertools
 import os
 import re
 import resource
+import select
 import signal
 import socket
 import subprocess
@@ -189,6 +190,26 @@ class Attacks(BucketTest):
                 self.hold(S3, 1, put.head() + put.body)
                 await_answers(self.crowd[-1:])
             self.assert_served(4 * MIB)
+
+    def test_an_upload_that_loses_its_memory_is_told_to_slow_down(self):
+        put = Request("PUT", self.s3.generate_presigned_url("put_object", self.at("key")), bytes(2 * MIB))
+        while not (evicted := select.select(self.crowd, [], [], 0.05)[0]):
+            self.hold(S3, 1, put.head() + put.body[:MIB])
+        # Like most clients, it reads no answer before it has sent all.
+        evicted[0].sendall(put.body[MIB:])
+        self.assertEqual(Answer(evicted[0], "PUT").outcome, (503, "SlowDown"))
+        self.assertGreater(evictions("s3", "body_bytes"), 0)
+
+    def test_no_idle_connection_is_left_to_be_evicted_for_the_buffers_of_its_upload(self):
+        url = self.s3.generate_presigned_url("put_object", self.at("key"))
+        put, kept = Request("PUT", url, bytes(2 * MIB)), 0
+        for _ in range(300):
+            self.hold(S3, 1, put.head() + put.body)
+            answer = Answer(self.crowd[-1], "PUT")
+            self.assertEqual(answer.status, 200)
+            kept += answer.headers["Connection"] != "close"
+        self.assertEqual(evictions("s3", "body_bytes"), 0)
+        self.assertGreater(kept, 50)
 
     def long_get(self):
         self.put("long", bytes(16 * MIB))

@@ -35,6 +35,10 @@ impl Charge {
         Self { connection: connection.clone(), share }
     }
 
+    pub(crate) fn connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+
     /// Has `make` make an answer, and charges for the bytes that it says the answer will hold,
     /// unless they are few. A client can ask for one at no cost to itself, so it never gets the
     /// reserve. An answer that has to wait for memory is dropped meanwhile, and made again.
@@ -205,8 +209,13 @@ impl Charge {
 impl Connection {
     pub(super) fn refuse_memory(&self) -> S3Error {
         self.clients.pool(Resource::Bodies).refusals.report(self);
-        s3_error!(SlowDown, "this node is holding as many bodies as it can; try again")
+        out_of_memory()
     }
+}
+
+/// The answer to a request that gets no memory, or loses what it had.
+pub fn out_of_memory() -> S3Error {
+    s3_error!(SlowDown, "this node is holding as many bodies as it can; try again")
 }
 
 impl Drop for Charge {

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
 use std::time::Duration;
@@ -51,6 +51,10 @@ pub struct Connection {
     /// The same as `progressed_us` while the next step is the client's.
     waiting_since_us: AtomicU64,
     is_evicted: AtomicBool,
+    /// Whether it was evicted only for its memory, and may stay to tell its client so.
+    has_last_word: AtomicBool,
+    /// Whether its read buffers are charged.
+    pub(super) has_grown: AtomicBool,
     pub(super) task: AtomicWaker,
 }
 
@@ -72,6 +76,8 @@ impl Connection {
             began_us: NOT_BEGUN.into(),
             waiting_since_us: now_us.into(),
             is_evicted: false.into(),
+            has_last_word: false.into(),
+            has_grown: false.into(),
             task: AtomicWaker::new(),
         })
     }
@@ -173,12 +179,32 @@ impl Connection {
     /// Its socket fails from now on. Its task is not aborted, so a commit that began in the
     /// meantime runs to its end.
     pub(super) fn evict(&self) {
-        self.is_evicted.store(true, Relaxed);
+        self.has_last_word.store(false, Relaxed);
+        self.is_evicted.store(true, Release);
         self.task.wake();
     }
 
-    pub(super) fn is_evicted(&self) -> bool {
-        self.is_evicted.load(Relaxed)
+    /// The same, except that it can still send a short answer, and then discard what comes.
+    pub(super) fn evict_from_memory(&self) {
+        self.has_last_word.store(true, Relaxed);
+        self.is_evicted.store(true, Release);
+        self.task.wake();
+    }
+
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.is_evicted.load(Acquire)
+    }
+
+    /// Whether it may send and receive nothing at all.
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.is_evicted() && !self.has_last_word.load(Relaxed)
+    }
+
+    /// Whether the present answer should be its last. If it stayed, it might be evicted for its idle
+    /// buffers just as its client sent another request, which would then get no answer.
+    pub(crate) fn should_close(&self) -> bool {
+        let budget = &self.clients.pool(Resource::Bodies).budget;
+        self.is_evicted() || (self.has_grown.load(Relaxed) && budget.used() > budget.limit() / 2)
     }
 
     pub(super) fn close(&self) {
@@ -191,6 +217,8 @@ impl Connection {
         let amount = match resource {
             Resource::Connections => 1,
             Resource::Heads => self.head.lock().amount(),
+            // What it has is about to be given back.
+            Resource::Bodies if self.is_evicted() => 0,
             Resource::Bodies => self.body_bytes.load(Relaxed),
         };
         let since_us = Some(self.waiting_since_us.load(Relaxed)).filter(|&it| it != NOT_WAITING);

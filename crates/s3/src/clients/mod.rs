@@ -27,7 +27,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-pub use self::charge::Charge;
+pub use self::charge::{Charge, out_of_memory};
 pub use self::connection::Connection;
 use self::eviction::Holding;
 pub use self::socket::Socket;
@@ -112,7 +112,7 @@ pub struct Clients {
     began: Instant,
 }
 
-/// The connections that have not been evicted, by address and id.
+/// The connections that have not been cut off, by address and id.
 #[derive(Default)]
 struct Table {
     by_address: HashMap<IpAddr, HashMap<u64, Arc<Connection>>>,
@@ -247,8 +247,12 @@ impl Clients {
         let victims = eviction::choose(&held, asker, limit, limit / EVICTED_SHARE)?;
         let victims: Vec<_> = victims.into_iter().map(|index| holdings[index].0.clone()).collect();
         for victim in &victims {
-            table.remove(victim);
-            victim.evict();
+            if resource == Resource::Bodies {
+                victim.evict_from_memory();
+            } else {
+                table.remove(victim);
+                victim.evict();
+            }
             self.pool(resource).evictions.report(victim);
         }
         Some(victims)

@@ -31,6 +31,10 @@ pub struct Socket {
     /// The size of a read buffer. There are two: one is filled while the other is being copied.
     buffer_bytes: usize,
     buffers: Charge,
+    /// How much more it may send once it has been evicted.
+    last_word_bytes: usize,
+    /// Whether what it reads is thrown away.
+    discards: bool,
     _place: Share,
 }
 
@@ -42,6 +46,8 @@ impl Socket {
             stream,
             buffer_bytes: FREE_HEAD_BYTES as usize,
             buffers: Charge::new(&connection),
+            last_word_bytes: FREE_HEAD_BYTES as usize,
+            discards: false,
             connection,
             is_blocked: [false; 2],
             knows_task: false,
@@ -51,6 +57,14 @@ impl Socket {
 
     pub fn connection(&self) -> &Arc<Connection> {
         &self.connection
+    }
+
+    /// Reads until the client stops sending. That takes no memory for bodies, so call it only when
+    /// the buffers that were read into are gone.
+    pub async fn discard(&mut self) -> io::Result<u64> {
+        (self.discards, self.buffers) = (true, Charge::new(&self.connection));
+        self.connection.admit();
+        tokio::io::copy(self, &mut tokio::io::sink()).await
     }
 
     fn attempt(
@@ -63,10 +77,19 @@ impl Socket {
         if !std::mem::replace(&mut self.knows_task, true) {
             connection.task.register(context.waker());
         }
-        if connection.is_evicted() {
+        let is_leaving = connection.is_evicted() && !self.discards;
+        let may_answer = matches!(direction, Direction::Out) && self.last_word_bytes > 0;
+        if connection.is_cut_off() || (is_leaving && !may_answer) {
             return Poll::Ready(Err(no_room()));
         }
         let outcome = io(Pin::new(&mut self.stream), context);
+        match outcome {
+            Poll::Pending if is_leaving => return Poll::Ready(Err(no_room())),
+            Poll::Ready(Ok(bytes)) if is_leaving => {
+                self.last_word_bytes = self.last_word_bytes.saturating_sub(bytes);
+            }
+            _ => {}
+        }
         match (&outcome, direction) {
             (Poll::Ready(Ok(bytes)), Direction::In) => connection.received(*bytes),
             (Poll::Ready(Ok(bytes)), Direction::Out) => connection.moved(*bytes),
@@ -107,10 +130,12 @@ impl AsyncRead for Socket {
         let doubled_bytes = 2 * self.buffer_bytes;
         if matches!(read, Poll::Ready(Ok(bytes)) if bytes == most_bytes)
             && doubled_bytes <= BUFFER_BYTES
+            && !self.discards
             && self.connection.is_admitted.load(Relaxed)
             && self.buffers.for_buffers(2 * doubled_bytes as u64)
         {
             self.buffer_bytes = doubled_bytes;
+            self.connection.has_grown.store(true, Relaxed);
         }
         read.map_ok(drop)
     }

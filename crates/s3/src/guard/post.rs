@@ -60,7 +60,7 @@ impl Guard {
             text::header(&parts.headers, CONTENT_TYPE).unwrap_or_default(),
         )?;
         let size_bytes = body.size_hint().exact().ok_or_else(|| s3_error!(MissingContentLength))?;
-        let form = Form::read(payload::source_of(body), size_bytes, boundary);
+        let form = Form::read(payload::source_of(body, connection), size_bytes, boundary);
         let form = tokio::time::timeout(self.config.stall_timeout(), form).await;
         let Form { mut fields, filename, rest } = form.map_err(|_| payload::stalled())??;
 

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 use self::hashing::Hashing;
 pub use self::verifier::{Digests, Verifier};
 use crate::checksum::Algorithm;
-use crate::clients::Charge;
+use crate::clients::{Charge, Connection, out_of_memory};
 
 /// A body up to this long is hashed where it is read. MD5 takes 2 µs a KiB, so a longer one would
 /// hold up the other requests on that thread for more than a quarter of a millisecond.
@@ -67,8 +67,12 @@ pub struct Payload {
 pub type Source = BoxStream<'static, S3Result<Bytes>>;
 
 /// Those of a request's body.
-pub fn source_of(body: Incoming) -> Source {
-    let cut_short = |_| s3_error!(IncompleteBody, "the connection ended before the body did");
+pub fn source_of(body: Incoming, connection: &Arc<Connection>) -> Source {
+    let connection = connection.clone();
+    let cut_short = move |_| match connection.is_evicted() {
+        true => out_of_memory(),
+        false => s3_error!(IncompleteBody, "the connection ended before the body did"),
+    };
     body.into_data_stream().map_err(cut_short).boxed()
 }
 
@@ -115,7 +119,7 @@ impl Payload {
         memory: Charge,
         stall_timeout: Duration,
     ) -> Self {
-        Self::new(source_of(body), verifier, memory, stall_timeout)
+        Self::new(source_of(body, memory.connection()), verifier, memory, stall_timeout)
     }
 
     /// The declared length.
