@@ -34,7 +34,7 @@ The same scene on real processes, on a machine with three times as much work as 
 | 1 MiB | before | 259 of 115 | 17 of 56 | 3,871 | 51 (3) |
 | 1 MiB | three runs | 158, 149, 161 of 118 | 34 of 60 in each | 5,448, 4,182, 5,151 | 0 (40), 0 (132), 0 (59) |
 
-Those connections were not traced. A refusal closes its connection if the body is over 1 MiB or takes over a second to come, and the clients were short of processors.
+Those connections [had been evicted for their memory](evicted-without-an-answer.md).
 
 `hard-disks` shows it in simulated time: `--nodes 3 --disks 1 --size 800KiB --mix 50,0,50 --objects 1200 --popularity uniform --no-scrub --phase 30x5 --phase 240x8 --phase 240x17`.
 Before, 958 were served in the last phase, 9 refused and 11,327 failed. Now, with `--write-cache on`, 2,658 are served, 9,824 refused and one fails. At just over 1 MiB, 50 of 8,115 fail.
@@ -45,7 +45,7 @@ A commit that times out gets `ServiceUnavailable`, because it may yet take effec
 Judging a put again when its body has come, and before it reserves its version, changed nothing in simulation. Nor did the rule for stalls help by itself.
 
 That rule at first covered small writes too. The long audit's `a_crowd_is_turned_away` (small puts, disks slowed a hundredfold) then failed 4 runs of 6, so it was narrowed.
-Without the rule it failed 2 of 7 on the same busy machine: none of the last 1,000 puts was acknowledged. The cause of that has not been found.
+Without the rule it failed 2 of 7 on the same busy machine: none of the last 1,000 puts was acknowledged. That was [a bug of its own](shedding-lapses-between-batches.md).
 
 ## Test
 

@@ -110,8 +110,11 @@ impl OverloadDetector {
     }
 
     fn keeps_refusing(&mut self, tick: &Tick) -> bool {
-        // Going by the served alone, so that requests which are stuck cannot keep a limit in force.
-        let is_full = tick.refused > 0 && tick.mean_waiting() > self.concurrency_limit() / 4;
+        // Going by the served, so that requests which are stuck cannot keep a limit in force. But
+        // a tick that ends a slow disk's silence has only the first answer of its batch.
+        let limit = self.concurrency_limit();
+        let is_slow = tick.mean_wait() > self.slow_wait() && self.waiting(tick) >= limit;
+        let is_full = tick.refused > 0 && (tick.mean_waiting() > limit / 4 || is_slow);
         self.refusing_for = if is_full { self.refusing_for + tick.length } else { Duration::ZERO };
         self.refusing_for > STEADY_REFUSALS
     }

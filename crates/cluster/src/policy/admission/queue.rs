@@ -21,6 +21,10 @@ pub(crate) struct RequestQueue {
     length: AtomicU64,
     limit: AtomicU64,
     shedding_until_us: AtomicU64,
+    /// How long a full queue goes on refusing, if no answer comes to judge it by.
+    longest_silence: Duration,
+    /// Set by the first refusal of a tick, and cleared when that ends.
+    silent_until_us: AtomicU64,
     backlogged_until_us: AtomicU64,
     /// Of the last tick in which it was backlogged.
     mean_wait_us: AtomicU64,
@@ -45,8 +49,11 @@ impl RequestQueue {
     pub(super) fn new(phase: Phase, config: &Config) -> Self {
         let limits = config.latency_limits;
         let latency_limit = if phase == Phase::Read { limits.get } else { limits.put };
+        // Reads may be waiting for a quorum that is not there. Commits have all ended by then.
+        let longest_silence = config.quorum_timeout * if phase == Phase::Read { 0 } else { 2 };
         Self {
             window_bytes: config.window_bytes,
+            longest_silence,
             stall: StallClock::new(config),
             detector: Mutex::new(OverloadDetector::new(phase, latency_limit)),
             ..Self::default()
@@ -81,10 +88,10 @@ impl RequestQueue {
         }
     }
 
-    pub fn has_room(&self, now: impl FnOnce() -> Instant) -> bool {
+    pub fn has_room(&self, now: impl Fn() -> Instant) -> bool {
         let has_room = self.length() < self.limit() || !self.is_shedding(now());
-        if !has_room {
-            self.refused.fetch_add(1, Relaxed);
+        if !has_room && self.refused.fetch_add(1, Relaxed) == 0 {
+            self.silent_until_us.store(micros(now() + self.longest_silence), Relaxed);
         }
         has_room
     }
@@ -112,6 +119,7 @@ impl RequestQueue {
 
     pub fn is_shedding(&self, now: Instant) -> bool {
         micros(now) < self.shedding_until_us.load(Relaxed)
+            || (micros(now) < self.silent_until_us.load(Relaxed) && self.length() >= self.limit())
     }
 
     /// Whether clients are queueing, so that other work should make way.
@@ -127,6 +135,7 @@ impl RequestQueue {
 
     fn end_tick_if_due(&self, now: Instant) {
         let Some(length) = self.stall.progressed(now, TICK) else { return };
+        self.silent_until_us.store(0, Relaxed);
         let tick = Tick {
             ended: now,
             length,

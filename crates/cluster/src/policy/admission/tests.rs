@@ -141,6 +141,47 @@ fn load_is_shed_from_disks_that_answer_seldom_and_many_at_a_time() {
 }
 
 #[test]
+fn a_crowd_is_not_let_in_while_slow_disks_pause_between_two_batches() {
+    let queue = admission().commits;
+    let mut server = Server::new(&queue);
+    // Of 600 clients, one comes each millisecond. Gives the most that were waiting.
+    let mut crowd = |ms: u32, served_every_ms: u32| {
+        let step = |ms: u32| {
+            let returning = usize::from(server.waiting.len() < 600);
+            server.run(1, returning, usize::from(ms.is_multiple_of(served_every_ms)));
+            server.waiting.len() as u64
+        };
+        (1..=ms).map(step).max()
+    };
+    crowd(12_000, 2);
+    for pause_ms in [2000, 4000, 8000] {
+        assert_eq!(crowd(pause_ms, u32::MAX), Some(queue.limit()), "in a pause of {pause_ms} ms");
+        assert_eq!(crowd(3000, 2), Some(queue.limit()), "after a pause of {pause_ms} ms");
+    }
+    // The limit outlasts neither the longest commit nor the crowd.
+    assert_eq!(crowd(12_000, u32::MAX), Some(600));
+    server.run(6000, 0, 1);
+    assert_eq!(server.run(300, 2, 0).1, 0);
+}
+
+#[test]
+#[should_panic(expected = "the crowd was let in")]
+fn known_issue_one_quick_commit_lets_a_crowd_in_while_slow_disks_pause() {
+    let queue = admission().commits;
+    let mut server = Server::new(&queue);
+    for ms in 0..12_000 {
+        server.run(1, usize::from(server.waiting.len() < 600), ms % 2);
+    }
+    server.run(3000, 1, 0);
+    assert_eq!(queue.length(), queue.limit());
+    for _ in 0..2 {
+        queue.join(server.now).served(server.now);
+        server.run(1500, 0, 0);
+    }
+    assert_eq!(server.run(300, 1, 0).1, 300, "the crowd was let in");
+}
+
+#[test]
 fn load_that_grows_slowly_is_shed_from_slow_disks() {
     let queue = admission().commits;
     let mut server = Server { distance: Duration::from_millis(500), ..Server::new(&queue) };
