@@ -36,4 +36,4 @@ and for what is left `known_issue_a_move_that_is_not_ratified_gives_errors_with_
 
 A drain does not end while half of the nodes are away. The disk that left could not have forgotten its keys before they were back anyway.
 
-Attacked: not yet.
+Attacked: in two more scenes, which held. They are `a_streamed_or_conditional_write_that_is_under_way_outlasts_a_ratification` and `a_drain_that_waits_for_a_majority_loses_nothing_if_a_disk_is_destroyed_meanwhile`.

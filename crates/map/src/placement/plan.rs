@@ -17,6 +17,8 @@ pub struct Obstacles {
     pub severed: BTreeSet<(NodeId, NodeId)>,
     /// The disks that have run out of room for what they are copying.
     pub full: BTreeSet<DiskId>,
+    /// The partitions that lately were to leave such a disk, and are not to be tried again yet.
+    pub tried: BTreeSet<PartitionId>,
     /// How full each disk really is.
     pub fill_percent: BTreeMap<DiskId, u64>,
 }
@@ -211,10 +213,14 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let from = self.layout.fleet.index(disk.id);
-            let relief = disk.behind.iter().find_map(|id| {
-                let able = |to| self.can_start(id, from, to, Reason::Full);
-                Some((id, self.choose(beside(self.layout.row(id), from), Reason::Full, able).ok()?))
-            });
+            let relief =
+                disk.behind.iter().filter(|id| !self.obstacles.tried.contains(id)).find_map(|id| {
+                    let able = |to| self.can_start(id, from, to, Reason::Full);
+                    Some((
+                        id,
+                        self.choose(beside(self.layout.row(id), from), Reason::Full, able).ok()?,
+                    ))
+                });
             if let Some((id, to)) = relief {
                 self.hand_over(id, from, to, Reason::Full);
             }

@@ -258,3 +258,73 @@ fn a_drain_passes_over_a_disk_that_is_full() {
         until_nothing(async || world.operate(A, drain.clone()).await.err()).await
     });
 }
+
+/// How many moves start in `span`.
+async fn moves_within(world: &World, span: std::time::Duration) -> usize {
+    let (mut moves, mut before) = (0, Vec::new());
+    for _ in 0..span.as_millis() / 10 {
+        let moving = Vec::from_iter(world.map().moving());
+        moves += moving.iter().filter(|&it| !before.contains(it)).count();
+        before = moving;
+        sleep(ms(10)).await;
+    }
+    moves
+}
+
+/// Where the others lack room too, a seat that is handed on could go round for ever.
+#[test]
+fn seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed() {
+    for (spare_bytes, count) in [(50_000, 1), (300_000, 5), (600_000, 8)] {
+        let layout = || {
+            let mut layout = Layout::plain(6);
+            layout.geometry = Geometry::tiny(96);
+            layout.upkeep.partitions_per_disk = 25;
+            layout
+        };
+        let scene = async move |world: Rc<World>| {
+            world.fill(15).await?;
+            let full = world.map().disks_of(FULL).next().expect("it has one").id;
+            let mut names = (0..).map(|number| format!("large-{number}"));
+            let seats =
+                names.find_map(|it| Some(world.holders(&it)).filter(|it| it.contains(&full)));
+            let seats = seats.expect("it has seats");
+            let names = Vec::from_iter(names.filter(|it| world.holders(it) == seats).take(count));
+            for disk in world.map().disks().filter(|it| it.id == full || !seats.contains(&it.id)) {
+                fill(&world, disk.node, spare_bytes).await;
+            }
+            for name in &names {
+                world.client(A).put(name, 100_000).await.ok();
+            }
+            sleep(ms(40_000)).await;
+            let moves = moves_within(&world, ms(40_000)).await;
+            assert!(moves <= count, "{moves} moves began, for {count} objects");
+            for name in &names {
+                world.client(A).get(name).await.expect("two members have it");
+                world.client(A).delete(name).await.expect("a delete needs no room");
+            }
+            Ok(())
+        };
+        campaign(4)
+            .run(|run| script(run, layout, scene).map(|it| it.counters))
+            .expect_no_violation();
+    }
+}
+
+#[test]
+fn what_a_full_disk_missed_outlives_a_disk_that_is_destroyed_while_its_seat_moves() {
+    for destroyed in [A, C, D] {
+        holds(async move |stage| {
+            stage.add_newcomer().await?;
+            let rounds = stage.hold_rounds(D);
+            fill(&stage, C, 0).await;
+            let value = stage.client(WRITER).put("missed", 6000).await.expect("A and B have room");
+            stage.until_caught(&rounds, 1).await?;
+            stage.wipe(destroyed);
+            rounds.release();
+            let get = async || stage.client(READER).get("missed").await;
+            until_nothing(async || Some(get().await.err()?.to_string())).await?;
+            assert_eq!(get().await.map(|it| it.map(|it| it.id)), Ok(Some(value.id)));
+            stage.until_whole().await
+        });
+    }
+}

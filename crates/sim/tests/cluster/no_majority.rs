@@ -1,5 +1,6 @@
 //! Half of the nodes are away, so no change of seats can be ratified.
 
+use cairn_bench::history::Condition;
 use cairn_cluster::Operation;
 use cairn_map::{NodeId, Presence};
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -148,6 +149,67 @@ fn a_get_or_a_commit_that_is_under_way_goes_on_once_the_end_of_a_move_is_ratifie
                 unratified.into_iter().for_each(Hold::release);
             };
             assert_eq!(futures::join!(request, ratify).0, Ok(()), "B is silent at {silent_at:?}");
+            Ok(())
+        });
+    }
+}
+
+/// It is then sent again, to members that have it already.
+#[test]
+fn a_streamed_or_conditional_write_that_is_under_way_outlasts_a_ratification() {
+    for (size_bytes, is_conditional) in [(6000, false), (100, true), (6000, true)] {
+        holds(async move |stage| {
+            stage.add_newcomer().await?;
+            let rounds = stage.hold_rounds(D);
+            stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+            stage.until_caught(&rounds, 1).await?;
+            let unratified = [A, B, C, D, WRITER, READER].map(|it| stage.hold_change(it, "Ratify"));
+            rounds.release();
+            until("the move ends", || !is_moving(&stage)).await?;
+            sleep(ms(100)).await;
+
+            let (client, silent) = (stage.client(WRITER), stage.hold(WRITER, [B], "Commit"));
+            let old = client.get(KEY).await.expect("all are there").expect("it has a value");
+            let write = async {
+                match is_conditional {
+                    true => client.put_if(KEY, size_bytes, Condition::Is(old.id)).await,
+                    false => client.put(KEY, size_bytes).await,
+                }
+            };
+            let ratify = async {
+                sleep(ms(100)).await;
+                unratified.into_iter().for_each(Hold::release);
+            };
+            let written = futures::join!(write, ratify).0.expect("A and D are a quorum");
+            stage.wipe(A);
+            silent.release();
+            until_readable(&stage, READER).await?;
+            assert_eq!(client.get(KEY).await.map(|it| it.map(|it| it.id)), Ok(Some(written.id)));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_drain_that_waits_for_a_majority_loses_nothing_if_a_disk_is_destroyed_meanwhile() {
+    for destroyed in [B, C, D] {
+        holds(async move |stage| {
+            stage.add_newcomer().await?;
+            let rounds = stage.hold_rounds(D);
+            stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+            stage.until_caught(&rounds, 1).await?;
+            [A, WRITER, READER].into_iter().for_each(|it| stage.machine(it).crash(Crash::Power));
+            until("A is missed", || stage.disk(A).presence == Presence::Silent).await?;
+            rounds.release();
+            sleep(ms(5000)).await;
+            let written = stage.client(B).put(KEY, 6000).await.expect("three disks are there");
+            stage.wipe(destroyed);
+            sleep(ms(5000)).await;
+            [A, WRITER, READER].into_iter().for_each(|it| stage.machine(it).start());
+            stage.until_whole().await?;
+            until_readable(&stage, B).await?;
+            let get = stage.client(B).get(KEY).await;
+            assert_eq!(get.map(|it| it.map(|it| it.id)), Ok(Some(written.id)));
             Ok(())
         });
     }

@@ -5,11 +5,12 @@
 
 mod liveness;
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
-use cairn_map::placement::Obstacles;
-use cairn_map::{Change, Epoch, Map, Presence, placement, registry};
+use cairn_map::placement::{Obstacles, Reason, Step};
+use cairn_map::{Change, Epoch, Map, PartitionId, Presence, placement, registry};
 use futures::future::{join, select};
 
 use self::liveness::Liveness;
@@ -23,6 +24,8 @@ use crate::restore::NO_MAJORITY;
 const IDLE_JOINS: usize = 32;
 /// A plan is made again after so many reporting periods, in case the room to rebuild has changed.
 const PLAN_PERIODS: u32 = 10;
+/// The pause between two tries to move a seat off a full disk doubles so many times.
+const MAX_DOUBLINGS: u32 = 8;
 /// While a large cluster heals, every epoch calls for a new plan. The controller rests for so many
 /// times as long as the last one took, or it would have no time to renew its lease and to relay.
 const REST_AFTER_PLANNING: u32 = 8;
@@ -36,6 +39,9 @@ struct Controller<'a> {
     liveness: Liveness,
     /// What the last plan was made for, and until when it is good.
     planned: Option<(u64, Instant)>,
+    /// How often each partition was to leave a full disk, and when it may be tried again. Its size is
+    /// only estimated, so each try may fill the disk that it goes to, and be cancelled.
+    reliefs: BTreeMap<PartitionId, (u32, Instant)>,
     lost_disks: usize,
     /// How many had been added then, and had yet to open.
     unopened_disks: usize,
@@ -83,6 +89,7 @@ impl<'a> Controller<'a> {
             job: host.node.job("controller", None, "moves"),
             liveness: Liveness::default(),
             planned: None,
+            reliefs: BTreeMap::new(),
             lost_disks: 0,
             unopened_disks: 0,
             moving: 0,
@@ -172,7 +179,12 @@ impl<'a> Controller<'a> {
             self.planned = None;
             return Vec::new();
         }
-        let obstacles = self.liveness.obstacles();
+        self.reliefs.retain(|&id, _| {
+            let is_behind = |seat| map.seated(seat).behind.contains(id);
+            map.partition(id).is_some_and(|it| it.seats.into_iter().any(is_behind))
+        });
+        let tried = self.reliefs.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id);
+        let obstacles = Obstacles { tried: tried.collect(), ..self.liveness.obstacles() };
         let shape = shape(map, &obstacles);
         let still_good =
             self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
@@ -192,11 +204,19 @@ impl<'a> Controller<'a> {
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
         *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| shortfall.to_string());
         // Beside a member on probation, every quorum would need a disk that may not yet take keys.
-        let (early, due): (Vec<_>, _) = plan.steps.into_iter().map(|step| step.change).partition(
-            |it| matches!(*it, Change::StartMove { partition, .. } if map.has_probation(partition)),
+        let (early, due): (Vec<_>, _) = plan.steps.into_iter().partition(
+            |it| matches!(it.change, Change::StartMove { partition, .. } if map.has_probation(partition)),
         );
         self.planned.take_if(|_| !early.is_empty());
-        due
+        for step in &due {
+            if let Step { reason: Reason::Full, change: Change::StartMove { partition, .. } } = step
+            {
+                let (tries, due) = self.reliefs.entry(*partition).or_default();
+                *due = now + upkeep.report_every * (PLAN_PERIODS << *tries);
+                *tries = (*tries + 1).min(MAX_DOUBLINGS);
+            }
+        }
+        due.into_iter().map(|step| step.change).collect()
     }
 }
 
