@@ -76,6 +76,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
+| [On very slow disks a node stops shedding between two batches, and lets the whole crowd in](shedding-lapses-between-batches.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
@@ -98,6 +99,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |
 | [With etcd over its quota `status` says "whole", and healthy disks are given up afterwards](etcd-over-its-quota.md) | fixed |
 | [Once every node has a new address, no command works](every-node-at-a-new-address.md) | fixed |
+| [An overloaded node closes connections where it should answer `SlowDown`](evicted-without-an-answer.md) | fixed |
 | [A lost disk whose reads all fail is waited for without end](failing-lost-disk-is-waited-for.md) | fixed |
 | [A rack that has lost most of its nodes leaves partitions at two copies](most-of-a-rack.md) | fixed |
 | [On well-filled disks, moves wait for each other for ever](moves-wait-for-each-other.md) | fixed |
