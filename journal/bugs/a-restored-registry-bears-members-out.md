@@ -15,9 +15,11 @@ Two members answer without the third if each finds its last report in the regist
 
 Now they do. Such a registry bears nobody out. What was served before they were told is still the price of a wrong `trust-registry`, and so are keys whose three members all went back, and reads with `memory_snapshots = false`.
 
+The first fix went by the registry's last error. A moment without an answer replaced that, and the members denied the key again when the registry was back. A node now holds its refusal until it can follow the registry again.
+
 ## Test
 
-`members_that_are_told_of_a_restore_deny_no_key_without_the_third`.
+`members_that_are_told_of_a_restore_deny_no_key_without_the_third` and `members_do_not_forget_a_restore_when_the_registry_is_away_for_a_moment`.
 
 ## Cost
 

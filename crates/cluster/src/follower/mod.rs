@@ -8,7 +8,7 @@ mod relay;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use arc_swap::Guard;
@@ -38,6 +38,7 @@ pub(crate) struct Follower {
     last_read: tokio::sync::Mutex<(u64, Result<(), Error>)>,
     reads_begun: AtomicU64,
     problem: Mutex<Option<Error>>,
+    has_refused_registry: AtomicBool,
     proposals: propose::Queues,
     relay: Mutex<relay::Relay>,
 }
@@ -87,6 +88,7 @@ impl Follower {
             last_read: tokio::sync::Mutex::new((0, Ok(()))),
             reads_begun: AtomicU64::new(0),
             problem: Mutex::new(None),
+            has_refused_registry: AtomicBool::new(false),
             proposals: propose::Queues::default(),
             relay: Mutex::default(),
         }))
@@ -120,6 +122,12 @@ impl Follower {
     /// What went wrong the last time that the registry was read, if anything.
     pub fn problem(&self) -> Option<Error> {
         self.problem.lock().clone()
+    }
+
+    /// Whether the registry could not be followed when it last answered. Silence since then says
+    /// nothing in its favour.
+    pub fn has_refused_registry(&self) -> bool {
+        self.has_refused_registry.load(SeqCst)
     }
 
     /// The first map from now on, this one included, that is as wanted.
@@ -244,6 +252,9 @@ impl Follower {
             }
             (Some(_), Ok(())) => tracing::info!("the registry answers again"),
             _ => {}
+        }
+        if !matches!(outcome, Err(Error::Unavailable(_))) {
+            self.has_refused_registry.store(outcome.is_err(), SeqCst);
         }
         *problem = outcome.clone().err();
         outcome

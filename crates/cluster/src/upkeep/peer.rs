@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use cairn_map::NodeId;
-use cairn_map::registry::Error;
 
 use super::Host;
 use super::disk::Slot;
@@ -60,8 +59,7 @@ impl Host {
             Question::Confirm { disk, since } => {
                 self.confirm_last_report().await.ok_or(Refusal::Unreachable)?;
                 // One that has lost changes may have lost reports, or be of a history that is over.
-                let is_sound =
-                    matches!(self.registry_problem(), None | Some(Error::Unavailable(_)));
+                let is_sound = !self.follower().has_refused_registry();
                 // A disk that an earlier check has closed was no part of this one.
                 (is_sound && serving(disk)?.opened_at <= since)
                     .then_some(Answer::Done)

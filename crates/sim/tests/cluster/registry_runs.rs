@@ -393,25 +393,50 @@ fn the_registry_is_not_trusted_while_a_node_that_answers_knows_better() {
     });
 }
 
-/// An operator has trusted the registry by mistake. Once A has said so, it bears nobody out.
+/// An operator trusts the registry by mistake. A then says so.
+async fn learn_of_a_restore(stage: &Stage) -> Played {
+    let backup = Backup::with_drives_of(stage, &[B, C]).await;
+    stage.put_without(C).await?;
+    stage.client(WRITER).put("new", 100).await.expect("all are well");
+    stage.machine(A).crash(Crash::Power);
+    backup.restore_only(stage, &[B, C, WRITER, READER]);
+    start(stage, [B, C, WRITER, READER]);
+    stage.order(Operation::TrustRegistry).await?;
+    until("they serve", || serves(stage, B) && serves(stage, C)).await?;
+    sleep(ms(4000)).await;
+    stage.machine(A).start();
+    sleep(ms(4000)).await;
+    Ok(())
+}
+
+async fn expect_no_denial(stage: &Stage) -> Played {
+    match stage.client(READER).hanging_up_after(ms(2000)).get("new").await {
+        Ok(None) => Err(Violation("the cluster went back on an acknowledged write".into())),
+        _ => Ok(()),
+    }
+}
+
 #[test]
 fn members_that_are_told_of_a_restore_deny_no_key_without_the_third() {
     holds_uncached(async |stage| {
-        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        stage.put_without(C).await?;
-        stage.client(WRITER).put("new", 100).await.expect("all are well");
-        stage.machine(A).crash(Crash::Power);
-        backup.restore_only(&stage, &[B, C, WRITER, READER]);
-        start(&stage, [B, C, WRITER, READER]);
-        stage.order(Operation::TrustRegistry).await?;
-        until("they serve", || serves(&stage, B) && serves(&stage, C)).await?;
-        sleep(ms(4000)).await;
-        stage.machine(A).start();
-        sleep(ms(4000)).await;
-        match stage.client(READER).hanging_up_after(ms(2000)).get("new").await {
-            Ok(None) => Err(Violation("the cluster went back on an acknowledged write".into())),
-            _ => Ok(()),
-        }
+        learn_of_a_restore(&stage).await?;
+        expect_no_denial(&stage).await
+    });
+}
+
+/// When it is back, the last that they know of it is that it did not answer.
+#[test]
+fn members_do_not_forget_a_restore_when_the_registry_is_away_for_a_moment() {
+    holds_uncached(async |stage| {
+        learn_of_a_restore(&stage).await?;
+        let cut = stage.cut(REGISTRY, [B, C]);
+        let misses_it = |node| {
+            let problem = stage.machine(node).host().and_then(|it| it.registry_problem());
+            matches!(problem, Some(cairn_map::registry::Error::Unavailable(_)))
+        };
+        until("they miss it", || misses_it(B) && misses_it(C)).await?;
+        drop(cut);
+        expect_no_denial(&stage).await
     });
 }
 
