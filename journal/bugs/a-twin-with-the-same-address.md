@@ -18,17 +18,20 @@ Two machines that have the same IP address each rightly find that they hold it. 
 or rolled back until its reports have gone undisturbed for 4 s (`upkeep/twin.rs`). If instead it finds a report of another process that has seen it, and that serves more disks, it stops. A
 restored registry cannot pass for that, as its reports cannot name the new process. If neither serves more, both wait and say why.
 
-What no report can show:
+Reports cannot show an original that is cut off from the registry, nor a copy whose disks are as current as the last report. Staged, the first had its healthy disk recorded as lost, and in the second
+both processes ran on. So a process also asks up to three peers which process they reach under its node's name (`Question::WhoIs`). It asks before it opens a disk, unless all were stopped cleanly, and
+whenever it finds the report of a running twin. It stops if they reach another that serves disks, and no fewer than it does.
 
-- An original that is down, or that cannot reach the registry for those 4 s. The copy then is that node with its drives replaced. The disk is recorded as lost, and hands over when it is back.
-- A copy whose disks are as current as the last report looks like a restart, and opens them. The original then finds its own outdated, and records them as rolled back, which keeps their data.
-  Preventing that would make every start wait.
+An original that is down, or that nobody can reach, cannot be told from a node that has restarted, and the copy takes its place. A disk that the copy lacks is recorded as lost, and hands over when it is
+back. Once both report and one serves a disk, one of them stops and says why. If the original has only just started, that may be the original, even where the peers reach only it. The node is then away until an
+operator stops the copy.
 
 A copy with an old disk reports it as old at once, lest a crash hide that. The original takes this for a sign that it was turned back, and reopens its disks as after a crash.
 
 ## Test
 
 `a_clone_that_advertises_the_address_of_its_original_loses_no_disk` on real processes. In `misplaced_disks.rs`, `a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost` and the scenes after it.
+The question to the peers has been tested in the simulator only, as it takes two machines with one IP address.
 
 The wait was first the simulator's 1.5 s of silence. One scene in `erasing.rs` holds a call to the registry while two losses are recorded, and the call then timed out, so the scene missed its danger.
 The wait is therefore a setting: 0.75 s in scripts, four reporting periods in those about clones as in production, and either in random runs.
@@ -41,3 +44,5 @@ It now holds its plan back for half a period more when one replacement has opene
 Behind address translation that does not lead back to the node, each start takes 4 s more, and one with a missing or old disk waits until that is given up.
 
 A node that starts with a blank, damaged or old disk records that up to 4 s later, and is ready that much later. Its other disks serve meanwhile. A report is about 10 bytes longer.
+
+A start after a crash makes one more round trip, by way of a peer. It waits up to 1 s if no peer can answer and one hangs. There is one more question between nodes.

@@ -6,7 +6,7 @@ use cairn_map::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, registry};
 use cairn_store::{Key, Stat, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, NodeReport, Root, Selection};
+use super::{Digest, NodeReport, ProcessId, Root, Selection};
 use crate::floors::Floors;
 
 /// The answer has up to 2 KiB for each.
@@ -59,6 +59,9 @@ pub(crate) enum Question {
     Judge { disk: DiskId, key: Key, version: Version },
     /// Whether the disk's own notes show it to have settled the partition. Gives [`Answer::Settled`].
     IsSettled { disk: DiskId, partition: PartitionId },
+    /// Which process answers calls to this node. Any other node passes the question on to it. Gives
+    /// [`Answer::Process`].
+    WhoIs(NodeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +88,11 @@ pub(crate) enum Answer {
     Disputed(bool),
     /// `None` if no note says.
     Settled(Option<bool>),
+    /// A process, and how many disks it serves.
+    Process {
+        id: ProcessId,
+        serving: usize,
+    },
 }
 
 impl Question {

@@ -77,6 +77,8 @@ impl Host {
             self.recall_report().await?;
             self.require_disks(known, devices).await?;
             tracing::warn!(path = "node-moved", "taking over from {}", known.address);
+        } else if map.disks_of(known.id).any(|it| it.opened_at > Epoch(0) && it.stopped.is_none()) {
+            self.give_way_if_peers_reach_a_twin().await.map_err(Unenrolled::IdentityLost)?;
         }
         enrolment.propose(self.follower(), &known.address).await?;
         self.follower().assume(&enrolment.name, &enrolment.address);

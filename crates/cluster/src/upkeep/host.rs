@@ -239,6 +239,7 @@ impl Host {
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
             futures::join!(
                 self.keep_reporting(),
+                self.keep_asking_about_twins(),
                 self.keep_following_runs(),
                 self.keep_probing(),
                 self.guard.keep_archive(),

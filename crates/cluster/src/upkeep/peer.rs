@@ -115,6 +115,12 @@ impl Host {
                 let is_settled = serving.replica.floors.is_settled(&map, entry, partition);
                 Ok(Answer::Settled(is_settled.await?))
             }
+            Question::WhoIs(node) if node == self.id() => {
+                Ok(Answer::Process { id: self.process, serving: self.serving.lock().len() })
+            }
+            Question::WhoIs(node) => {
+                self.ask_briefly(node, Question::WhoIs(node)).await.ok_or(Refusal::Unreachable)
+            }
             Question::Refound(roster) => Ok(Answer::Refounded(self.guard.refound(&roster).await)),
         }
     }

@@ -4,13 +4,23 @@
 //! original goes on reporting. So each report names its process, and one that has started records no
 //! disk as lost or rolled back until it has had the node's report to itself for a while. A start that
 //! finds its disks in order never waits for that.
+//!
+//! The original also goes on answering its peers, even if it cannot report. So a process asks them whom
+//! they reach under its node's name: before it opens a disk, and whenever it finds a twin's report.
 
 use std::time::Duration;
 
+use cairn_map::{NodeId, Presence};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
 use super::Host;
 use crate::follower::IdentityLost;
-use crate::message::ProcessId;
+use crate::message::{Answer, ProcessId, Question};
 use crate::{Instant, NodeReport};
+
+/// How many peers are asked whom they reach.
+const PEERS_ASKED: usize = 3;
 
 /// What this process has seen of others that report as its node.
 #[derive(Default)]
@@ -23,6 +33,8 @@ pub(super) struct TwinWatch {
     quiet_for: Duration,
     /// Whether that has ever been long enough. Any twin is then the newcomer.
     is_alone: bool,
+    /// Whether a running twin has reported since the peers were last asked about it.
+    must_ask_peers: bool,
 }
 
 impl Host {
@@ -57,14 +69,47 @@ impl Host {
         let is_running = last.twin == Some(self.process);
         let serves_more =
             last.disks.iter().filter(|it| it.serving).count() > self.serving.lock().len();
-        if is_alone || !is_running || !serves_more {
-            return Ok(());
+        if is_running && serves_more && !is_alone {
+            return Err(self.give_way());
         }
+        self.twin_watch.update(|watch| watch.must_ask_peers |= is_running);
+        Ok(())
+    }
+
+    /// Apart from the reports, since a twin would find itself alone if a slow peer held those up.
+    pub(super) async fn keep_asking_about_twins(&self) {
+        loop {
+            self.twin_watch.until(|watch| watch.must_ask_peers).await;
+            self.twin_watch.update(|watch| watch.must_ask_peers = false);
+            self.give_way_if_peers_reach_a_twin().await.ok();
+        }
+    }
+
+    /// An error if calls to this node go to another process, which serves disks, and no fewer than
+    /// this one. The first peer that can tell decides, so one that is down holds up no start.
+    pub(super) async fn give_way_if_peers_reach_a_twin(&self) -> Result<(), IdentityLost> {
+        let map = self.node.map();
+        let mut peers: Vec<NodeId> = map.node_ids().filter(|&id| id != self.id()).collect();
+        peers.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
+        let ask = |peer| self.ask_briefly(peer, Question::WhoIs(self.id()));
+        let mut answers: FuturesUnordered<_> =
+            peers.into_iter().take(PEERS_ASKED).map(ask).collect();
+        while let Some(answer) = answers.next().await {
+            if let Some(Answer::Process { id, serving }) = answer {
+                let outranks = id != self.process && serving >= self.serving.lock().len().max(1);
+                return if outranks { Err(self.give_way()) } else { Ok(()) };
+            }
+        }
+        Ok(())
+    }
+
+    /// Has this process end.
+    fn give_way(&self) -> IdentityLost {
         let address = self.node.map().node(self.id()).map(|node| node.address.clone());
         let (name, address) = (self.name.clone(), address.unwrap_or_default());
         let duplicate = IdentityLost::Duplicate { name, address };
         self.follower().give_up_identity(duplicate.clone());
-        Err(duplicate)
+        duplicate
     }
 
     /// Whether what this process finds on its drives may be held against the node's disks.

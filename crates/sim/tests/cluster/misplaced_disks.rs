@@ -9,7 +9,7 @@ use cairn_disk::Image;
 use cairn_map::NodeId;
 use cairn_map::registry::Call;
 use cairn_sim::cluster::machinery::executor::{Process, sleep};
-use cairn_sim::cluster::machinery::{Drive, Message, REGISTRY, SimRuntime};
+use cairn_sim::cluster::machinery::{Drive, Hold, Message, REGISTRY, SimRuntime};
 use cairn_sim::cluster::{Crash, Folder, Layout, ms, until};
 
 use crate::accepting::lose_a_put;
@@ -139,6 +139,11 @@ fn as_in_production(layout: &mut Layout) {
     layout.upkeep.alone_after = layout.upkeep.report_every * 4;
 }
 
+/// Leaves the clone with nothing but the reports to go by.
+fn silence_peers(stage: &Stage) -> Hold {
+    stage.network.hold(|it| (it.text)().starts_with("WhoIs"))
+}
+
 /// The clone is left running after it should have ended. A must be none the worse for it.
 async fn outlast_a_clone(stage: &Stage, image: Option<Image>) -> Played {
     let (process, has_ended) = start_clone(stage, image);
@@ -154,7 +159,10 @@ async fn outlast_a_clone(stage: &Stage, image: Option<Image>) -> Played {
 
 #[test]
 fn a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost() {
-    let counters = holds_with(as_in_production, async |stage| outlast_a_clone(&stage, None).await);
+    let counters = holds_with(as_in_production, async |stage| {
+        let _unheard = silence_peers(&stage);
+        outlast_a_clone(&stage, None).await
+    });
     assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
 }
 
@@ -164,6 +172,7 @@ fn a_clone_with_the_same_ip_address_and_an_old_disk_has_none_recorded_as_rolled_
         let image = stage.snapshot(A);
         stage.put().await?;
         stage.let_reports_pass().await;
+        let _unheard = silence_peers(&stage);
         outlast_a_clone(&stage, Some(image)).await
     });
     assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
@@ -172,10 +181,116 @@ fn a_clone_with_the_same_ip_address_and_an_old_disk_has_none_recorded_as_rolled_
 #[test]
 fn a_node_that_starts_together_with_its_clone_keeps_its_disk() {
     let counters = holds_with(as_in_production, async |stage| {
+        let _unheard = silence_peers(&stage);
         stage.restart(A);
         outlast_a_clone(&stage, None).await
     });
     assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+/// Its peers still reach it, and only the registry is asked.
+#[test]
+fn a_clone_has_no_disk_recorded_as_lost_while_its_original_is_cut_off_from_the_registry() {
+    holds_with(as_in_production, async |stage| {
+        let _cut = stage.cut(REGISTRY, [A]);
+        outlast_a_clone(&stage, None).await
+    });
+}
+
+#[test]
+fn a_clone_with_a_current_disk_does_not_take_over_from_its_original() {
+    holds_with(as_in_production, async |stage| {
+        stage.let_reports_pass().await;
+        outlast_a_clone(&stage, Some(stage.snapshot(A))).await
+    });
+}
+
+/// Nothing could tell the clone from a restart. Both have been alone for long when they meet.
+#[test]
+fn a_clone_that_started_while_its_original_was_cut_off_from_all_ends_when_that_is_back() {
+    let counters = holds_with(as_in_production, async |stage| {
+        sleep(ms(3000)).await;
+        let (away, opened_at) = (stage.isolate(A), stage.disk(A).opened_at);
+        let (clone, has_ended) = start_clone(&stage, Some(stage.snapshot(A)));
+        until("the clone has opened its disk", || stage.disk(A).opened_at > opened_at).await?;
+        sleep(ms(3000)).await;
+        drop(away);
+        until("the clone ends", || has_ended.load(SeqCst)).await?;
+        clone.kill();
+        Ok(())
+    });
+    assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+/// No peer can tell it of the original. C misses each put, and B is avoided by some gets.
+#[test]
+fn a_clone_that_is_taken_for_its_original_causes_no_wrong_answer() {
+    for is_current in [false, true] {
+        holds_with(as_in_production, async move |stage| {
+            stage.let_reports_pass().await;
+            let cut = (stage.cut(REGISTRY, (!is_current).then_some(A)), silence_peers(&stage));
+            let (clone, _) = start_clone(&stage, is_current.then(|| stage.snapshot(A)));
+            for _ in 0..2 {
+                let without_c = stage.cut(WRITER, [C]);
+                stage.client(WRITER).hanging_up_after(ms(1000)).put(KEY, 100).await.ok();
+                drop(without_c);
+                stage.probe().await;
+            }
+            clone.kill();
+            drop(cut);
+            if stage.disk(A).is_lost() {
+                stage.add_newcomer().await?;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// A and B had the put, and B is away. A is restarted sooner than it can find itself alone, and the
+/// registry goes away in its last wait.
+#[test]
+fn a_blank_or_old_disk_takes_part_in_nothing_while_its_node_waits_for_a_twin() {
+    for is_blank in [false, true] {
+        let waits_long = |layout: &mut Layout| layout.upkeep.alone_after = ms(4000);
+        holds_with(waits_long, async move |stage| {
+            let image = if is_blank { Image::default() } else { stage.snapshot(A) };
+            stage.put_without(C).await?;
+            let (disk, away) = (stage.disk(A), stage.isolate(B));
+            stage.bring_back(A, image);
+            for _ in 0..2 {
+                stage.client(READER).hanging_up_after(ms(1000)).get(KEY).await.ok();
+                assert!(stage.machine(A).replicas().is_empty());
+                stage.restart(A);
+            }
+            sleep(ms(1000)).await;
+            let no_registry = stage.isolate(REGISTRY);
+            stage.probe().await;
+            assert!(stage.machine(A).replicas().is_empty());
+            drop(no_registry);
+            let is_noticed = |it: &cairn_map::Disk| it.is_lost() || it.opened_at > disk.opened_at;
+            until("it is noticed", || stage.map().disk(disk.id).is_none_or(is_noticed)).await?;
+            stage.probe().await;
+            drop(away);
+            Ok(())
+        });
+    }
+}
+
+/// The reports of its earlier lives, which served more, reach the registry only after it has started.
+#[test]
+fn a_node_that_restarts_quickly_does_not_take_its_former_self_for_a_twin() {
+    let counters = holds_with(as_in_production, async |stage| {
+        for pause in [0, 5, 20, 100, 700] {
+            let late = stage.hold_reports();
+            stage.let_reports_pass().await;
+            stage.restart(A);
+            sleep(ms(pause)).await;
+            late.release();
+            until("A serves", || !stage.machine(A).replicas().is_empty()).await?;
+        }
+        Ok(())
+    });
+    assert_eq!(counters.get("identity_lost"), 0);
 }
 
 /// Each gets one report through, as every start must, and so neither learns that it is alone.
