@@ -25,6 +25,10 @@ afterwards, so that an old withdrawal does not undo a new grant. Preflights now 
 
 A disk used to flush the catalog only at a moment when all of it was ratified, so a flood of changes could keep a revocation from being answered. It now waits only for what it is about to flush.
 
+The counts first outlived their bucket, so a client could add two for good with each bucket that it created and removed. They now go with it: a map that still has the bucket learns of the removal, and
+makes it private. Only a bucket that had already come back once keeps them, as its second removal is no news to such a map. They are lost if a registry from before
+its creation is then restored, which matters only if a later backup is restored after that one.
+
 Not covered: a withdrawal that commit 13e223f made was never counted. Repeating it after the upgrade counts it.
 
 ## Test
@@ -32,9 +36,11 @@ Not covered: a withdrawal that commit 13e223f made was never counted. Repeating 
 `a_withdrawn_right_does_not_return_with_a_restored_registry` in `registry_runs.rs`, the scenes about privileges in `catalogs.rs`, and on real processes
 `cors_rules_that_were_replaced_do_not_return_with_the_folders`.
 
+Attacked: a recovered bucket is private in all three ways in which one comes back. With 24 nodes, slow disks and 120 changes of CORS rules a second, a revocation took at most 0.7 s in the simulator.
+
 ## Cost
 
 - Changes of CORS rules need most nodes to be answered. Those and changes of rights need their disks too, and each withdrawal is one flush on every disk. None of this was timed.
-- The map and each disk keep one count for each privilege that was ever withdrawn, even after its bucket or key has gone. The map's format and the catalog's have one more item.
+- The map and each disk keep one count for each privilege that was withdrawn, until its bucket is removed. A revoked key's counts stay. The map's format and the catalog's have one more item.
 - After a restore, a right that was only reduced since the backup, or withdrawn and granted again, is gone altogether. So are CORS rules that were replaced.
 - A node that has started answers preflights with 503 until it has heard most nodes.

@@ -15,7 +15,7 @@ Nothing limited how fast clients changed the map, or how large they made it. etc
 Every change that an S3 client can ask for is [paced in bytes](../../docs/access.md#limits-on-changes-of-buckets), with an equal share for each key, and pays for its part of the snapshots.
 One key's buckets may take 16 MiB of the map (`s3/src/operations/map_changes.rs`). The same attack left etcd with 15 MiB after 150 s, and the key was revoked.
 
-The map still keeps the id of each removed bucket. As changes get dearer with the map's size, a key that did nothing else would add about 7 MB in a day and 140 MB in a year (by arithmetic).
+The map still [keeps the id of each removed bucket](removed-buckets-add-up.md).
 
 ## Test
 

@@ -67,3 +67,13 @@ pub enum Privilege {
     /// A bucket's rules for browsers. To replace them is to withdraw the old ones.
     Cors(BucketId),
 }
+
+impl Privilege {
+    /// The one bucket that it is about, if any.
+    pub(crate) fn bucket(&self) -> Option<BucketId> {
+        match *self {
+            Self::Bucket(_, id) | Self::PublicRead(id) | Self::Cors(id) => Some(id),
+            Self::AllBuckets(_) | Self::Creation(_) => None,
+        }
+    }
+}

@@ -47,7 +47,7 @@ impl Map {
         removed.chain(created).chain(revoked).chain(doubted).chain(withdrawn)
     }
 
-    /// How many privileges have ever been withdrawn.
+    /// How many privileges have a count of their withdrawals.
     pub fn withdrawn_count(&self) -> usize {
         self.withdrawals.len()
     }
@@ -68,7 +68,9 @@ impl Map {
             }
             CatalogEntry::Revoked { id, times } => self.revocations.get(id) < Some(times),
             CatalogEntry::Withdrawn { privilege, times } => {
+                let is_removed = |bucket| self.removed_buckets.contains(&bucket);
                 self.withdrawals.get(privilege) < Some(times)
+                    && !privilege.bucket().is_some_and(is_removed)
             }
         }
     }
@@ -113,6 +115,21 @@ mod tests {
         map.apply(&[Change::Recall(removal.clone())]).unwrap();
         assert!(map.bucket_named("photos").is_none() && !map.lacks(&removal));
         assert!(map.bucket(map.last_bucket).is_some() && map.removed_buckets().is_empty());
+    }
+
+    /// The removal is no news to a map in which the bucket is in doubt already.
+    #[test]
+    fn a_withdrawal_outlives_the_removal_of_a_bucket_in_doubt() {
+        let mut map = with_bucket("photos", 1);
+        let bucket = map.last_bucket;
+        let set = |public_read| Change::SetPublicRead { bucket, public_read };
+        map.apply(&[Change::Recall(CatalogEntry::Removed(bucket)), set(true)]).unwrap();
+        let mut old = map.clone();
+        map.apply(&[set(false), Change::CloseBucket { bucket }]).unwrap();
+        map.apply(&[Change::RemoveBucket { bucket, closing: map.epoch() }]).unwrap();
+        let lacking = map.catalog().filter(|entry| old.lacks(entry)).map(Change::Recall);
+        old.apply(&lacking.collect::<Vec<_>>()).unwrap();
+        assert!(!old.bucket(bucket).unwrap().access.public_read);
     }
 
     #[test]

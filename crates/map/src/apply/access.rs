@@ -60,6 +60,13 @@ impl Map {
         }
     }
 
+    pub(super) fn forget_withdrawals(&mut self, bucket: BucketId) {
+        let about_it = self.withdrawals.keys().filter(|it| it.bucket() == Some(bucket));
+        for privilege in about_it.cloned().collect::<Vec<_>>() {
+            self.withdrawals.remove(&privilege);
+        }
+    }
+
     /// Leaves nothing of a privilege, since the catalog does not say how much of it remained. Its
     /// key or its bucket may be missing from this map.
     pub(super) fn recall_withdrawal(&mut self, privilege: &Privilege, times: u64) {

@@ -50,10 +50,14 @@ impl Map {
     }
 
     pub(super) fn remove_bucket(&mut self, id: BucketId, closing: Epoch) -> Applied {
-        let name = self.closed_bucket(id, closing)?.name.clone();
-        self.bucket_names.remove(&name);
+        let bucket = self.closed_bucket(id, closing)?.clone();
+        self.bucket_names.remove(&bucket.name);
         self.buckets.remove(&id);
         self.removed_buckets.insert(id);
+        // A map that still has it will doubt it, which takes every privilege; unless it does already.
+        if !bucket.in_doubt {
+            self.forget_withdrawals(id);
+        }
         Ok(())
     }
 

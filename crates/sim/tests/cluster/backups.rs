@@ -48,6 +48,12 @@ async fn remove_a_bucket(stage: &Stage) -> Result<(Arc<Bucket>, Value, [Image; 3
     let bucket = stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
     let client = stage.client(WRITER).in_bucket(bucket.clone());
     let value = client.put(KEY, 100).await.expect("all is well");
+    let (id, writer) = (bucket.id, stage.machine(WRITER));
+    let opened = writer.perform(async move |host| {
+        host.coordinator().set_public_read(id, true).await?;
+        host.coordinator().set_cors(id, "anybody".into()).await
+    });
+    opened.await.expect("it runs").expect("all is well");
     stage.until_whole().await?;
     let backup = back_up(stage).await;
     client.delete(KEY).await.expect("all is well");
@@ -69,6 +75,7 @@ fn a_bucket_that_was_removed_since_the_backup_comes_back_under_another_name() {
 
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
         assert!(back.name.starts_with("albums-recovered-") && back.in_doubt);
+        assert!(!back.allows(None, cairn_map::Right::Read) && back.cors.is_empty());
         assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
         Ok(())
     });

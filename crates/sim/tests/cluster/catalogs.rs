@@ -372,6 +372,53 @@ fn a_right_that_is_granted_before_the_disks_are_heard_is_not_undone_by_them() {
     });
 }
 
+/// It is back because the backup has it, or because the backup lacks it and the disks do not.
+#[test]
+fn a_recovered_bucket_is_private() {
+    for is_removed in [false, true] {
+        holds(async move |stage| {
+            let before = Backup::of(&stage).await;
+            let bucket = give_privileges(&stage).await;
+            let backup = if is_removed { Backup::of(&stage).await } else { before };
+            if is_removed {
+                let client = stage.client(WRITER).in_bucket(bucket.clone());
+                client.remove_bucket().await.expect("it is empty");
+            }
+            backup.rebuild(&stage).await?;
+            stage.until_whole().await?;
+            let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+            assert_eq!(back.name.starts_with("albums-recovered-"), is_removed);
+            assert_eq!((&back.access, &back.cors[..]), (&Default::default(), &b""[..]));
+            Ok(())
+        });
+    }
+}
+
+/// C is away for the removal, and comes back with the counts.
+#[test]
+fn the_withdrawals_of_a_removed_bucket_leave_the_map_and_the_disks_and_nothing_comes_back() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        let backup = Backup::of(&stage).await;
+        set_privileges(&stage, &bucket, false).await;
+        stage.let_reports_pass().await;
+        assert_eq!(stage.map().withdrawn_count(), PRIVILEGES.len());
+        stage.machine(C).crash(Crash::Power);
+        stage.client(WRITER).in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
+        stage.machine(C).start();
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+        assert_eq!(stage.map().withdrawn_count(), 2, "those of the key itself stay");
+
+        backup.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.map().withdrawn_count(), 2, "a disk has kept the others");
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        assert_eq!((&back.access, &back.cors[..]), (&Default::default(), &b""[..]));
+        Ok(())
+    });
+}
+
 /// Neither is answered, as most nodes are away. Both are in force.
 #[test]
 fn a_withdrawal_and_a_revocation_need_only_the_registry() {
