@@ -45,4 +45,4 @@ Behind address translation that does not lead back to the node, each start takes
 
 A node that starts with a blank, damaged or old disk records that up to 4 s later, and is ready that much later. Its other disks serve meanwhile. A report is about 10 bytes longer.
 
-A start after a crash makes one more round trip, by way of a peer. It waits up to 1 s if no peer can answer and one hangs. There is one more question between nodes.
+A start after a crash makes one more round trip, by way of a peer. It waits for that up to 0.2 s; a copy whose peers are slower is stopped only once it has met the original's reports. There is one more question between nodes.

@@ -78,7 +78,11 @@ impl Host {
             self.require_disks(known, devices).await?;
             tracing::warn!(path = "node-moved", "taking over from {}", known.address);
         } else if map.disks_of(known.id).any(|it| it.opened_at > Epoch(0) && it.stopped.is_none()) {
-            self.give_way_if_peers_reach_a_twin().await.map_err(Unenrolled::IdentityLost)?;
+            // Not for long: after a crash of all, no peer is there to answer the first that starts.
+            let (asked, limit) =
+                (self.give_way_if_peers_reach_a_twin(), self.upkeep.peer_timeout / 5);
+            let verdict = self.node.env.runtime.within(limit, asked).await;
+            verdict.unwrap_or(Ok(())).map_err(Unenrolled::IdentityLost)?;
         }
         enrolment.propose(self.follower(), &known.address).await?;
         self.follower().assume(&enrolment.name, &enrolment.address);
