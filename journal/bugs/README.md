@@ -122,6 +122,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | **partly fixed** |
+| [A key that creates and removes buckets makes the map grow without end](removed-buckets-add-up.md) | **open** |
 | [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
 | [A right that was withdrawn returns when the registry and the nodes' folders are restored](a-withdrawn-right-returns.md) | fixed |
 | [A bucket's owner fills etcd in two minutes, and then no key can be revoked](an-owner-fills-etcd.md) | fixed |
