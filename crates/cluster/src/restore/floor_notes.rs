@@ -27,6 +27,8 @@ const PAGE_ENTRIES: usize = 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Note {
+    /// The disk has had a round that may make it a settled member, and has not left since.
+    Kept,
     Settled(Epoch),
     /// The disk began to forget the partition while the map had this stamp for it.
     Left {
@@ -122,6 +124,17 @@ impl FloorNotes {
             });
             let risen = pieces.filter(|&(piece, floor)| table.floor(piece) < floor);
             risen.map(|(piece, floor)| (piece, Note::Settled(floor))).collect()
+        })
+        .await
+    }
+
+    /// Comes before a round is recorded by which the disk may come to count as a settled member of
+    /// `partitions`. With no note and no key of one, it would seem to have left under an earlier release.
+    pub async fn keep(&self, map: &Map, partitions: &[PartitionId]) -> Result<(), Error> {
+        let count = map.partition_count();
+        self.write(count, |table| {
+            let pieces = partitions.iter().flat_map(|&id| table.pieces(count, id));
+            pieces.filter(|it| !table.notes.contains_key(it)).map(|it| (it, Note::Kept)).collect()
         })
         .await
     }
@@ -237,12 +250,13 @@ impl FloorNotes {
             (table.partition_count, table.sequence, changes(&table))
         };
         let write = |&(id, note): &(PartitionId, Note)| {
-            let (counter, writer) = match note {
-                Note::Settled(floor) => (floor.0, 0),
-                Note::Left { stamp } => (0, stamp),
+            let (counter, writer, step) = match note {
+                Note::Kept => (0, 0, 1),
+                Note::Settled(floor) => (floor.0, 0, 0),
+                Note::Left { stamp } => (0, stamp, 0),
             };
             let key = key::local(&[PREFIX, &count.to_be_bytes(), &id.0.to_be_bytes()].concat());
-            let version = Version { epoch: sequence, counter, writer, step: 0, born: sequence };
+            let version = Version { epoch: sequence, counter, writer, step, born: sequence };
             self.store.delete_when_full(key, version)
         };
         try_join_all(notes.iter().map(write)).await?;
@@ -266,6 +280,7 @@ impl FloorNotes {
             let (&[count, id], []) = key[prefix.len()..].as_chunks() else { continue };
             let (count, id) = (u32::from_be_bytes(count), u32::from_be_bytes(id));
             let note = match stat.version {
+                Version { step: 1, .. } => Note::Kept,
                 Version { counter: 0, writer: stamp, .. } => Note::Left { stamp },
                 Version { counter: floor, .. } => Note::Settled(Epoch(floor)),
             };

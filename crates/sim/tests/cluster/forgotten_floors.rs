@@ -715,3 +715,43 @@ fn a_member_that_was_only_about_to_forget_a_partition_still_counts() {
         expect_kept(&stage, kept).await
     });
 }
+
+/// One partition has a floor and no key. Its members have had no time to note that floor, and their
+/// stamps are past the saved maps.
+fn rebuild_just_after_a_floor(movers: &'static [NodeId]) {
+    let rare_collection = |layout: &mut Layout| layout.upkeep.seal_every = ms(16_000);
+    holds_with(rare_collection, async move |stage| {
+        for _ in movers {
+            stage.add_newcomer().await?;
+        }
+        stage.order(Operation::Split).await?;
+        stage.until_whole().await?;
+        // A rebuild seals every partition, and the rounds that follow it may settle that.
+        while stage.map().partitions().any(|(_, it)| it.floor.0 == 0) {
+            rebuild_from(&stage, &folders(&stage).await).await?;
+            stage.until_whole().await?;
+        }
+        if !movers.is_empty() {
+            drain(&stage, movers).await?;
+            stage.until_whole().await?;
+        }
+        let folders = folders(&stage).await;
+        stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.until_whole().await?;
+
+        rebuild_from(&stage, &folders).await?;
+        assert_eq!(trace::counted("leaving-recalled"), 0, "a member is said to have left");
+        stage.until_whole().await
+    });
+}
+
+#[test]
+fn members_of_an_empty_partition_are_not_taken_to_have_left_it() {
+    rebuild_just_after_a_floor(&[]);
+}
+
+#[test]
+fn nor_are_those_that_have_only_just_joined_it() {
+    rebuild_just_after_a_floor(&[A, B, C]);
+}

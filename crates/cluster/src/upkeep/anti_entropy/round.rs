@@ -206,12 +206,28 @@ impl Rounds<'_> {
             return None;
         }
         synced.iter().for_each(|synced| trace(id, synced));
+        self.note_as_kept(map, &synced).await;
         let (stamp, opened_at) =
             (self.disk.raise_stamp(&host.node).await.ok()?, self.disk.opened_at);
         let count = synced.len();
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
         let verdicts = host.persist(|| host.follower().propose_each(record.clone()));
         job.wait(Blocker::Registry, verdicts).await.iter().any(Result::is_ok).then_some(count)
+    }
+
+    /// Notes the partitions that have a floor, or may get one by this round. Getting a vote back does
+    /// not depend on that: without the note, a rebuild would only trust the disk too little.
+    async fn note_as_kept(&self, map: &Map, synced: &[Synced]) {
+        let bears_on_floor = |synced: &&Synced| {
+            map.partition(synced.partition).is_some_and(|it| {
+                it.floor > Epoch(0)
+                    || synced.grade == Grade::Synced && it.awaits_settling(self.disk.id())
+            })
+        };
+        let kept = Vec::from_iter(synced.iter().filter(bears_on_floor).map(|it| it.partition));
+        if !kept.is_empty() {
+            self.disk.replica.floors.keep(map, &kept).await.ok();
+        }
     }
 
     /// The partitions whose seals this round must not settle. Getting a vote back waits for no claim.
