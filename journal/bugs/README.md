@@ -94,6 +94,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A restored disk never catches up, as a key that it must hand over waits for it](a-restored-disk-waits-for-itself.md) | fixed |
 | [A node never answers a roll call while somebody keeps offering it a drive that it cannot use](a-roll-call-in-step-with-an-operator.md) | fixed |
 | [A streamed put that begins just after a move has ended fails if one node is away](a-streamed-put-misses-a-ratification.md) | fixed |
+| [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
 | [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |
