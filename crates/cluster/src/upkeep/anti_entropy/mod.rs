@@ -22,6 +22,7 @@ mod recent;
 mod round;
 mod seal;
 mod search;
+mod silent;
 mod source;
 mod witness;
 

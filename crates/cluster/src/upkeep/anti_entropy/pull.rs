@@ -15,7 +15,7 @@ use crate::counters::Event;
 use crate::entry::counts;
 use crate::jobs::{Blocker, Job};
 use crate::key;
-use crate::message::Refusal;
+use crate::message::{Answer, Question, Refusal};
 use crate::policy::{Direction, Share};
 use crate::turns::Turns;
 use crate::upkeep::Host;
@@ -38,6 +38,8 @@ pub(super) struct PullGroup {
     turns: Turns,
     /// The sources that lack writes of this disk's, and do not know it.
     pub ahead_of: Mutex<BTreeSet<DiskId>>,
+    /// The sources that have failed a copy and then a probe. Nothing more is copied from them.
+    stopped: Mutex<BTreeSet<DiskId>>,
     short_each: usize,
     long_each: usize,
 }
@@ -48,6 +50,7 @@ impl PullGroup {
         Self {
             turns: Turns::default(),
             ahead_of: Mutex::default(),
+            stopped: Mutex::default(),
             short_each: each(SHORT_AT_ONCE),
             long_each: each(LONG_AT_ONCE),
         }
@@ -125,11 +128,29 @@ impl Pull<'_> {
         {
             tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
             self.job.fail(format_args!("cannot copy {key:?} from {}: {refusal}", self.source));
+            let is_unanswered = refusal == Refusal::Unreachable;
             shortfalls.lock().insert(partition, refusal);
+            // Or each further partition would. But the fault may lie with this key alone.
+            if is_unanswered && !self.has_stopped() && !self.source_serves().await {
+                self.group.stopped.lock().insert(self.source);
+            }
         }
     }
 
+    fn has_stopped(&self) -> bool {
+        self.group.stopped.lock().contains(&self.source)
+    }
+
+    /// Whether its node answers, and does not find it hung.
+    async fn source_serves(&self) -> bool {
+        let answer = self.host.ask_briefly(self.map.seated(self.source).node, Question::Probe);
+        matches!(answer.await, Some(Answer::Serving(disks, _)) if disks.contains(&self.source))
+    }
+
     async fn copy(&self, partition: PartitionId, key: &Key, stat: &Stat) -> Result<(), Refusal> {
+        if self.has_stopped() {
+            return Err(Refusal::Unreachable);
+        }
         let (node, replica) = (&self.host.node, &self.disk.replica);
         let size_bytes = stat.size_bytes();
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));

@@ -1,0 +1,71 @@
+//! No background pass waits again and again for a disk that has stopped answering.
+
+use cairn_map::NodeId;
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, Layout, Workload, ms, until};
+
+use crate::stage::*;
+
+const KEYS: usize = 160;
+/// How many keys a hand-over, and a pull from one source, work on at once.
+const HANDED_OVER_AT_ONCE: usize = 32;
+const PULLED_AT_ONCE: usize = 24;
+
+async fn fill(stage: &Stage) {
+    for name in (0..KEYS).map(Workload::name) {
+        stage.client(WRITER).put(&name, 10).await.expect("two members are well");
+    }
+}
+
+/// A hands over, and the first member never answers when it is asked to read its copies.
+async fn hand_over_beside_a_hung_member(stage: &Stage, then: impl Fn(NodeId)) -> Played {
+    stage.add_newcomer().await?;
+    fill(stage).await;
+    stage.until_whole().await?;
+    let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+    stage.give_up(A).await?;
+    until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+    let first = stage.map().partition(PARTITION).expect("it is placed").seats[0];
+    let member = stage.map().seated(first).node;
+    let unanswered = stage.hold(A, [member], "Verify");
+    drop(away);
+    stage.until_caught(&unanswered, 1).await?;
+    then(member);
+    let is_stuck = || unanswered.caught() > HANDED_OVER_AT_ONCE;
+    until("A has handed over", || stage.disk(A).leftover.is_empty() || is_stuck()).await?;
+    match is_stuck() {
+        true => Err(Violation("A goes on asking a member that does not answer".into())),
+        false => Ok(()),
+    }
+}
+
+#[test]
+fn a_hand_over_stops_asking_a_member_that_has_gone_down_since_it_began() {
+    holds(async |stage| {
+        hand_over_beside_a_hung_member(&stage, |it| stage.machine(it).crash(Crash::Power)).await
+    });
+}
+
+#[test]
+fn a_hand_over_stops_asking_a_member_that_is_up_and_does_not_answer() {
+    holds(async |stage| hand_over_beside_a_hung_member(&stage, |_| ()).await);
+}
+
+#[test]
+fn a_round_does_not_wait_for_a_hung_source_once_for_each_partition() {
+    let many_partitions = |layout: &mut Layout| layout.upkeep.partitions_per_disk = 100;
+    holds_with(many_partitions, async |stage| {
+        let (away, copies) = (stage.isolate(C), stage.hold(C, [A, B], "Open "));
+        fill(&stage).await;
+        drop(away);
+        stage.until_caught(&copies, 1).await?;
+        let _probes = stage.hold(C, [A, B], "Probe");
+        // It takes two of these to find that a copy is not coming.
+        sleep(stage.layout.config.quorum_timeout * 2 + ms(5000)).await;
+        match copies.caught() {
+            asked if asked <= 2 * PULLED_AT_ONCE => Ok(()),
+            asked => Err(Violation(format!("C has waited for {asked} copies"))),
+        }
+    });
+}
