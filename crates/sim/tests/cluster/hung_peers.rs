@@ -54,7 +54,11 @@ fn a_hand_over_stops_asking_a_member_that_is_up_and_does_not_answer() {
 
 #[test]
 fn a_round_does_not_wait_for_a_hung_source_once_for_each_partition() {
-    let many_partitions = |layout: &mut Layout| layout.upkeep.partitions_per_disk = 100;
+    let many_partitions = |layout: &mut Layout| {
+        layout.upkeep.partitions_per_disk = 100;
+        // So that the first listing finds all that is lacking.
+        layout.upkeep.first_listing_writes = 1000;
+    };
     holds_with(many_partitions, async |stage| {
         let (away, copies) = (stage.isolate(C), stage.hold(C, [A, B], "Open "));
         fill(&stage).await;
