@@ -12,7 +12,8 @@ some 200 of 256 partitions still have two copies, and the status asks for anothe
 A pass of the hand-over asked the members that were up when it began. It waited ten seconds for the hung one, anew for each page of keys and each 32 objects. The map hears that partitions
 are forgotten only when the pass ends, and until then the disk may not join them. So no disk could take the hung one's seats.
 
-By reading, a round had a smaller form of the fault: it waited for a hung source once in each partition. The other passes in `upkeep` leave a peer at its first failure.
+By reading, a round had a smaller form of the fault: it waited for a hung source once in each partition. And a scene showed that a background copy waits out its whole time limit, 50 s, for a source that has gone down meanwhile.
+The other passes in `upkeep` leave a peer at its first failure.
 
 ## Fix
 
@@ -20,14 +21,15 @@ A hand-over makes no call to a disk that the latest map does not have as up, or 
 when two members have it and have read it, and those may now be any two that answer.
 
 A round whose copy goes unanswered probes the source. If that fails too, or finds the disk hung, the round copies nothing more from it and proves nothing by it where something is lacking.
+A background copy stops waiting for its source to open the object when the map marks that down.
 
 ## Test
 
-The three scenes in `crates/sim/tests/cluster/hung_peers.rs` count the calls that go unanswered. Each fails without its part of the fix.
+The four scenes in `crates/sim/tests/cluster/hung_peers.rs`. Each fails on 24 seeds of 24 without the fix.
 
 ## Cost
 
 One lost call leaves a member out for the rest of that pass. If two members of a partition are left out, or one that must be heard, the partition waits for the next pass.
-A pass still waits out the calls that are under way when the disk hangs. No format or protocol has changed.
+A hand-over still waits out the look-ups and reads that are under way when the disk hangs. A copy from a disk that is marked down by mistake starts again. No format or protocol has changed.
 
 Attacked: only by its author.

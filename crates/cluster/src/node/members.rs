@@ -49,10 +49,15 @@ impl Node {
         }
     }
 
-    /// Done when the disk in `seat` is lost or has left the partition. A background call has a long
-    /// time limit, and a disk's repairs would all wait that long behind one that cannot be answered.
+    /// Done when the disk in `seat` is lost, has gone down or has left the partition. A background call
+    /// has a long time limit, and a disk's repairs would all wait that long behind one that cannot be
+    /// answered.
     async fn until_unseated(&self, route: &Route, seat: Seat) {
-        let is_there = |member: &Member| member.disk == route.disks[seat].disk && !member.is_lost();
+        let asked = &route.disks[seat];
+        // One that was asked though the map had it as down may be answering all the same.
+        let has_gone_down =
+            |it: &Member| asked.presence == Presence::Up && it.presence != Presence::Up;
+        let is_there = |it: &Member| it.disk == asked.disk && !it.is_lost() && !has_gone_down(it);
         let is_seated = |map: &Map| {
             map.members(route.partition).is_some_and(|it| it.disks.iter().any(is_there))
         };

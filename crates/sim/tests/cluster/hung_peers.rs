@@ -3,7 +3,7 @@
 use cairn_map::NodeId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Layout, Workload, ms, until};
+use cairn_sim::cluster::{Crash, Layout, Workload, ms, until, until_nothing};
 
 use crate::stage::*;
 
@@ -71,5 +71,26 @@ fn a_round_does_not_wait_for_a_hung_source_once_for_each_partition() {
             asked if asked <= 2 * PULLED_AT_ONCE => Ok(()),
             asked => Err(Violation(format!("C has waited for {asked} copies"))),
         }
+    });
+}
+
+#[test]
+fn a_copy_does_not_wait_for_a_source_that_has_gone_down_since_it_was_asked() {
+    holds(async |stage| {
+        let away = stage.isolate(C);
+        let (of_a, of_b) = (stage.hold(C, [A], "Open "), stage.hold(C, [B], "Open "));
+        stage.client(WRITER).put(KEY, 200).await.expect("two members are well");
+        drop(away);
+        until("C asks for the object", || of_a.caught() + of_b.caught() > 0).await?;
+        let (source, _unanswered, other) =
+            if of_a.caught() > 0 { (A, of_a, of_b) } else { (B, of_b, of_a) };
+        stage.machine(source).crash(Crash::Power);
+        other.release();
+        let store = stage.machine(C).replicas()[0].store.clone();
+        until_nothing(async || {
+            let ours = store.stat(stage.store_key(KEY)).await.expect("it is well");
+            ours.is_none_or(|it| it.size_bytes() != 200).then(|| "C lacks the object".into())
+        })
+        .await
     });
 }
