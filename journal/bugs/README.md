@@ -82,6 +82,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
 | [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
+| [A hung disk stalls the hand-over of leftovers, and with it its own rebuild](a-hung-disk-stalls-the-hand-over.md) | fixed |
 | [A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`](a-late-drive-and-dev-without-a-registry.md) | fixed |
 | [A long get fails after 20 s if its source is cut off just as its key is overwritten](a-long-get-loses-its-source-and-its-version.md) | fixed |
 | [A lost disk with a removed bucket's tombstone and its restored members wait for each other](a-lost-disk-and-a-round-wait-for-each-other.md) | fixed |
