@@ -14,3 +14,6 @@ Kind: lost data. Status: fixed.
 
 Attacked: the disk also dropped the write when a voter that the map showed as up had not answered. That voter had the only other copy of an acknowledged put, which was gone once that disk was wiped, on all 24 seeds.
 Now every voter must first say that it lacks the write. `a_restored_disk_keeps_an_acknowledged_put_that_it_cannot_read_while_a_voter_is_silent`.
+
+Attacked again, for a wait without end: with a dead voter the disk waits as it does with an intact write. To give that voter up does not end the wait, but to declare it lost does.
+`a_restored_disk_with_an_unreadable_put_goes_on_once_a_dead_voter_is_declared_lost`.

@@ -22,18 +22,28 @@ Attacked: three faults were staged and mended. Their tests follow those above in
 - Over a disputed value the rewrite was refused for good, and with it every part, completion and abort.
 - An earlier release's claim has no note. Its upload is now kept if the key has no entry.
 
+## An aborted upload became the object
+
+**How it showed.** Staged. The commit reached only a disk that was then replaced or rolled back, and came back after the abort, before the floor had passed it.
+
+**Cause.** The rewrite was missing. Either the key's value had rotted on every member too, or a put that began before the completion landed on top of the rewrite.
+
+**Fix.** Whoever keeps the upload first writes a *veto* (`Veto` in `claim.rs`): a tombstone under its ballot, for an upload that never was, whose id is made from the claim's note.
+A returning disk works out that id from its commit's version, and drops the commit if the members lack it and have a veto from its epoch or a later one. A repeat is born after that epoch.
+The tombstone goes as any other does, when the floor has passed it and so the commit. In a doubt no veto is obeyed.
+
+Three other fixes were weighed. A rewrite above the completion's version would swallow the late put, which is acknowledged. Dropping every completion that the members lack would lose one that only a backup still has.
+Refusing the abort until the floor has passed would refuse aborts and parts for minutes.
+
+**Test.** The four tests of `returning_disks.rs` whose names begin with `an_aborted_upload`. Each fails without the veto.
+The oracle has a new excuse for that drop, `was_vetoed` in `last_copy.rs`, and `a_veto_does_not_excuse_the_loss_of_a_commit_that_has_been_read` plants a loss beside it.
+
+**Cost.** One tombstone for each rotten claim. A disk that hands over a multipart object which the members lack makes up to two more reads and two more calls to each member.
+An earlier release keeps the tombstone, but does not obey it.
+
 ## What is left
 
-Each needs the claim to rot on every member before the sweep finishes it, which is within ten minutes.
+It needs the claim to rot on every member before the sweep finishes it, which is within ten minutes.
 
 **An earlier release's claim, on a key that has a value or a tombstone, still ends its upload.** The index is the same whether the completion never happened or was written and replaced.
 Keeping the upload would let a repeat bring back a replaced object. `known_issue_an_upload_over_an_object_is_lost_if_an_earlier_releases_claim_rots`.
-
-**An aborted upload can still become the object**, if its commit reached only a disk that was then replaced, and that disk returns before the floor has passed it. The rewrite must also be missing, in one of two ways.
-
-- The key's value has rotted on every member too, so it cannot be written again. `known_issue_an_aborted_upload_is_completed_if_its_claim_and_the_old_value_have_rotted`.
-- A put that began before the completion lands after the rewrite. `known_issue_an_aborted_upload_is_completed_if_its_claim_has_rotted_and_an_earlier_put_is_late`.
-
-Three fixes were weighed, and none was built. A rewrite above the completion's version would swallow that late put, which is acknowledged.
-Dropping every completion that the members lack would lose one that only a backup still has.
-Refusing the abort until the floor has passed the completion should work. It needs a lasting mark on the upload, and refuses aborts and parts for minutes.

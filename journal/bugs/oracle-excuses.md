@@ -31,7 +31,7 @@ Each was added to let a run pass in which Cairn seemed unable to do better.
 
 The check of marks has also lost its excuse for a conditional write whose tombstone was dropped first.
 
-Two fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` in `last_copy.rs`, and a rolled-back disk that shows nothing yet in `versions.rs`.
+Three fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` and `was_vetoed` in `last_copy.rs`, and a rolled-back disk that shows nothing yet in `versions.rs`.
 
 Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgotten-floor.md). Now only the one that is cast for that does.
 

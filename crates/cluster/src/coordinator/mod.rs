@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 
-pub(crate) use self::claim::ends_upload_before;
+pub(crate) use self::claim::{Veto, ends_upload_before};
 pub use self::get::Object;
 pub use self::put::Put;
 pub use self::tags::Description;
