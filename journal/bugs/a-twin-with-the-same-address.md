@@ -1,6 +1,6 @@
 # A second machine with a node's file acts as that node, and its healthy disk is recorded as lost
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: partly fixed.
 
 ## How it showed
 
@@ -22,16 +22,21 @@ Reports cannot show an original that is cut off from the registry, nor a copy wh
 both processes ran on. So a process also asks up to three peers which process they reach under its node's name (`Question::WhoIs`). It asks before it opens a disk, unless all were stopped cleanly, and
 whenever it finds the report of a running twin. It stops if they reach another that serves disks, and no fewer than it does.
 
+A copy with an old disk reports it as old at once, lest a crash hide that. The original takes this for a sign that it was turned back, and reopens its disks as after a crash.
+
+## What is left
+
 An original that is down, or that nobody can reach, cannot be told from a node that has restarted, and the copy takes its place. A disk that the copy lacks is recorded as lost, and hands over when it is
 back. Once both report and one serves a disk, one of them stops and says why. If the original has only just started, that may be the original, even where the peers reach only it. The node is then away until an
 operator stops the copy.
 
-A copy with an old disk reports it as old at once, lest a crash hide that. The original takes this for a sign that it was turned back, and reopens its disks as after a crash.
+Staged with a blank and with a current copy, this cost no write and no right answer. No fix was built. If the peers' word alone decided, a blank copy that had taken over the address would stop
+the node that has the data. The test is `known_issue_a_node_gives_way_to_a_clone_that_started_while_it_was_down`.
 
 ## Test
 
 `a_clone_that_advertises_the_address_of_its_original_loses_no_disk` on real processes. In `misplaced_disks.rs`, `a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost` and the scenes after it.
-The question to the peers has been tested in the simulator only, as it takes two machines with one IP address.
+That the peers stop a copy has been tested in the simulator only, as it takes two machines with one IP address. That they stop no honest restart is tested on real processes too.
 
 The wait was first the simulator's 1.5 s of silence. One scene in `erasing.rs` holds a call to the registry while two losses are recorded, and the call then timed out, so the scene missed its danger.
 The wait is therefore a setting: 0.75 s in scripts, four reporting periods in those about clones as in production, and either in random runs.

@@ -159,6 +159,24 @@ fn a_command_for_a_dead_node_is_not_carried_out_by_the_node_that_has_its_address
     assert!(refusal.contains("now that of n1"), "{refusal}");
 }
 
+/// Its peers still have connections to the process that was killed, and one of them may hang.
+#[test]
+fn a_node_that_is_killed_and_started_at_once_does_not_take_itself_for_a_clone() {
+    let mut cluster = cluster();
+    let before = present_identity(&cluster);
+    for round in 0..6 {
+        let paused = [0, 1].into_iter().nth(round % 3);
+        paused.inspect(|&node| cluster.signal(node, Signal::STOP));
+        cluster.end(0, Signal::KILL);
+        cluster.spawn(0, &[]);
+        cluster.wait_until_started(0);
+        paused.inspect(|&node| cluster.signal(node, Signal::CONT));
+        cluster.wait_until_whole();
+    }
+    assert_eq!(present_identity(&cluster), before);
+    assert!(cluster.logs().iter().all(|(_, log)| !log.contains("n1 is running at")));
+}
+
 #[test]
 fn a_clone_that_advertises_the_address_of_its_original_loses_no_disk() {
     let mut cluster = cluster();

@@ -222,6 +222,71 @@ fn a_clone_that_started_while_its_original_was_cut_off_from_all_ends_when_that_i
     assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
 }
 
+/// Starts a clone while A is down, and A once the clone has put a disk in the map's care or had A's
+/// recorded as lost. Only A and B have the last put.
+async fn return_to_a_clone(
+    stage: &Stage,
+    is_current: bool,
+) -> Result<(Process, Arc<AtomicBool>), cairn_sim::Violation> {
+    stage.put_without(C).await?;
+    stage.machine(A).crash(Crash::Power);
+    let disk = stage.disk(A);
+    let clone = start_clone(stage, is_current.then(|| stage.snapshot(A)));
+    let is_noticed = |it: &cairn_map::Disk| it.is_lost() || it.opened_at > disk.opened_at;
+    until("it has A's place", || stage.map().disk(disk.id).is_none_or(is_noticed)).await?;
+    sleep(ms(3000)).await;
+    stage.machine(A).start();
+    Ok(clone)
+}
+
+#[test]
+fn a_clone_that_started_while_its_original_was_down_costs_no_write_and_no_right_answer() {
+    for is_current in [false, true] {
+        holds_with(as_in_production, async move |stage| {
+            let (clone, _) = return_to_a_clone(&stage, is_current).await?;
+            for _ in 0..2 {
+                stage.probe().await;
+                stage.put().await?;
+            }
+            clone.kill();
+            if stage.disk(A).is_lost() {
+                stage.add_newcomer().await?;
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the original gave way")]
+fn known_issue_a_node_gives_way_to_a_clone_that_started_while_it_was_down() {
+    let counters = holds_with(as_in_production, async |stage| {
+        let (clone, _) = return_to_a_clone(&stage, true).await?;
+        sleep(ms(6000)).await;
+        clone.kill();
+        Ok(())
+    });
+    assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+/// The questions of its earlier lives are passed on to a later one, and its own are never answered.
+#[test]
+fn a_node_that_restarts_neither_stops_nor_hangs_when_its_peers_are_slow_to_say_whom_they_reach() {
+    let counters = holds_with(as_in_production, async |stage| {
+        for pause in [0, 5, 20, 100, 700] {
+            let late = silence_peers(&stage);
+            stage.restart(A);
+            until("A serves", || !stage.machine(A).replicas().is_empty()).await?;
+            stage.restart(A);
+            sleep(ms(pause)).await;
+            late.release();
+            stage.until_whole().await?;
+        }
+        Ok(())
+    });
+    assert_eq!(counters.get("identity_lost"), 0);
+}
+
 /// No peer can tell it of the original. C misses each put, and B is avoided by some gets.
 #[test]
 fn a_clone_that_is_taken_for_its_original_causes_no_wrong_answer() {

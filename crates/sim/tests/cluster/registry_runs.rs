@@ -424,6 +424,30 @@ fn members_that_are_told_of_a_restore_deny_no_key_without_the_third() {
     });
 }
 
+#[test]
+fn members_that_refused_a_registry_serve_without_the_third_once_it_is_rebuilt() {
+    holds_uncached(async |stage| {
+        learn_of_a_restore(&stage).await?;
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        stage.machine(A).crash(Crash::Power);
+        assert!(matches!(stage.client(READER).get("new").await, Ok(Some(_))));
+        assert_eq!(stage.client(READER).get("never written").await, Ok(None));
+        Ok(())
+    });
+}
+
+#[test]
+fn members_do_not_forget_a_restore_when_they_restart() {
+    holds_uncached(async |stage| {
+        learn_of_a_restore(&stage).await?;
+        stage.machine(A).crash(Crash::Power);
+        [B, C, WRITER, READER].into_iter().for_each(|node| stage.restart(node));
+        sleep(ms(4000)).await;
+        expect_no_denial(&stage).await
+    });
+}
+
 /// When it is back, the last that they know of it is that it did not answer.
 #[test]
 fn members_do_not_forget_a_restore_when_the_registry_is_away_for_a_moment() {
