@@ -26,8 +26,8 @@ afterwards, so that an old withdrawal does not undo a new grant. Preflights now 
 A disk used to flush the catalog only at a moment when all of it was ratified, so a flood of changes could keep a revocation from being answered. It now waits only for what it is about to flush.
 
 The counts first outlived their bucket, so a client could add two for good with each bucket that it created and removed. They now go with it: a map that still has the bucket learns of the removal, and
-makes it private. Only a bucket that had already come back once keeps them, as its second removal is no news to such a map. They are lost if a registry from before
-its creation is then restored, which matters only if a later backup is restored after that one.
+makes it private. The second removal of a bucket that has come back is no news to such a map, so it is counted as the withdrawal of everything on that bucket.
+At first such a bucket kept its other counts instead. A registry from before its creation then dropped them, and a later backup, restored after that one, made the bucket public again.
 
 Not covered: a withdrawal that commit 13e223f made was never counted. Repeating it after the upgrade counts it.
 

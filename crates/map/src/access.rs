@@ -66,14 +66,16 @@ pub enum Privilege {
     PublicRead(BucketId),
     /// A bucket's rules for browsers. To replace them is to withdraw the old ones.
     Cors(BucketId),
+    /// All on a bucket that has come back after its removal. To remove it again is to withdraw that.
+    Recovered(BucketId),
 }
 
 impl Privilege {
-    /// The one bucket that it is about, if any.
+    /// The bucket whose removal makes its count needless, if any.
     pub(crate) fn bucket(&self) -> Option<BucketId> {
         match *self {
             Self::Bucket(_, id) | Self::PublicRead(id) | Self::Cors(id) => Some(id),
-            Self::AllBuckets(_) | Self::Creation(_) => None,
+            Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }
     }
 }

@@ -4,9 +4,11 @@
 //! objects stay on the disks. Each of these facts stays true once it is ratified, so copies of any
 //! age can be merged into a map, in any order.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, BucketId, Epoch, Map, Privilege};
+use crate::{Bucket, BucketId, Change, Epoch, Map, Privilege};
 
 /// Something that no map may forget.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +76,32 @@ impl Map {
             }
         }
     }
+
+    /// Brings back the buckets that this map takes for removed, and that the catalog `held` has seen
+    /// return since. The map may have had the removal from an older disk.
+    pub fn revivals(&self, held: &BTreeSet<CatalogEntry>) -> Vec<Change> {
+        let has_returned = |id| {
+            let privilege = Privilege::Recovered(id);
+            let removals = held.iter().filter_map(|entry| match entry {
+                CatalogEntry::Withdrawn { privilege: it, times } if *it == privilege => Some(times),
+                _ => None,
+            });
+            self.removed_buckets.contains(&id)
+                && held.contains(&CatalogEntry::Doubted(id))
+                && !held.contains(&CatalogEntry::Removed(id))
+                && removals.max() >= self.withdrawals.get(&privilege)
+        };
+        let revival = |entry: &CatalogEntry| match *entry {
+            CatalogEntry::Created { id, ref name, created_ms, grouping_depth }
+                if has_returned(id) =>
+            {
+                let name = name.clone();
+                Some(Change::ReviveBucket { bucket: id, name, created_ms, grouping_depth })
+            }
+            _ => None,
+        };
+        held.iter().filter_map(revival).collect()
+    }
 }
 
 /// The name of a bucket that cannot have its own, and whose keys must not be destroyed.
@@ -87,7 +115,7 @@ pub(crate) fn recovered_name(name: &str, id: BucketId) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Change, ClusterId};
+    use crate::ClusterId;
 
     fn with_bucket(name: &str, created_ms: u64) -> Map {
         let (mut map, access) = (Map::new(ClusterId(1), (2, 3)), Default::default());
@@ -130,6 +158,25 @@ mod tests {
         let lacking = map.catalog().filter(|entry| old.lacks(entry)).map(Change::Recall);
         old.apply(&lacking.collect::<Vec<_>>()).unwrap();
         assert!(!old.bucket(bucket).unwrap().access.public_read);
+    }
+
+    #[test]
+    fn only_a_catalog_from_after_the_last_removal_revives_a_bucket() {
+        let mut map = with_bucket("photos", 1);
+        let bucket = map.last_bucket;
+        let mut earlier: Vec<BTreeSet<_>> = vec![map.catalog().collect()];
+        for _ in 0..3 {
+            map.apply(&[Change::CloseBucket { bucket }]).unwrap();
+            map.apply(&[Change::RemoveBucket { bucket, closing: map.epoch() }]).unwrap();
+            assert!(earlier.iter().all(|held| map.revivals(held).is_empty()));
+            let (mut removed, name) = (map.clone(), "photos".into());
+            map.apply(&[Change::ReviveBucket { bucket, name, created_ms: 1, grouping_depth: 0 }])
+                .unwrap();
+            let held = map.catalog().collect();
+            removed.apply(&removed.revivals(&held)).unwrap();
+            assert_eq!(removed.bucket(bucket), map.bucket(bucket));
+            earlier.push(held);
+        }
     }
 
     #[test]

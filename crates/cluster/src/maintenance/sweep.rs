@@ -143,7 +143,10 @@ impl Maintenance {
             self.replica.catalog.sync().await?;
             self.guard.secure(map.shape()).await?;
         }
+        // The catalog may have known better.
+        let map = self.node.map();
+        let entries = entries.into_iter().filter(|(key, _)| key::is_in_removed_bucket(&map, key));
         let forget = |(key, version)| self.replica.store.forget(key, version);
-        Ok(try_join_all(entries.into_iter().map(forget)).await.map(drop)?)
+        Ok(try_join_all(entries.map(forget)).await.map(drop)?)
     }
 }

@@ -78,6 +78,15 @@ impl Catalog {
             tracing::warn!(path = "recalled", "a disk knows what the map had lost: {change:?}");
         }
         self.insist(changes).await;
+        // Afterwards, since another disk may have told the map of a removal meanwhile.
+        let revivals = self.node.map().revivals(&entries);
+        if !revivals.is_empty() {
+            tracing::warn!(
+                path = "revived",
+                "a removal that the map had is outdated: {revivals:?}"
+            );
+            self.insist(revivals).await;
+        }
         Ok(entries)
     }
 
@@ -99,7 +108,12 @@ impl Catalog {
             }
         };
         let wanted: BTreeSet<_> = map.catalog().collect();
-        self.write(wanted.difference(&held).cloned()).await?;
+        // A second removal comes before its count, which alone would say that the bucket is back.
+        let (first, rest): (Vec<_>, _) = wanted.difference(&held).cloned().partition(|entry| {
+            matches!(*entry, CatalogEntry::Removed(id) if held.contains(&CatalogEntry::Doubted(id)))
+        });
+        self.write(first).await?;
+        self.write(rest).await?;
         *self.flushed.write() = map.buckets().map(|bucket| bucket.id).collect();
         let mut outdated = Vec::new();
         for entry in held.difference(&wanted).filter(|entry| !map.lacks(entry)) {

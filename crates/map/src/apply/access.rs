@@ -53,7 +53,7 @@ impl Map {
     }
 
     /// To withdraw what this map does not grant counts too, as some backup may grant it.
-    fn count_withdrawal(&mut self, privilege: Privilege) {
+    pub(super) fn count_withdrawal(&mut self, privilege: Privilege) {
         if !self.follows_format_7 {
             *self.withdrawals.entry(privilege).or_default() += 1;
             (self.reshaped_at, self.catalog_changed_at) = (self.epoch, self.epoch);
@@ -76,6 +76,11 @@ impl Map {
             Privilege::Creation(ref id) => self.grant(id, Grant::Creation(false)),
             Privilege::PublicRead(bucket) => self.set_public_read(bucket, false),
             Privilege::Cors(bucket) => self.set_cors(bucket, &Bytes::new()),
+            Privilege::Recovered(bucket) => self.buckets.get_mut(&bucket).map_or(Ok(()), |it| {
+                let bucket = Arc::make_mut(it);
+                (bucket.access, bucket.cors) = Default::default();
+                Ok(())
+            }),
         };
         withdrawn.ok();
         self.withdrawals.insert(privilege.clone(), times);

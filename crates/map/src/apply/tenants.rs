@@ -6,7 +6,7 @@ use std::sync::Arc;
 use siphasher::sip::SipHasher13;
 
 use super::{Applied, require};
-use crate::{Bucket, BucketAccess, BucketId, Epoch, Map, Refusal};
+use crate::{Bucket, BucketAccess, BucketId, Epoch, Map, Privilege, Refusal};
 
 impl Map {
     pub(super) fn create_bucket(
@@ -55,8 +55,9 @@ impl Map {
         self.buckets.remove(&id);
         self.removed_buckets.insert(id);
         // A map that still has it will doubt it, which takes every privilege; unless it does already.
-        if !bucket.in_doubt {
-            self.forget_withdrawals(id);
+        self.forget_withdrawals(id);
+        if bucket.in_doubt {
+            self.count_withdrawal(Privilege::Recovered(id));
         }
         Ok(())
     }

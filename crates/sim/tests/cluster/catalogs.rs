@@ -44,6 +44,14 @@ impl Backup {
         stage.machines().iter().for_each(|machine| machine.start());
         stage.order(REBUILD).await
     }
+
+    /// After an earlier rebuild the disks may have seen later epochs still, and ask for one more.
+    async fn rebuild_again(self, stage: &Stage) -> Played {
+        self.rebuild(stage).await?;
+        sleep(ms(1000)).await;
+        stage.operate(READER, REBUILD).await.ok();
+        Ok(())
+    }
 }
 
 async fn create(stage: &Stage) -> Arc<Bucket> {
@@ -415,6 +423,66 @@ fn the_withdrawals_of_a_removed_bucket_leave_the_map_and_the_disks_and_nothing_c
         assert_eq!(stage.map().withdrawn_count(), 2, "a disk has kept the others");
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
         assert_eq!((&back.access, &back.cors[..]), (&Default::default(), &b""[..]));
+        Ok(())
+    });
+}
+
+/// The second removal is no news to the last backup, and the one before that never had the bucket.
+#[test]
+fn a_bucket_that_was_removed_twice_is_private_after_successive_restores() {
+    holds(async |stage| {
+        let without_it = Backup::of(&stage).await;
+        let bucket = give_privileges(&stage).await;
+        let with_it = Backup::of(&stage).await;
+        let remove = async || {
+            let bucket = stage.map().bucket(bucket.id).expect("it is there").clone();
+            stage.client(WRITER).in_bucket(bucket).remove_bucket().await.expect("it is empty");
+        };
+        remove().await;
+        with_it.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        set_privileges(&stage, &bucket, true).await;
+        let in_doubt = Backup::of(&stage).await;
+        set_privileges(&stage, &bucket, false).await;
+        remove().await;
+        for backup in [without_it, in_doubt] {
+            stage.let_reports_pass().await;
+            backup.rebuild_again(&stage).await?;
+            stage.until_whole().await?;
+        }
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        assert_eq!((&back.access, &back.cors[..]), (&Default::default(), &b""[..]));
+        Ok(())
+    });
+}
+
+/// C's disk knows of the removal and not of the return, and is the first to tell the map.
+#[test]
+fn an_old_disk_does_not_remove_a_bucket_that_has_come_back_and_been_written_to() {
+    holds(async |stage| {
+        let without_it = Backup::of(&stage).await;
+        let bucket = create(&stage).await;
+        let with_it = Backup::of(&stage).await;
+        stage.client(WRITER).in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
+        stage.let_reports_pass().await;
+        let old = stage.snapshot(C);
+        with_it.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        let client = |node| {
+            let back = stage.map().bucket(bucket.id).cloned();
+            back.map(|it| stage.client(node).in_bucket(it))
+        };
+        let value = client(WRITER).expect("it is back").put(KEY, 100).await.expect("all is well");
+
+        let unheard = [A, B].map(|node| stage.hold_change(node, "Recall"));
+        stage.machine(C).crash(Crash::Power);
+        stage.roll_back(C, 0, old);
+        without_it.rebuild_again(&stage).await?;
+        until("C has told it", || stage.map().removed_buckets().contains(&bucket.id)).await?;
+        drop(unheard);
+        stage.until_whole().await?;
+        let reader = client(READER).ok_or(Violation("the bucket is gone".into()))?;
+        assert_eq!(reader.get_salvaged(KEY).await, Ok(Some(value)));
         Ok(())
     });
 }
