@@ -1,6 +1,6 @@
 //! Counting the requests that wait at one phase, without a lock, and keeping to a limit on them.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +25,9 @@ pub(crate) struct RequestQueue {
     longest_silence: Duration,
     /// Set by the first refusal of a tick, and cleared when that ends.
     silent_until_us: AtomicU64,
+    /// Whether the last long wait was in vain. Then silence is no sign of slow disks: the queue may
+    /// be full of commits that hang, and only letting others in can show that theirs do not.
+    hangs: AtomicBool,
     backlogged_until_us: AtomicU64,
     /// Of the last tick in which it was backlogged.
     mean_wait_us: AtomicU64,
@@ -119,7 +122,9 @@ impl RequestQueue {
 
     pub fn is_shedding(&self, now: Instant) -> bool {
         micros(now) < self.shedding_until_us.load(Relaxed)
-            || (micros(now) < self.silent_until_us.load(Relaxed) && self.length() >= self.limit())
+            || (micros(now) < self.silent_until_us.load(Relaxed)
+                && self.length() >= self.limit()
+                && !self.hangs.load(Relaxed))
     }
 
     /// Whether clients are queueing, so that other work should make way.
@@ -143,6 +148,7 @@ impl RequestQueue {
             refused: self.refused.swap(0, Relaxed),
             waited: Duration::from_micros(self.waited_us.swap(0, Relaxed)),
             left_waiting: self.length(),
+            hangs: self.hangs.load(Relaxed),
         };
         if tick.mean_waiting() > BACKLOG_LENGTH {
             self.mean_wait_us.store(tick.mean_wait().as_micros() as u64, Relaxed);
@@ -160,6 +166,17 @@ impl RequestQueue {
 impl Slot<'_> {
     /// The phase has succeeded. One that fails says nothing about how fast the rest are.
     pub fn served(self, now: Instant) {
+        if self.has_waited_long(now) {
+            self.queue.hangs.store(false, Relaxed);
+        }
+        self.count(now);
+    }
+
+    fn has_waited_long(&self, now: Instant) -> bool {
+        now - self.joined > self.queue.stall.threshold
+    }
+
+    fn count(self, now: Instant) {
         self.queue.served.fetch_add(self.weight, Relaxed);
         let waited_us = (now - self.joined).as_micros() as u64;
         self.queue.waited_us.fetch_add(waited_us * self.weight, Relaxed);
@@ -168,9 +185,11 @@ impl Slot<'_> {
 
     /// A commit has failed. If it waited through a stall, then its wait is all that there is to go by.
     pub fn failed(self, now: Instant) {
-        let stall = &self.queue.stall;
-        if stall.has_stalled(now) && now - self.joined > stall.threshold {
-            self.served(now);
+        if self.has_waited_long(now) {
+            self.queue.hangs.store(true, Relaxed);
+            if self.queue.stall.has_stalled(now) {
+                self.count(now);
+            }
         }
     }
 }

@@ -281,6 +281,30 @@ fn writers_whose_commits_all_time_out_are_shed_unless_those_of_others_succeed() 
     assert_eq!(refused_while_commits_time_out(1000), 0);
 }
 
+/// The writers whose commits hang take each slot again as soon as they have left it.
+#[test]
+fn writers_whose_commits_hang_do_not_keep_a_later_writer_out() {
+    for arrives_every_ms in [1, 8, 14] {
+        let (queue, mut waiting, mut refused) = (admission().commits, VecDeque::new(), 0);
+        for ms in 1..60_000_u64 {
+            let now = Instant(Duration::from_millis(ms));
+            if let Some((_, slot)) = waiting.pop_front_if(|(due, _)| *due <= ms) {
+                Slot::failed(slot, now);
+            }
+            if ms % arrives_every_ms == 0 && waiting.len() < 600 && queue.has_room(|| now) {
+                waiting.push_back((ms + 5000, queue.join(now)));
+            }
+            if ms > 20_000 && ms % 100 == 0 {
+                match queue.has_room(|| now) {
+                    true => queue.join(now).served(now),
+                    false => refused += u32::from(ms > 30_000),
+                }
+            }
+        }
+        assert_eq!(refused, 0, "if one arrives every {arrives_every_ms} ms");
+    }
+}
+
 #[test]
 fn a_higher_latency_limit_bears_a_longer_queue() {
     let refused_under = |get| {
