@@ -40,4 +40,5 @@ A partition is copied each time, and may be copied back once the disk has room f
 Attacked: with a disk destroyed during such a move, nothing was lost (`what_a_full_disk_missed_outlives_a_disk_that_is_destroyed_while_its_seat_moves`).
 But where the partition was larger than the planner's estimate, and fitted on no other disk, its move was begun and cancelled without end: 81 times in 40 s, each filling the disk that it went to.
 Now the controller waits ten reporting periods before it tries a partition again, and twice as long each time, up to 256 times that (`seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed`).
-So a disk that is added after many tries may take the seat only when that pause ends.
+A second attack showed that room which appeared in such a pause went unused until its end, for up to 43 minutes. Now the pauses start afresh when a disk is added or returns,
+or holds a percent less than at any time since the tries began (`a_seat_that_fitted_nowhere_for_long_moves_soon_after_a_disk_is_added`, and `…_other_disks_are_emptied`). Deletes that free less than that still wait for the pause.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use cairn_cluster::{Error, Operation, key};
 use cairn_map::NodeId;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
@@ -271,30 +272,40 @@ async fn moves_within(world: &World, span: std::time::Duration) -> usize {
     moves
 }
 
+fn six_small_disks() -> Layout {
+    let mut layout = Layout::plain(6);
+    layout.geometry = Geometry::tiny(96);
+    layout.upkeep.partitions_per_disk = 25;
+    layout
+}
+
+/// `FULL` misses so many large objects of one partition, and the disks outside that are as full.
+async fn miss_what_fits_nowhere(
+    world: &Rc<World>,
+    spare_bytes: u64,
+    count: usize,
+) -> Result<Vec<String>, Violation> {
+    world.fill(15).await?;
+    let full = world.map().disks_of(FULL).next().expect("it has one").id;
+    let mut names = (0..).map(|number| format!("large-{number}"));
+    let seats = names.find_map(|it| Some(world.holders(&it)).filter(|it| it.contains(&full)));
+    let seats = seats.expect("it has seats");
+    let names = Vec::from_iter(names.filter(|it| world.holders(it) == seats).take(count));
+    for disk in world.map().disks().filter(|it| it.id == full || !seats.contains(&it.id)) {
+        fill(world, disk.node, spare_bytes).await;
+    }
+    for name in &names {
+        world.client(A).put(name, 100_000).await.ok();
+    }
+    Ok(names)
+}
+
 /// Where the others lack room too, a seat that is handed on could go round for ever.
 #[test]
 fn seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed() {
     for (spare_bytes, count) in [(50_000, 1), (300_000, 5), (600_000, 8)] {
-        let layout = || {
-            let mut layout = Layout::plain(6);
-            layout.geometry = Geometry::tiny(96);
-            layout.upkeep.partitions_per_disk = 25;
-            layout
-        };
         let scene = async move |world: Rc<World>| {
-            world.fill(15).await?;
-            let full = world.map().disks_of(FULL).next().expect("it has one").id;
-            let mut names = (0..).map(|number| format!("large-{number}"));
-            let seats =
-                names.find_map(|it| Some(world.holders(&it)).filter(|it| it.contains(&full)));
-            let seats = seats.expect("it has seats");
-            let names = Vec::from_iter(names.filter(|it| world.holders(it) == seats).take(count));
-            for disk in world.map().disks().filter(|it| it.id == full || !seats.contains(&it.id)) {
-                fill(&world, disk.node, spare_bytes).await;
-            }
-            for name in &names {
-                world.client(A).put(name, 100_000).await.ok();
-            }
+            let names = miss_what_fits_nowhere(&world, spare_bytes, count).await?;
             sleep(ms(40_000)).await;
             let moves = moves_within(&world, ms(40_000)).await;
             assert!(moves <= count, "{moves} moves began, for {count} objects");
@@ -305,9 +316,47 @@ fn seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed() {
             Ok(())
         };
         campaign(4)
-            .run(|run| script(run, layout, scene).map(|it| it.counters))
+            .run(|run| script(run, six_small_disks, scene).map(|it| it.counters))
             .expect_no_violation();
     }
+}
+
+/// Room is made early in a pause of minutes, which is longer than a scene waits.
+fn a_seat_that_fitted_nowhere_moves(make_room: impl AsyncFn(&World) + Copy + Sync + 'static) {
+    let scene = async move |world: Rc<World>| {
+        miss_what_fits_nowhere(&world, 300_000, 5).await?;
+        sleep(ms(100_000)).await;
+        let tried = world.map().epoch();
+        until("it is tried again", || world.map().epoch() > tried).await?;
+        sleep(ms(10_000)).await;
+        let is_behind = || world.map().disks_of(FULL).any(|it| !it.behind.is_empty());
+        assert!(is_behind());
+        make_room(&world).await;
+        until("all have three copies", || !is_behind()).await
+    };
+    campaign(2)
+        .run(|run| script(run, six_small_disks, scene).map(|it| it.counters))
+        .expect_no_violation();
+}
+
+#[test]
+fn a_seat_that_fitted_nowhere_for_long_moves_soon_after_a_disk_is_added() {
+    a_seat_that_fitted_nowhere_moves(async |world| world.add_machine(1).start());
+}
+
+#[test]
+fn a_seat_that_fitted_nowhere_for_long_moves_soon_after_other_disks_are_emptied() {
+    a_seat_that_fitted_nowhere_moves(async |world| {
+        for machine in world.machines().into_iter().filter(|it| it.id != FULL) {
+            let store = machine.replicas().remove(0).store.clone();
+            let emptying = async move {
+                for number in 0..1000_u32 {
+                    store.forget(key::local(&number.to_be_bytes()), Version::default()).await.ok();
+                }
+            };
+            machine.perform(|_| emptying).await;
+        }
+    });
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
 use cairn_map::placement::{Obstacles, Reason, Step};
-use cairn_map::{Change, Epoch, Map, PartitionId, Presence, placement, registry};
+use cairn_map::{Change, DiskId, Epoch, Map, PartitionId, Presence, placement, registry};
 use futures::future::{join, select};
 
 use self::liveness::Liveness;
@@ -42,6 +42,8 @@ struct Controller<'a> {
     /// How often each partition was to leave a full disk, and when it may be tried again. Its size is
     /// only estimated, so each try may fill the disk that it goes to, and be cancelled.
     reliefs: BTreeMap<PartitionId, (u32, Instant)>,
+    /// The least that each disk has held since those tries began, in percent.
+    least_fill: BTreeMap<DiskId, u64>,
     lost_disks: usize,
     /// How many had been added then, and had yet to open.
     unopened_disks: usize,
@@ -90,6 +92,7 @@ impl<'a> Controller<'a> {
             liveness: Liveness::default(),
             planned: None,
             reliefs: BTreeMap::new(),
+            least_fill: BTreeMap::new(),
             lost_disks: 0,
             unopened_disks: 0,
             moving: 0,
@@ -179,12 +182,10 @@ impl<'a> Controller<'a> {
             self.planned = None;
             return Vec::new();
         }
-        self.reliefs.retain(|&id, _| {
-            let is_behind = |seat| map.seated(seat).behind.contains(id);
-            map.partition(id).is_some_and(|it| it.seats.into_iter().any(is_behind))
-        });
+        let mut obstacles = self.liveness.obstacles();
+        self.review_reliefs(map, &obstacles);
         let tried = self.reliefs.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id);
-        let obstacles = Obstacles { tried: tried.collect(), ..self.liveness.obstacles() };
+        obstacles.tried = tried.collect();
         let shape = shape(map, &obstacles);
         let still_good =
             self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
@@ -217,6 +218,28 @@ impl<'a> Controller<'a> {
             }
         }
         due.into_iter().map(|step| step.change).collect()
+    }
+
+    /// Forgets the tries that are no longer needed, and ends all pauses if there is new room. What a
+    /// cancelled try gives back is not new.
+    fn review_reliefs(&mut self, map: &Map, obstacles: &Obstacles) {
+        self.reliefs.retain(|&id, _| {
+            let is_behind = |seat| map.seated(seat).behind.contains(id);
+            map.partition(id).is_some_and(|it| it.seats.into_iter().any(is_behind))
+        });
+        let serves =
+            |id| map.disk(id).is_some_and(|it| it.presence == Presence::Up && it.is_in_service());
+        self.least_fill.retain(|&id, _| !self.reliefs.is_empty() && serves(id));
+        let mut has_new_room = false;
+        for (&id, &percent) in obstacles.fill_percent.iter().filter(|(id, _)| serves(**id)) {
+            if self.least_fill.get(&id).is_none_or(|&least| percent < least) {
+                self.least_fill.insert(id, percent);
+                has_new_room = true;
+            }
+        }
+        if has_new_room {
+            self.reliefs.values_mut().for_each(|it| *it = Default::default());
+        }
     }
 }
 
