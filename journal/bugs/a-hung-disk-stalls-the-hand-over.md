@@ -32,4 +32,4 @@ The four scenes in `crates/sim/tests/cluster/hung_peers.rs`. Each fails on 24 se
 One lost call leaves a member out for the rest of that pass. If two members of a partition are left out, or one that must be heard, the partition waits for the next pass.
 A hand-over still waits out the look-ups and reads that are under way when the disk hangs. A copy from a disk that is marked down by mistake starts again. No format or protocol has changed.
 
-Attacked: only by its author.
+Attacked: a second reader found no place where a call that is left out counts as an answer. The first case healed in 28 s again, and 4,745 fresh seeds held.
