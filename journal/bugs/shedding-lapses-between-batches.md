@@ -36,3 +36,4 @@ If the disks stall during an overload, writes beyond the limit are refused for u
 Attacked: in a model of the queue, 600 writers whose commits all timed out took each slot again as it fell free. The limit then never lapsed, and a writer whose commits
 would have succeeded was refused for as long as they went on. Now neither rule applies from when a commit fails after a long wait until one succeeds after a long wait
 (`writers_whose_commits_hang_do_not_keep_a_later_writer_out`). So on disks that are slow enough for commits to time out, the limit can lapse as it did before.
+With this change the scenario failed 1 run of 6 on a busy machine, and without it 2 of 3. Those failures were not traced.
