@@ -4,11 +4,9 @@
 //! objects stay on the disks. Each of these facts stays true once it is ratified, so copies of any
 //! age can be merged into a map, in any order.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, BucketId, Change, Epoch, Map, Privilege};
+use crate::{Bucket, BucketId, Epoch, Map, Privilege};
 
 /// Something that no map may forget.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,32 +74,6 @@ impl Map {
             }
         }
     }
-
-    /// Brings back the buckets that this map takes for removed, and that the catalog `held` has seen
-    /// return since. The map may have had the removal from an older disk.
-    pub fn revivals(&self, held: &BTreeSet<CatalogEntry>) -> Vec<Change> {
-        let has_returned = |id| {
-            let privilege = Privilege::Recovered(id);
-            let removals = held.iter().filter_map(|entry| match entry {
-                CatalogEntry::Withdrawn { privilege: it, times } if *it == privilege => Some(times),
-                _ => None,
-            });
-            self.removed_buckets.contains(&id)
-                && held.contains(&CatalogEntry::Doubted(id))
-                && !held.contains(&CatalogEntry::Removed(id))
-                && removals.max() >= self.withdrawals.get(&privilege)
-        };
-        let revival = |entry: &CatalogEntry| match *entry {
-            CatalogEntry::Created { id, ref name, created_ms, grouping_depth }
-                if has_returned(id) =>
-            {
-                let name = name.clone();
-                Some(Change::ReviveBucket { bucket: id, name, created_ms, grouping_depth })
-            }
-            _ => None,
-        };
-        held.iter().filter_map(revival).collect()
-    }
 }
 
 /// The name of a bucket that cannot have its own, and whose keys must not be destroyed.
@@ -114,8 +86,10 @@ pub(crate) fn recovered_name(name: &str, id: BucketId) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
-    use crate::ClusterId;
+    use crate::{Change, ClusterId};
 
     fn with_bucket(name: &str, created_ms: u64) -> Map {
         let (mut map, access) = (Map::new(ClusterId(1), (2, 3)), Default::default());

@@ -1,14 +1,41 @@
 //! Changes to buckets.
 
+use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::sync::Arc;
 
 use siphasher::sip::SipHasher13;
 
 use super::{Applied, require};
-use crate::{Bucket, BucketAccess, BucketId, Epoch, Map, Privilege, Refusal};
+use crate::{Bucket, BucketAccess, BucketId, CatalogEntry, Change, Epoch, Map, Privilege, Refusal};
 
 impl Map {
+    /// Brings back the buckets that this map takes for removed, and that the catalog `held` has seen
+    /// return since. The map may have had the removal from an older disk.
+    pub fn revivals(&self, held: &BTreeSet<CatalogEntry>) -> Vec<Change> {
+        let has_returned = |id| {
+            let privilege = Privilege::Recovered(id);
+            let removals = held.iter().filter_map(|entry| match entry {
+                CatalogEntry::Withdrawn { privilege: it, times } if *it == privilege => Some(times),
+                _ => None,
+            });
+            self.removed_buckets.contains(&id)
+                && held.contains(&CatalogEntry::Doubted(id))
+                && !held.contains(&CatalogEntry::Removed(id))
+                && removals.max() >= self.withdrawals.get(&privilege)
+        };
+        let revival = |entry: &CatalogEntry| match *entry {
+            CatalogEntry::Created { id, ref name, created_ms, grouping_depth }
+                if has_returned(id) =>
+            {
+                let name = name.clone();
+                Some(Change::ReviveBucket { bucket: id, name, created_ms, grouping_depth })
+            }
+            _ => None,
+        };
+        held.iter().filter_map(revival).collect()
+    }
+
     pub(super) fn create_bucket(
         &mut self,
         name: &str,
