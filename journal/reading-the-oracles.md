@@ -235,6 +235,9 @@ Again by somebody who wrote none of them. "Read" means that nothing was run to t
 | `9e8a5c1`, a scenario of the audit may end in a doubt | [The old one was wrong](bugs/an-audit-scenario-forbids-a-right-doubt.md) (read). The judge takes no notice of the acceptance, so every write must still be served. |
 | `versions.rs`, a version may go back to a disputed one | Needed (read). The floor must have passed what was dropped, and a disputed value is not served. |
 | `errors.rs`, a disputed key may be given up | Needed (read), but **not counted**. After a second history it covers even the last write that was acknowledged. The drives keep that write until the operator gives it up. |
+| The same, since | Both cases are counted. The last acknowledged write is excused only if the registry was lost between that write and the rise of the floor. |
+| `9f5437e`, `errors.rs` and the audit's scenario | Stricter (read). Each only adds a condition to an excuse. |
+| `9f5437e`, `versions.rs` | Stricter (read). A disputed version needs a rebuild, and its top bit no longer puts it above every floor. |
 | The model's bounds for `Horizon` | As strict. They hold with the rule and fail without it, and the former bounds are still searched. But the same commit **moved a search of withdrawals across a seal out of CI**. It is back. |
 | `alone_after` of 0.75 s in scripts | It hides no fault. With 2 s, two scenes fail by their own timing: one misses its danger, and one looks too seldom to see a mark that lasts 0.1 s. Random runs draw both values. |
 | The rotten claim's test, no longer expected to fail | It had come to add a part before it repeats the completion. The repeat with nothing before it is tested again. |

@@ -27,8 +27,8 @@ One flush for each pass that forgets partitions. A partition with two such membe
 
 Under a floor from before a rebuild, each key that a disk drops on a member's word costs one more call, with a new message (`IsSettled`). No tombstone is dropped during a roll call. Nothing was timed.
 
-A member with no note may be recalled though it never left. If that befalls two, the partition is in doubt; if all three, its floor falls, and `accept-survivors` serves what the other disk had.
-That takes a rebuild within five minutes of the upgrade, and a disk with keys that the rebuilt map cannot account for. To believe those members could erase the partition, which is worse.
+A rebuild from a copy of the map that an earlier release saved puts every partition in doubt, if a member has no note yet. `accept-survivors` is then needed even if nothing was lost.
+Lost disks stay in the map until the roll call and such a doubt are over. Each disk's stamp says since when it has kept notes, in a field that was zero.
 
 ## Attacked
 
@@ -44,4 +44,23 @@ By somebody else. The first two rows lost data. Without its rule, each scene fai
 
 The oracle now allows no doubt in a partition from which a member was recalled that had never left it.
 
-Members that an earlier release stopped halfway are found out only by a disk that answers the roll call. One whose node is given up for the rebuild, and returns later, believes them.
+A third reader staged two cases that had only been read. Both failed on 24 seeds of 24, and mending them showed three more faults.
+
+| What broke | The rule now |
+|---|---|
+| Members had been stopped halfway, and the true ones were given up for the rebuild. The floor rose again at once, so those dropped their keys when they returned. | A member with no note, under a copy from before its upgrade, casts a doubt. No floor rises or is noted in it, and the member can still be found out. |
+| The controller removes a lost disk with no seat, which then looks like one that was removed long ago. | It waits until no member can be missing. |
+| After the roll call, each recalled member caught up with the next, and counted as settled again. | They are recalled together. |
+| `accept-survivors` did not wait for a serving disk that had missed the roll call. | It waits for the keys that the map does not know of. |
+| A removed disk with the highest id, which had seen the floor, was taken for a new one. Sound members were recalled, and a deleted value was back. | A new disk has an id that the rebuild skipped. And a member that has kept notes since before the floor is believed. |
+
+The scenes are `nor_do_they_if_the_true_members_were_given_up_for_the_rebuild`, `nor_if_the_rebuilt_map_has_never_heard_of_those` and `nor_does_one_that_has_seen_the_floor`.
+
+A roll call can last for ever, but it fills no disk with tombstones: no round counts in it, so no member votes and no client deletes anything. That was read, and not staged.
+
+## What an operator can still give up
+
+To accept the survivors, or to forget a disk, while the true members are away gives up their keys. That is the second of the [limits](../../docs/promises.md#limits).
+Each disk that is added after the rebuild, and forgotten by hand before the acceptance, can make one true member pass for a removed disk. Any other true member still finds the members out.
+
+A member with no note can still be recalled though it never left, by a disk with a value that was deleted after the copy. That is the [known issue of a floor that nobody noted](accepting-after-a-forgotten-floor.md#what-is-left).

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Bucket, DiskId, Epoch, Map, PartitionId};
+use crate::{Bucket, DiskId, Epoch, Map, Partition, PartitionId};
 
 /// More epochs than any copy can lag by. Disks may hold versions from all of those.
 const EPOCH_MARGIN: u64 = 1 << 24;
@@ -43,21 +43,48 @@ impl Map {
         map
     }
 
-    /// Whether `disk`, which turns up at the roll call with keys of partition `id`, got them after the
-    /// copy that this map was rebuilt from. If the map lacks it, it is newer than the copy's disks
-    /// and has `seen` a map as late as the floor, or else it was removed long ago.
-    pub fn may_have_joined_unseen(&self, id: PartitionId, disk: DiskId, seen: Epoch) -> bool {
-        let mut of_the_copy = self.disks().filter(|it| it.id.0 + ID_MARGIN <= self.last_disk.0);
+    /// Whether disks may yet turn up that took the seats of partition `id` after the copy that this
+    /// map was rebuilt from: during the roll call, and in a doubt under the copy's floor.
+    pub fn may_lack_members(&self, id: PartitionId) -> bool {
+        let has_old_floor = |it: &Partition| Epoch(0) < it.floor && it.floor < self.rebuilt_at;
         self.awaits_roll_call(id)
+            || self.partition(id).is_some_and(|it| it.doubt.is_some() && has_old_floor(&it))
+    }
+
+    /// Whether that goes for any partition. Lost disks then stay in the map, as
+    /// [`Self::may_have_joined_unseen`] could not tell them from those that were removed long ago.
+    pub fn may_lack_any_members(&self) -> bool {
+        self.unheard().next().is_some() || self.doubted().any(|id| self.may_lack_members(id))
+    }
+
+    /// Whether `disk`, which turns up with keys of partition `id`, got them after the copy that this
+    /// map was rebuilt from. It shows `stamp`, and has `seen` no later map.
+    pub fn may_have_joined_unseen(
+        &self,
+        id: PartitionId,
+        disk: DiskId,
+        stamp: u64,
+        seen: Epoch,
+    ) -> bool {
+        let has_seen_the_floor = self.partition(id).is_some_and(|it| it.floor <= seen);
+        self.may_lack_members(id)
             && match self.disk(disk) {
-                Some(it) => {
-                    !it.is_lost() && !it.partitions.contains(id) && !it.leftover.contains(id)
-                }
-                None => {
-                    of_the_copy.all(|it| it.id < disk)
-                        && self.partition(id).is_some_and(|it| it.floor <= seen)
-                }
+                Some(it) if it.partitions.contains(id) || it.leftover.contains(id) => false,
+                // No roll-back of a lost disk is recorded.
+                Some(it) => !it.is_lost() || (it.stamp <= stamp && has_seen_the_floor),
+                None => self.has_skipped(disk) && has_seen_the_floor,
             }
+    }
+
+    /// Whether a rebuild passed over this id, which the map lacks. If not, its disk was removed.
+    ///
+    /// The gap that it lies in begins with the ids of removed disks, and the rest is whole margins.
+    fn has_skipped(&self, disk: DiskId) -> bool {
+        let ids = || self.disks().map(|it| it.id.0);
+        let below = ids().filter(|&it| it < disk.0).max().unwrap_or(0);
+        let above = ids().filter(|&it| it > disk.0).min().unwrap_or(self.last_disk.0 + 1);
+        let gap = above.saturating_sub(below + 1);
+        gap >= ID_MARGIN && (disk.0 - below) % ID_MARGIN > gap % ID_MARGIN
     }
 
     /// This map with no access keys and every bucket private, for a copy that is kept on a drive.

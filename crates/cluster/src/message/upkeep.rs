@@ -86,7 +86,7 @@ pub(crate) enum Answer {
     },
     Refounded(Result<(), OperationError>),
     Disputed(bool),
-    /// `None` if no note says.
+    /// `None` if no note says, and an earlier release may have left the partition without one.
     Settled(Option<bool>),
     /// A process, and how many disks it serves.
     Process {

@@ -102,13 +102,13 @@ impl FloorNotes {
     }
 
     /// Notes the floors of `map` that `disk` has settled. A rebuilt map may be wrong about that, until
-    /// the disk has recalled what it has left and the roll call has found the true members.
+    /// the disk has recalled what it has left and the true members have been found or given up.
     pub async fn settle(&self, map: &Map, disk: &Disk) -> Result<(), Error> {
         let table = self.table(map.partition_count()).await?;
         let is_settled = |id| {
             map.settled_members(id).any(|it| it == disk.id)
                 && !disk.rolled_back.contains(id)
-                && !map.awaits_roll_call(id)
+                && !map.may_lack_members(id)
                 && table.read().is_settled(map, disk, id) != Some(false)
         };
         let settled = map.partitions_of(disk).filter(|&(id, _)| is_settled(id));
@@ -186,6 +186,17 @@ impl FloorNotes {
         }
         left.extend(unnoted);
         Ok(left)
+    }
+
+    /// Whether a rebuilt `map` takes `disk` for a settled member anywhere that no note bears it out.
+    pub async fn is_any_unnoted(&self, map: &Map, disk: &Disk) -> Result<bool, Error> {
+        let table = self.table(map.partition_count()).await?.read();
+        Ok(map.partitions_of(disk).any(|(id, it)| {
+            Epoch(0) < it.floor
+                && it.floor < map.rebuilt_at()
+                && map.settled_members(id).any(|it| it == disk.id)
+                && table.is_settled(map, disk, id).is_none()
+        }))
     }
 
     /// Whether the notes bear out that `disk` has settled partition `id` of `map`, if they say.

@@ -1,6 +1,6 @@
 //! Taking what is left of a partition for the truth, once all of it has been gathered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cairn_map::{Change, DiskId, Epoch, Map, NodeId, PartitionId, Presence};
@@ -126,8 +126,14 @@ impl Host {
     pub(super) async fn handing_over(self: &Arc<Self>, partitions: &[PartitionId]) -> Vec<String> {
         // Silence would pass for being out of reach. Without the newest map, any device may have.
         let patience = self.upkeep.peer_timeout / 2;
-        match self.node.env.runtime.within(patience, self.follower().refresh()).await {
-            Some(Ok(map)) => self.resume_hand_overs(&map, partitions),
+        let busy = async {
+            let map = self.follower().refresh().await.ok()?;
+            let mut paths = self.resume_hand_overs(&map, partitions);
+            paths.extend(self.joined_unseen(&map, partitions).await);
+            Some(paths)
+        };
+        match self.node.env.runtime.within(patience, busy).await {
+            Some(Some(paths)) => paths,
             _ => self.slots.read(|slots| {
                 let in_use = slots.iter().filter(|(_, slot)| slot.is_in_use());
                 in_use.map(|(path, _)| path.clone()).collect()
@@ -135,7 +141,26 @@ impl Host {
         }
     }
 
-    /// The same, under a map that the caller has.
+    /// The serving disks that may have keys of `partitions` which a rebuilt `map` knows nothing of.
+    /// Their node may have missed the roll call.
+    async fn joined_unseen(&self, map: &Map, partitions: &[PartitionId]) -> Vec<String> {
+        let is_open = |id| map.partition(id).is_some_and(|it| it.floor < map.rebuilt_at());
+        let (serving, mut paths) = (self.serving.lock().clone(), Vec::new());
+        for disk in serving.values() {
+            let Some(entry) = map.disk(disk.id()).filter(|it| !it.is_lost()) else { continue };
+            let is_unknown = |&&id: &&PartitionId| {
+                is_open(id) && !entry.partitions.contains(id) && !entry.leftover.contains(id)
+            };
+            let asked = BTreeSet::from_iter(partitions.iter().filter(is_unknown));
+            let has_any = |strays: Vec<PartitionId>| strays.iter().any(|id| asked.contains(id));
+            if !asked.is_empty() && self.strays(disk, map).await.is_none_or(has_any) {
+                paths.push(entry.path.clone());
+            }
+        }
+        paths
+    }
+
+    /// This node's devices that do not serve, and may have something of `partitions` under `map`.
     pub(super) fn resume_hand_overs(
         self: &Arc<Self>,
         map: &Map,

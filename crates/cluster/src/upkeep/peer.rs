@@ -112,8 +112,13 @@ impl Host {
             Question::IsSettled { disk, partition } => {
                 let (serving, map) = (serving(disk)?, self.node.map());
                 let entry = map.disk(disk).ok_or(Refusal::Unreachable)?;
-                let is_settled = serving.replica.floors.is_settled(&map, entry, partition);
-                Ok(Answer::Settled(is_settled.await?))
+                let noted = serving.replica.floors.is_settled(&map, entry, partition).await?;
+                let it = map.partition(partition).ok_or(Refusal::Unreachable)?;
+                // The copy is no older than its floor, and this release notes what it leaves. But a
+                // disk that was seated since has only what the others had.
+                let is_sure =
+                    it.seated_at <= map.rebuilt_at() && !serving.was_unnoting_in(it.floor);
+                Ok(Answer::Settled(noted.or(is_sure.then_some(true))))
             }
             Question::WhoIs(node) if node == self.id() => {
                 Ok(Answer::Process { id: self.process, serving: self.serving.lock().len() })

@@ -329,8 +329,17 @@ async fn erase_floor_notes(stage: &Stage, nodes: &[NodeId]) {
             for (key, stat) in &notes {
                 store.forget(key.clone(), stat.version).await.expect("it is well");
             }
-            store.flush().await.expect("it is well");
-            notes.len()
+            let key = key::local(b"stamp");
+            loop {
+                store.flush().await.expect("it is well");
+                let stamp =
+                    store.stat(key.clone()).await.ok().flatten().expect("it has opened").version;
+                if stamp.born == 0 {
+                    break notes.len();
+                }
+                let old = Version { step: stamp.step + 1, born: 0, ..stamp };
+                store.delete(key.clone(), old).await.expect("it has room");
+            }
         });
         assert!(erased.await > Some(0));
         machine.crash(Crash::Power);
@@ -515,7 +524,7 @@ fn nor_does_it_if_the_true_members_return_later() {
 }
 
 /// An earlier release left no note, and had forgotten only some keys when it was stopped.
-async fn forget_halfway(stage: &Stage, are_known: bool) -> Played {
+async fn stop_halfway(stage: &Stage, are_known: bool) -> Result<(Value, Vec<Files>), Violation> {
     let spares = Vec::from_iter((0..3).map(|_| stage.add_machine(usize::from(are_known))));
     spares.iter().for_each(|machine| machine.start());
     until("they serve", || spares.iter().all(|it| it.host().is_some())).await?;
@@ -536,6 +545,11 @@ async fn forget_halfway(stage: &Stage, are_known: bool) -> Played {
         leave_one.await;
         erase_floor_notes(stage, &[node]).await;
     }
+    Ok((kept, folders))
+}
+
+async fn forget_halfway(stage: &Stage, are_known: bool) -> Played {
+    let (kept, folders) = stop_halfway(stage, are_known).await?;
     // They have time to note the floors that the rebuilt map has for them, which they must not.
     let hand_over = stage.network.hold(|it: &Message| (it.text)().starts_with("LookUp"));
     let release = async {
@@ -554,20 +568,70 @@ fn members_that_an_earlier_release_stopped_halfway_through_leaving_have_no_key_d
     holds(async |stage| forget_halfway(&stage, false).await);
 }
 
+/// The true members are given up for the rebuild, and return before any survivor is accepted.
+async fn forget_halfway_and_return_late(stage: &Stage, are_known: bool, declare: bool) -> Played {
+    let (kept, folders) = stop_halfway(stage, are_known).await?;
+    let away = [D, E, F];
+    go_back(stage, State::default(), &folders);
+    stage.machines().iter().filter(|it| !away.contains(&it.id)).for_each(|it| it.start());
+    let without = away.map(Machine::name).into();
+    stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
+    if declare {
+        stage.order(Operation::DeclareLost(away.map(|it| stage.disk(it).id).into())).await?;
+    }
+    until("all have answered", || stage.map().unheard().next().is_none()).await?;
+    sleep(stage.layout.upkeep.seal_every * 3).await;
+    let meanwhile = stage.client(READER).get(KEPT).await;
+    away.iter().for_each(|&node| stage.machine(node).start());
+    until("they have found their disks", || {
+        away.iter().all(|&it| stage.machine(it).host().is_some())
+    })
+    .await?;
+    sleep(ms(200)).await;
+    expect_kept(stage, kept).await?;
+    assert!(meanwhile.is_err(), "it was taken for deleted");
+    Ok(())
+}
+
+#[test]
+fn nor_do_they_if_the_true_members_were_given_up_for_the_rebuild() {
+    holds(async |stage| forget_halfway_and_return_late(&stage, true, true).await);
+    holds(async |stage| forget_halfway_and_return_late(&stage, true, false).await);
+}
+
+#[test]
+fn nor_if_the_rebuilt_map_has_never_heard_of_those() {
+    holds(async |stage| forget_halfway_and_return_late(&stage, false, false).await);
+}
+
 /// D had the highest id, so that does not tell it from a disk that was added after the backup.
 async fn plug_in_a_forgotten_disk(stage: &Stage, without_notes: &[NodeId]) -> Played {
+    plug_in_a_disk(stage, without_notes, false).await
+}
+
+/// If it `came_back`, it has opened under the floor, and was taken out before it had handed over.
+async fn plug_in_a_disk(stage: &Stage, without_notes: &[NodeId], came_back: bool) -> Played {
     let kept = prepare(stage, 1).await?;
     drain(stage, &[A]).await?;
     stage.order(Operation::Undrain(vec![stage.disk(A).id])).await?;
     let disks = vec![stage.disk(D).id];
     replace_while_away(stage, D).await?;
+    if came_back {
+        delete_without_trace(stage).await?;
+        let hand_over = stage.hold(D, [A, B, C], "LookUp");
+        stage.machine(D).start();
+        stage.until_caught(&hand_over, 1).await?;
+        stage.machine(D).crash(Crash::Power);
+    }
     stage.order(Operation::DeclareLost(disks.clone())).await?;
     until_nothing(async || {
         stage.operate(READER, Operation::ForgetDisks(disks.clone())).await.ok();
         stage.map().disk(disks[0]).map(|_| "it is still in the map".into())
     })
     .await?;
-    delete_without_trace(stage).await?;
+    if !came_back {
+        delete_without_trace(stage).await?;
+    }
     erase_floor_notes(stage, without_notes).await;
     rebuild_from(stage, &folders(stage).await).await?;
     expect_kept(stage, kept).await?;
@@ -580,6 +644,11 @@ async fn plug_in_a_forgotten_disk(stage: &Stage, without_notes: &[NodeId]) -> Pl
 fn a_forgotten_disk_at_the_roll_call_brings_no_deleted_value_back() {
     holds(async |stage| plug_in_a_forgotten_disk(&stage, &[]).await);
     holds(async |stage| plug_in_a_forgotten_disk(&stage, &[A, B, C]).await);
+}
+
+#[test]
+fn nor_does_one_that_has_seen_the_floor() {
+    holds(async |stage| plug_in_a_disk(&stage, &[A, B, C], true).await);
 }
 
 /// A has the claim and B has left. They vote before the one witness has copied it.

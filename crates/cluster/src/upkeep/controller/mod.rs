@@ -128,6 +128,7 @@ impl<'a> Controller<'a> {
         let map = node.map();
         let mut changes = self.liveness.verdicts(&map, upkeep);
         let spent = map.disks().filter(|disk| disk.partitions.is_empty() && map.may_erase(disk.id));
+        let spent = spent.filter(|_| !map.may_lack_any_members());
         changes.extend(spent.map(|disk| Change::RemoveDisk { disk: disk.id }));
         self.job.wait(Blocker::Registry, node.follower.propose_each(changes)).await?;
 

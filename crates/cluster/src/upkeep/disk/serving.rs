@@ -62,6 +62,10 @@ impl ServingDisk {
         self.stamp.raise(&self.replica.store, node).await
     }
 
+    pub fn was_unnoting_in(&self, epoch: Epoch) -> bool {
+        self.stamp.was_unnoting_in(epoch)
+    }
+
     pub fn report(&self) -> DiskReport {
         let stats = self.replica.store.stats();
         DiskReport {

@@ -7,6 +7,8 @@
 //!
 //! It is the version of a tombstone, as those can be written to a full disk.
 
+use std::sync::OnceLock;
+
 use cairn_map::{Epoch, Landmark};
 use cairn_store::{Error, Handle, Key, Version};
 use parking_lot::Mutex;
@@ -20,6 +22,8 @@ pub(in crate::upkeep) struct Stamp {
     /// that is later. The epoch alone would not do, as a restored registry may have come as far by
     /// another way.
     pub seen: Landmark,
+    /// Since when the disk has noted each partition that it leaves. An earlier release did not.
+    notes_since: OnceLock<Epoch>,
 }
 
 impl Stamp {
@@ -27,7 +31,17 @@ impl Stamp {
         let version = store.stat(key()).await?.map(|stat| stat.version).unwrap_or_default();
         let raised = Landmark::from_bits(Epoch(version.epoch), version.writer);
         let seen = std::cmp::max_by_key(DiskVow::read(store).await?, raised, |it| it.epoch);
-        Ok(Self { count: Mutex::new(version.counter), seen })
+        let notes_since = match version {
+            Version { counter: 0, .. } => Epoch(1).into(),
+            Version { born: 0, .. } => OnceLock::new(),
+            Version { born, .. } => Epoch(born).into(),
+        };
+        Ok(Self { count: Mutex::new(version.counter), seen, notes_since })
+    }
+
+    /// Whether an earlier release may have run the disk after `epoch` began.
+    pub fn was_unnoting_in(&self, epoch: Epoch) -> bool {
+        self.notes_since.get().is_none_or(|&since| since > Epoch(1) && since >= epoch)
     }
 
     pub fn count(&self) -> u64 {
@@ -49,7 +63,8 @@ impl Stamp {
             *count += 1;
             let map = node.map();
             let writer = map.landmark(map.epoch()).digest_bits();
-            Version { epoch: map.epoch().0, counter: *count, writer, ..Version::default() }
+            let born = self.notes_since.get_or_init(|| map.epoch()).0;
+            Version { epoch: map.epoch().0, counter: *count, writer, step: 0, born }
         };
         store.delete_when_full(key(), version).await.map(|_| version.counter)
     }

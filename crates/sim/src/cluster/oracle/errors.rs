@@ -105,20 +105,26 @@ fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
 }
 
 /// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild.
-/// It must not be the last that was acknowledged, unless there has been a second history.
+/// It must not be the last that was acknowledged, unless that floor rose in another history.
 pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let map = world.map();
     let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
     let newest = world.disks_for(&map, key).into_iter().filter_map(version).max();
     let Some(disputed) = newest.filter(|it| it.is_disputed()) else { return false };
-    let acknowledged = world.history.newest_acknowledged().get(key).map(|write| write.version);
-    let is_live = acknowledged.is_some_and(|it| it.is_same_write(disputed));
-    let had_it_below_floor = |old: &Map| {
+    let acknowledged = world.history.newest_acknowledged().remove(key);
+    let live = acknowledged.filter(|it| it.version.is_same_write(disputed));
+    let is_cause = |Revision { at, map: old, .. }: &Revision| {
         let partition = key::partition(old, key).and_then(|id| old.partition(id));
-        old.epoch() < map.rebuilt_at() && partition.is_some_and(|it| disputed.epoch < it.floor.0)
+        let Some(it) = partition.filter(|it| disputed.epoch < it.floor.0) else { return false };
+        old.epoch() < map.rebuilt_at()
+            && live.as_ref().is_none_or(|write| {
+                world.registry.has_forked()
+                    && it.floor_rose_at == old.epoch()
+                    && world.registry.was_lost(write.began.min(*at), write.told.max(*at))
+            })
     };
-    world.registry.last_map_where(had_it_below_floor).is_some()
-        && (!is_live || world.registry.has_forked())
+    let excuse = if live.is_some() { Excuse::DisputedAcrossHistories } else { Excuse::Disputed };
+    world.registry.revisions().iter().any(is_cause).then(|| excuse.invoke()).is_some()
 }
 
 /// Whether a member was said to have left `partition`, though no map before had it leave.

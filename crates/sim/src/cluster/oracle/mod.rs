@@ -44,16 +44,22 @@ pub enum Excuse {
     NoIntactCopy,
     /// Two members lost their writes, and the third really was behind.
     SurvivorBehind,
+    /// A value that lay below a forgotten floor is disputed, and is not the last that was acknowledged.
+    Disputed,
+    /// The last acknowledged write is disputed, as it lay below a floor of another history.
+    DisputedAcrossHistories,
 }
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 7] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
         Self::NoIntactCopy,
         Self::SurvivorBehind,
+        Self::Disputed,
+        Self::DisputedAcrossHistories,
     ];
 
     /// Counts the runs that would have failed without it.
@@ -64,6 +70,8 @@ impl Excuse {
             Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
+            Self::Disputed => "runs excused for an error: a dead value was disputed",
+            Self::DisputedAcrossHistories => "runs excused for an error: a live value was disputed",
         }
     }
 
