@@ -24,6 +24,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
+| [A rebuild from old folders erases a partition whose members have all been replaced since](members-that-left-after-the-backup.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
@@ -41,7 +42,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
 | [On a sparse file, a spell of failing reads makes garbage collection destroy good objects](failing-reads-under-a-sparse-file.md) | fixed |
 | [A lost disk stops handing over at an unreadable leaf of its index, and is formatted with good keys on it](hand-over-stops-at-a-lost-leaf.md) | fixed |
-| [A rebuild from old folders erases a partition whose members have all been replaced since](members-that-left-after-the-backup.md) | fixed |
 | [A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever](rotten-failed-put-after-a-power-cut.md) | fixed |
 | [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
 
@@ -75,6 +75,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
+| [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
 | [On very slow disks a node stops shedding between two batches, and lets the whole crowd in](shedding-lapses-between-batches.md) | **partly fixed** |
@@ -96,7 +97,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A restored disk never catches up, as a key that it must hand over waits for it](a-restored-disk-waits-for-itself.md) | fixed |
 | [A node never answers a roll call while somebody keeps offering it a drive that it cannot use](a-roll-call-in-step-with-an-operator.md) | fixed |
 | [A streamed put that begins just after a move has ended fails if one node is away](a-streamed-put-misses-a-ratification.md) | fixed |
-| [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
 | [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |

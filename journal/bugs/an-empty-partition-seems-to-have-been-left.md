@@ -1,6 +1,6 @@
 # A rebuild puts empty partitions in doubt, though no disk has lost anything
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: partly fixed.
 
 ## How it showed
 
@@ -28,4 +28,11 @@ The note makes it no witness, and is replaced when it leaves. The checks for a d
 
 A third kind of note, written once for each partition of a disk. A round that writes any waits for one more flush. Nothing was timed.
 
-A disk that was settled under an earlier release still has no note until its first round or garbage collection. A rebuild in those five minutes can put its empty partitions in doubt.
+## What is left
+
+A disk that was settled under an earlier release still has no note until its first round or garbage collection. If the disks open again before that, and the copy of the map misses it, a rebuild puts their empty partitions in doubt.
+`known_issue_a_rebuild_just_after_an_upgrade_puts_an_empty_partition_in_doubt` shows it. A disk that the copy has seen open under this release could be spared the search for keys. That was not built, as a mistake there erases data.
+
+A copy from before the upgrade puts every partition in doubt, [by design](members-that-left-after-the-backup.md#cost): `known_issue_a_rebuild_from_a_map_that_an_earlier_release_saved_needs_an_acceptance`.
+
+Otherwise no acceptance is needed. See `a_rebuild_with_nothing_lost_needs_no_acceptance` and the scenes after it.

@@ -1,6 +1,6 @@
 # A rebuild from old folders erases a partition whose members have all been replaced since
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: partly fixed.
 
 ## How it showed
 
@@ -19,7 +19,8 @@ left the floor falls, and everything is handed over. An earlier release left no 
 
 ## Test
 
-`members_that_have_since_forgotten_a_partition_do_not_have_its_keys_dropped` and `nor_do_those_that_forgot_it_under_an_earlier_release`. Each fails on 24 seeds of 24 without its rule.
+`members_that_have_since_forgotten_a_partition_do_not_have_its_keys_dropped` and `nor_do_those_that_forgot_it_under_an_earlier_release`. Each failed on 24 seeds of 24 without its rule.
+The second now passes without the search for keys, as the later rules for members with no note cover it too.
 
 ## Cost
 
@@ -58,9 +59,13 @@ The scenes are `nor_do_they_if_the_true_members_were_given_up_for_the_rebuild`, 
 
 A roll call can last for ever, but it fills no disk with tombstones: no round counts in it, so no member votes and no client deletes anything. That was read, and not staged.
 
-## What an operator can still give up
+A fourth reader left out each of those rules in turn. No scene missed that members are recalled together; `one_true_member_that_returns_late_is_enough` now does.
+None of these scenes fails if a member that has kept notes since before the floor is not believed. That rule only spares a recall.
+
+## What is left
 
 To accept the survivors, or to forget a disk, while the true members are away gives up their keys. That is the second of the [limits](../../docs/promises.md#limits).
 Each disk that is added after the rebuild, and forgotten by hand before the acceptance, can make one true member pass for a removed disk. Any other true member still finds the members out.
+If none returns, the keys are erased: `known_issue_a_true_member_drops_its_keys_if_a_new_disk_was_forgotten_before_it_returned`. The map would have to record which ids a rebuild skipped, or refuse to forget such a disk. Neither has been tried.
 
 A member with no note can still be recalled though it never left, by a disk with a value that was deleted after the copy. That is the [known issue of a floor that nobody noted](accepting-after-a-forgotten-floor.md#what-is-left).

@@ -824,3 +824,169 @@ fn members_of_an_empty_partition_are_not_taken_to_have_left_it() {
 fn nor_are_those_that_have_only_just_joined_it() {
     rebuild_just_after_a_floor(&[A, B, C]);
 }
+
+/// Two partitions with floors, of which one has no key.
+async fn with_an_empty_partition(stage: &Stage) -> Played {
+    stage.order(Operation::Split).await?;
+    stage.until_whole().await?;
+    while stage.map().partitions().any(|(_, it)| it.floor.0 == 0) {
+        rebuild_from(stage, &folders(stage).await).await?;
+        stage.until_whole().await?;
+    }
+    // A floor that rose by a rebuild is noted by the next garbage collection.
+    sleep(stage.layout.upkeep.seal_every * 2).await;
+    Ok(())
+}
+
+async fn upgrade(stage: &Stage, nodes: &[NodeId]) -> Played {
+    erase_floor_notes(stage, nodes).await;
+    nodes.iter().for_each(|&node| stage.machine(node).start());
+    until("they serve", || nodes.iter().all(|&it| !stage.machine(it).replicas().is_empty())).await
+}
+
+async fn expect_no_doubt(stage: &Stage) -> Played {
+    until("all have answered", || stage.map().unheard().next().is_none()).await?;
+    sleep(ms(1000)).await;
+    assert_eq!(stage.map().doubted().count(), 0, "nothing was lost, and yet there is a doubt");
+    stage.until_whole().await
+}
+
+/// Only the registry is lost: once while the nodes serve, and once with a power cut.
+async fn lose_only_the_registry(stage: &Stage, upgraded: &[NodeId]) -> Played {
+    with_an_empty_partition(stage).await?;
+    upgrade(stage, upgraded).await?;
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    stage.registry.restore(State::default());
+    stage.order(REBUILD).await?;
+    expect_no_doubt(stage).await?;
+    rebuild_from(stage, &folders(stage).await).await?;
+    expect_no_doubt(stage).await
+}
+
+#[test]
+fn a_rebuild_with_nothing_lost_needs_no_acceptance() {
+    holds(async |stage| lose_only_the_registry(&stage, &[]).await);
+}
+
+#[test]
+fn nor_does_it_once_the_disks_have_had_a_round_since_their_upgrade() {
+    holds(async |stage| lose_only_the_registry(&stage, &[A, B, C]).await);
+}
+
+#[test]
+fn nor_if_they_have_opened_again_since_the_last_saved_map() {
+    holds(async |stage| {
+        with_an_empty_partition(&stage).await?;
+        upgrade(&stage, &[A, B, C]).await?;
+        stage.until_whole().await?;
+        let folders = folders(&stage).await;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.until_whole().await?;
+        rebuild_from(&stage, &folders).await?;
+        expect_no_doubt(&stage).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "and yet there is a doubt")]
+fn known_issue_a_rebuild_from_a_map_that_an_earlier_release_saved_needs_an_acceptance() {
+    holds(async |stage| {
+        stage.raise_the_floor().await?;
+        let folders = folders(&stage).await;
+        erase_floor_notes(&stage, &[A, B, C]).await;
+        rebuild_from(&stage, &folders).await?;
+        expect_no_doubt(&stage).await
+    });
+}
+
+/// The disks have opened under this release, and open again before their first round.
+#[test]
+#[should_panic(expected = "and yet there is a doubt")]
+fn known_issue_a_rebuild_just_after_an_upgrade_puts_an_empty_partition_in_doubt() {
+    holds(async |stage| {
+        with_an_empty_partition(&stage).await?;
+        let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        upgrade(&stage, &[A, B, C]).await?;
+        sleep(ms(200)).await;
+        let folders = Vec::from_iter(stage.machines().iter().map(|it| it.folder().files()));
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        until("they serve", || {
+            [A, B, C].iter().all(|&it| !stage.machine(it).replicas().is_empty())
+        })
+        .await?;
+        go_back(&stage, State::default(), &folders);
+        drop(no_rounds);
+        rebuild_from(&stage, &folders).await?;
+        expect_no_doubt(&stage).await
+    });
+}
+
+/// A has died with the registry. The operator does as the runbook says.
+async fn rebuild_without_a_dead_member(stage: &Stage, without_notes: &[NodeId]) -> Played {
+    let (kept, dead) = (prepare(stage, 1).await?, stage.disk(A).id);
+    stage.raise_the_floor().await?;
+    let folders = folders(stage).await;
+    erase_floor_notes(stage, without_notes).await;
+    go_back(stage, State::default(), &folders);
+    stage.machines().iter().filter(|it| it.id != A).for_each(|machine| machine.start());
+    let without = vec![Machine::name(A)];
+    stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
+    stage.order(Operation::DeclareLost(vec![dead])).await?;
+    until("all have answered", || stage.map().unheard().next().is_none()).await?;
+    if !without_notes.is_empty() {
+        accept(stage).await?;
+    }
+    until("the lost disk has left the map", || stage.map().disk(dead).is_none()).await?;
+    until_served(stage, KEPT, kept).await?;
+    stage.raise_the_floor().await
+}
+
+#[test]
+fn a_lost_disk_leaves_a_rebuilt_map_and_floors_rise_again() {
+    holds(async |stage| rebuild_without_a_dead_member(&stage, &[]).await);
+}
+
+#[test]
+fn so_it_does_after_the_doubt_of_an_upgrade() {
+    holds(async |stage| rebuild_without_a_dead_member(&stage, &[B, C]).await);
+}
+
+/// The rebuilt map has never heard of the true members' disks, and only the first of them returns.
+async fn return_after_a_new_disk(stage: &Stage, is_forgotten: bool) -> Played {
+    let (kept, folders) = stop_halfway(stage, false).await?;
+    let away = [D, E, F];
+    // They joined all at once, so the map may have numbered them in another order.
+    let disk_of = |&it: &NodeId| {
+        stage.map().node_named(&Machine::name(it)).map(|node| stage.disk(node.id).id)
+    };
+    let first = away.into_iter().min_by_key(disk_of).expect("there are three");
+    go_back(stage, State::default(), &folders);
+    stage.machines().iter().filter(|it| !away.contains(&it.id)).for_each(|it| it.start());
+    let without = away.map(Machine::name).into();
+    stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
+    until("all have answered", || stage.map().unheard().next().is_none()).await?;
+    stage.machine(WRITER).add_drive();
+    until("it has a disk", || !stage.machine(WRITER).replicas().is_empty()).await?;
+    if is_forgotten {
+        let added = stage.disk(WRITER).id;
+        stage.order(Operation::DeclareLost(vec![added])).await?;
+        stage.order(Operation::ForgetDisks(vec![added])).await?;
+    }
+    stage.machine(first).start();
+    sleep(stage.layout.upkeep.seal_every * 3).await;
+    expect_kept(stage, kept).await?;
+    away.iter().filter(|&&it| it != first).for_each(|&node| stage.machine(node).start());
+    Ok(())
+}
+
+#[test]
+fn one_true_member_that_returns_late_is_enough() {
+    holds(async |stage| return_after_a_new_disk(&stage, false).await);
+}
+
+#[test]
+#[should_panic(expected = "the key has been erased")]
+fn known_issue_a_true_member_drops_its_keys_if_a_new_disk_was_forgotten_before_it_returned() {
+    holds(async |stage| return_after_a_new_disk(&stage, true).await);
+}
