@@ -25,6 +25,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [A rebuild from old folders erases a partition whose members have all been replaced since](members-that-left-after-the-backup.md) | **partly fixed** |
+| [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
@@ -34,9 +35,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [One flipped bit in the last commit of the last current disk turns all its keys into errors](a-flipped-bit-in-the-last-commit.md) | fixed |
 | [A device that has grown is lost with its first superblock area](a-grown-device-loses-its-second-superblock.md) | fixed |
 | [After drives are renumbered, `declare-lost` by path loses the healthy disk too](a-path-names-two-disks.md) | fixed |
+| [A removed bucket comes back public, or a recovered one is lost, if a client has taken the name `NAME-recovered-ID`](a-recovered-name-is-taken.md) | fixed |
 | [Restoring a backup erases the buckets that were removed since](a-restore-erases-removed-buckets.md) | fixed |
 | [A restored failed put that cannot be read for a while undoes a conditional write](a-restored-put-that-cannot-be-read-for-a-while.md) | fixed |
-| [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | fixed |
 | [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |
 | [A former member erases its copy on the word of a single member](erasing-on-one-members-word.md) | fixed |
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |

@@ -74,14 +74,19 @@ impl Map {
             }
         }
     }
-}
 
-/// The name of a bucket that cannot have its own, and whose keys must not be destroyed.
-pub(crate) fn recovered_name(name: &str, id: BucketId) -> String {
-    const MAX_NAME_CHARS: usize = 63;
-    let suffix = format!("-recovered-{:x}", id.0);
-    let name = name.strip_suffix(&suffix).unwrap_or(name);
-    name.chars().take(MAX_NAME_CHARS - suffix.len()).chain(suffix.chars()).collect()
+    /// The name of a bucket that cannot have its own, and whose keys must not be destroyed. Clients
+    /// may have taken any name, so it is numbered if need be.
+    pub(crate) fn recovered_name(&self, name: &str, id: BucketId) -> String {
+        const MAX_NAME_CHARS: usize = 63;
+        let ending = format!("-recovered-{:x}", id.0);
+        let name = name.strip_suffix(&ending).unwrap_or(name);
+        let suffixes = [ending.clone()].into_iter().chain((2..).map(|it| format!("-{it}{ending}")));
+        suffixes
+            .map(|it| name.chars().take(MAX_NAME_CHARS - it.len()).chain(it.chars()).collect())
+            .find(|it: &String| self.bucket_named(it).is_none_or(|holder| holder.id == id))
+            .expect("there are more numbers than buckets")
+    }
 }
 
 #[cfg(test)]
@@ -108,6 +113,20 @@ mod tests {
         assert_eq!(map.bucket_named(&name).unwrap().id, ours);
         let recovered = &map.bucket(theirs).unwrap().name;
         assert!(recovered.len() <= 63 && recovered.contains("-recovered-"));
+    }
+
+    #[test]
+    fn a_bucket_is_recalled_whatever_names_are_taken() {
+        let name = "n".repeat(63);
+        let (mut map, other) = (with_bucket(&name, 1), with_bucket(&name, 2));
+        for _ in 0..11 {
+            let (name, access) = (map.recovered_name(&name, other.last_bucket), Default::default());
+            map.apply(&[Change::CreateBucket { name, created_ms: 3, grouping_depth: 0, access }])
+                .unwrap();
+        }
+        map.apply(&other.catalog().map(Change::Recall).collect::<Vec<_>>()).unwrap();
+        let recovered = &map.bucket(other.last_bucket).unwrap().name;
+        assert!(recovered.len() == 63 && recovered.contains("-12-recovered-"));
     }
 
     #[test]

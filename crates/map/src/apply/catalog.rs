@@ -1,7 +1,6 @@
 //! Merging what a disk remembers into a map that has forgotten it.
 
 use super::{Applied, require};
-use crate::catalog::recovered_name;
 use crate::{Bucket, BucketAccess, BucketId, CatalogEntry, Epoch, Map, Refusal};
 
 impl Map {
@@ -16,7 +15,7 @@ impl Map {
             CatalogEntry::Removed(id) | CatalogEntry::Doubted(id) => self.doubt_bucket(id),
             CatalogEntry::Created { id, ref name, created_ms, grouping_depth } => {
                 let name = match self.bucket_named(name) {
-                    Some(_) => recovered_name(name, id),
+                    Some(_) => self.recovered_name(name, id),
                     None => name.clone(),
                 };
                 // Its keys may be of any age.
@@ -43,7 +42,7 @@ impl Map {
         grouping_depth: u8,
     ) -> Applied {
         require(self.removed_buckets.contains(&id), Refusal::AlreadySo)?;
-        let name = recovered_name(name, id);
+        let name = self.recovered_name(name, id);
         let bucket = Bucket::new(id, name, created_ms, grouping_depth, Epoch(0));
         self.add_bucket(Bucket { opened_at: self.epoch, in_doubt: true, ..bucket })?;
         self.removed_buckets.remove(&id);
@@ -55,8 +54,7 @@ impl Map {
     /// loses its name and its readers, and keeps its keys.
     fn doubt_bucket(&mut self, id: BucketId) -> Applied {
         let bucket = self.bucket(id).cloned().ok_or(Refusal::NoSuchBucket)?;
-        let (name, access) = (recovered_name(&bucket.name, id), BucketAccess::default());
-        require(self.bucket_named(&name).is_none_or(|it| it.id == id), Refusal::BucketExists)?;
+        let (name, access) = (self.recovered_name(&bucket.name, id), BucketAccess::default());
         self.bucket_names.remove(&bucket.name);
         // A coordinator that has not heard of the doubt must not be answered.
         self.fenced_at = self.epoch;

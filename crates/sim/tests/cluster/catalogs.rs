@@ -456,35 +456,90 @@ fn a_bucket_that_was_removed_twice_is_private_after_successive_restores() {
     });
 }
 
-/// C's disk knows of the removal and not of the return, and is the first to tell the map.
-#[test]
-fn an_old_disk_does_not_remove_a_bucket_that_has_come_back_and_been_written_to() {
-    holds(async |stage| {
-        let without_it = Backup::of(&stage).await;
-        let bucket = create(&stage).await;
-        let with_it = Backup::of(&stage).await;
-        stage.client(WRITER).in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
-        stage.let_reports_pass().await;
-        let old = stage.snapshot(C);
-        with_it.rebuild(&stage).await?;
-        stage.until_whole().await?;
-        let client = |node| {
-            let back = stage.map().bucket(bucket.id).cloned();
-            back.map(|it| stage.client(node).in_bucket(it))
-        };
-        let value = client(WRITER).expect("it is back").put(KEY, 100).await.expect("all is well");
+async fn take_the_recovered_name(stage: &Stage, bucket: &Bucket) {
+    let name = format!("{NAME}-recovered-{:x}", bucket.id.0).leak();
+    stage.client(WRITER).find_or_create_bucket(name).await.expect("all is well");
+}
 
-        let unheard = [A, B].map(|node| stage.hold_change(node, "Recall"));
-        stage.machine(C).crash(Crash::Power);
-        stage.roll_back(C, 0, old);
-        without_it.rebuild_again(&stage).await?;
-        until("C has told it", || stage.map().removed_buckets().contains(&bucket.id)).await?;
-        drop(unheard);
+#[test]
+fn a_removed_bucket_comes_back_private_and_in_doubt_though_its_recovered_name_is_taken() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        take_the_recovered_name(&stage, &bucket).await;
+        let backup = Backup::of(&stage).await;
+        stage.client(WRITER).in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
+        backup.rebuild(&stage).await?;
         stage.until_whole().await?;
-        let reader = client(READER).ok_or(Violation("the bucket is gone".into()))?;
-        assert_eq!(reader.get_salvaged(KEY).await, Ok(Some(value)));
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        assert_eq!((back.in_doubt, &back.access), (true, &Default::default()));
         Ok(())
     });
+}
+
+/// What else happens to a bucket that an old disk takes for removed.
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    None,
+    /// A client creates a bucket with the name that it is to come back under.
+    NameTaken,
+    /// Its return is never ratified, so no disk notes that.
+    ReturnUnnoted,
+}
+
+/// C's disk knows of the removal and not of the return, and is the first to tell the map.
+async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
+    let without_it = Backup::of(stage).await;
+    let bucket = create(stage).await;
+    let with_it = Backup::of(stage).await;
+    stage.client(WRITER).in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
+    if twist == Twist::NameTaken {
+        take_the_recovered_name(stage, &bucket).await;
+    }
+    stage.let_reports_pass().await;
+    let old = stage.snapshot(C);
+    let back = || stage.map().bucket(bucket.id).cloned();
+    let mut unratified = None;
+    if twist == Twist::ReturnUnnoted {
+        let untold = [A, B, C].map(|node| stage.hold_change(node, "Recall"));
+        with_it.rebuild(stage).await?;
+        until("it is ratified", || stage.map().ratified() >= stage.map().rebuilt_at()).await?;
+        unratified = Some([A, B, C, WRITER, READER].map(|node| stage.hold_change(node, "Ratify")));
+        drop(untold);
+        until("it is in doubt", || back().is_some_and(|it| it.in_doubt)).await?;
+    } else {
+        with_it.rebuild(stage).await?;
+        stage.until_whole().await?;
+    }
+    let writer = stage.client(WRITER).in_bucket(back().expect("it is back"));
+    let value = writer.put(KEY, 100).await.expect("all is well");
+
+    let unheard = [A, B].map(|node| stage.hold_change(node, "Recall"));
+    stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
+    drop(unratified);
+    stage.roll_back(C, 0, old);
+    without_it.rebuild_again(stage).await?;
+    until("C has told it", || stage.map().removed_buckets().contains(&bucket.id)).await?;
+    drop(unheard);
+    stage.until_whole().await?;
+    let back = back().ok_or(Violation("the bucket is gone".into()))?;
+    assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
+    Ok(())
+}
+
+#[test]
+fn an_old_disk_does_not_remove_a_bucket_that_has_come_back_and_been_written_to() {
+    holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::None).await);
+}
+
+#[test]
+fn an_old_disk_does_not_remove_a_bucket_whose_recovered_name_a_client_has_taken() {
+    holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::NameTaken).await);
+}
+
+#[test]
+#[should_panic(expected = "the bucket is gone")]
+fn known_issue_an_old_disk_removes_a_bucket_whose_return_no_disk_has_noted() {
+    holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::ReturnUnnoted).await);
 }
 
 /// Neither is answered, as most nodes are away. Both are in force.
