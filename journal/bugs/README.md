@@ -43,6 +43,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
 | [On a sparse file, a spell of failing reads makes garbage collection destroy good objects](failing-reads-under-a-sparse-file.md) | fixed |
 | [A lost disk stops handing over at an unreadable leaf of its index, and is formatted with good keys on it](hand-over-stops-at-a-lost-leaf.md) | fixed |
+| [A rebuild from old folders erases a partition whose members have all been replaced since](members-that-left-after-the-backup.md) | fixed |
 | [A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever](rotten-failed-put-after-a-power-cut.md) | fixed |
 | [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
 
@@ -74,6 +75,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [On an overloaded machine, a flood of unread downloads can take a node slightly over its memory for clients](a-flood-of-downloads-overshoots.md) | **open** |
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |

@@ -1,6 +1,6 @@
 # A rebuild from old folders erases a partition whose members have all been replaced since
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: fixed.
 
 ## How it showed
 
@@ -62,10 +62,11 @@ A roll call can last for ever, but it fills no disk with tombstones: no round co
 A fourth reader left out each of those rules in turn. No scene missed that members are recalled together; `one_true_member_that_returns_late_is_enough` now does.
 None of these scenes fails if a member that has kept notes since before the floor is not believed. That rule only spares a recall.
 
+That reader also found that a disk which was added after the rebuild, and then forgotten by hand, made a true member pass for a removed disk, which erased its keys. `forget` now removes no disk while the map may lack members,
+so dead disks stay in `status` until the roll call and the acceptance are over. `so_it_is_if_the_operator_tries_to_forget_a_new_disk_before_it_returns` fails without that rule.
+
 ## What is left
 
-To accept the survivors, or to forget a disk, while the true members are away gives up their keys. That is the second of the [limits](../../docs/promises.md#limits).
-Each disk that is added after the rebuild, and forgotten by hand before the acceptance, can make one true member pass for a removed disk. Any other true member still finds the members out.
-If none returns, the keys are erased: `known_issue_a_true_member_drops_its_keys_if_a_new_disk_was_forgotten_before_it_returned`. The map would have to record which ids a rebuild skipped, or refuse to forget such a disk. Neither has been tried.
+To accept the survivors while the true members are away gives up their keys. That is the second of the [limits](../../docs/promises.md#limits).
 
 A member with no note can still be recalled though it never left, by a disk with a value that was deleted after the copy. That is the [known issue of a floor that nobody noted](accepting-after-a-forgotten-floor.md#what-is-left).

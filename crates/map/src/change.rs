@@ -245,6 +245,8 @@ pub enum Refusal {
     Shortfall(#[from] Shortfall),
     #[error("{0} has yet to hand over its keys; wait for that, or declare it lost if it is gone")]
     NotHandedOver(DiskId),
+    #[error("no disk can be forgotten until the rebuild is over; `status` says what it waits for")]
+    StillRebuilding,
 }
 
 /// What a round proves about the disk that ran it, from least to most. Each grade clears the disk's

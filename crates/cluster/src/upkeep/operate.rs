@@ -84,7 +84,7 @@ impl Host {
                 let asked = operation.clone();
                 let is_safe = move |map: &Map| match &drain {
                     Some((disks, bytes)) => Ok(placement::check_removal(map, disks, *bytes)?),
-                    None => check_hand_over(&asked, map),
+                    None => check_rebuild(&asked, map).and_then(|()| check_hand_over(&asked, map)),
                 };
                 let changes = changes_for(&operation, &map);
                 self.follower().propose_together(changes, is_safe).await??;
@@ -105,6 +105,20 @@ impl Host {
         let silent = nodes.iter().zip(answers.await).find(|(_, answer)| answer.is_none());
         silent.map_or(Ok(()), |(&node, _)| Err(OperationError::unanswered(&self.node.map(), node)))
     }
+}
+
+/// While a rebuilt map may lack members, the disks that it has are what tells those from disks that
+/// were removed long ago. The controller removes none either.
+fn check_rebuild(operation: &Operation, map: &Map) -> Result<(), Refusal> {
+    let forgets_a_disk = match operation {
+        Operation::ForgetDisks(_) => true,
+        &Operation::ForgetNode(node) => map.disks_of(node).next().is_some(),
+        _ => false,
+    };
+    if forgets_a_disk && map.may_lack_any_members() {
+        return Err(Refusal::StillRebuilding);
+    }
+    Ok(())
 }
 
 /// A disk that has left a partition may have the last copy of a write until it has handed over, and
