@@ -26,6 +26,7 @@ pub(super) type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
 impl Handler<'_> {
     pub(super) async fn pull(&self, key: Key, version: Version, from: DiskId) -> Response {
         let _turn = self.replica.copies.wait_for(&key).await;
+        self.note_return(&key).await?;
         let mut stat = self.stat(&key).await?;
         if !holds(stat, version) {
             self.replica.copy(&key, from, Priority::Foreground).await?;

@@ -313,6 +313,20 @@ impl Handler<'_> {
         caught_up.then_some(()).ok_or(Refusal::Unreachable)
     }
 
+    /// Done when the disk has noted the return of the bucket of `key`, if the caller can know of one.
+    /// A later return fences the caller.
+    async fn note_return(&self, key: &[u8]) -> Result<(), Refusal> {
+        let (node, catalog) = (self.node, &self.replica.catalog);
+        if node.peek_map().epoch() < self.target.basis.epoch {
+            self.catch_up(self.target.basis.epoch).await?;
+        }
+        if catalog.may_lack_return(key) {
+            let sync = node.env.runtime.within(node.config.quorum_timeout, catalog.sync());
+            Box::pin(sync).await.ok_or(Refusal::Unreachable)??;
+        }
+        Ok(())
+    }
+
     /// Has `write` answered only when this node cannot forget the map that it rests on. Any later
     /// quorum then has a member that refuses to go on from an older backup of the registry.
     async fn acknowledge(&self, write: impl Future<Output = Response>) -> Response {

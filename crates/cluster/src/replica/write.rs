@@ -195,6 +195,7 @@ impl Handler<'_> {
             }
             Content::Object { .. } => None,
         };
+        self.note_return(&key).await?;
         self.admit(&key, submit).await?.ok_or(Refusal::Missing)?.await?;
         self.replica.note_writes_of(&key).await?;
         Ok(Reply::Done)
@@ -227,6 +228,7 @@ impl Handler<'_> {
             }
             submit(&self.replica.store).ok_or(Refusal::Missing)
         };
+        self.note_return(key).await?;
         let written = self.admit(key, submit).await??;
         if self.node.peek_map().obeys(Rule::DurableVersions) {
             written.await?;

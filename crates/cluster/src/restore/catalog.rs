@@ -35,11 +35,14 @@ pub(crate) struct Catalog {
     flushed: RwLock<BTreeSet<BucketId>>,
     /// The map's last change to its catalog that the disk is level with. Held during a sync.
     synced: tokio::sync::Mutex<Option<Epoch>>,
+    /// The same, for those who must not wait for a later sync.
+    level: RwLock<Option<Epoch>>,
 }
 
 impl Catalog {
     pub fn new(node: Arc<Node>, store: Handle) -> Self {
-        Self { node, store, flushed: RwLock::default(), synced: Default::default() }
+        let (flushed, synced, level) = Default::default();
+        Self { node, store, flushed, synced, level }
     }
 
     pub fn has(&self, bucket: BucketId) -> bool {
@@ -59,6 +62,13 @@ impl Catalog {
             map = self.node.map();
         }
         Ok(self.write(map.bucket(id).map(|bucket| bucket.catalog_entry())).await?)
+    }
+
+    /// Whether the bucket of `key` has come back after its removal, and the disk may not have noted
+    /// that. It could then not defend a write against a disk that knows only of the removal.
+    pub fn may_lack_return(&self, key: &[u8]) -> bool {
+        let map = self.node.peek_map();
+        key::is_in_doubted_bucket(&map, key) && *self.level.read() < Some(map.catalog_changed_at())
     }
 
     /// Gives the map the entries that it lacks, and returns all that the disk has. It waits for the
@@ -123,6 +133,7 @@ impl Catalog {
         }
         try_join_all(outdated).await?;
         *synced = Some(map.catalog_changed_at());
+        *self.level.write() = *synced;
         Ok(())
     }
 

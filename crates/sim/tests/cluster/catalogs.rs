@@ -482,7 +482,7 @@ enum Twist {
     None,
     /// A client creates a bucket with the name that it is to come back under.
     NameTaken,
-    /// Its return is never ratified, so no disk notes that.
+    /// Its return is not ratified, so no disk notes that, unless a put is refused for it.
     ReturnUnnoted,
 }
 
@@ -511,7 +511,11 @@ async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
         stage.until_whole().await?;
     }
     let writer = stage.client(WRITER).in_bucket(back().expect("it is back"));
-    let value = writer.put(KEY, 100).await.expect("all is well");
+    let mut put = writer.put(KEY, 100).await;
+    if put.is_err() && unratified.take().is_some() {
+        put = writer.put(KEY, 100).await;
+    }
+    let value = put.expect("all is well");
 
     let unheard = [A, B].map(|node| stage.hold_change(node, "Recall"));
     stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
@@ -537,8 +541,7 @@ fn an_old_disk_does_not_remove_a_bucket_whose_recovered_name_a_client_has_taken(
 }
 
 #[test]
-#[should_panic(expected = "the bucket is gone")]
-fn known_issue_an_old_disk_removes_a_bucket_whose_return_no_disk_has_noted() {
+fn a_bucket_that_has_come_back_takes_no_write_before_its_disks_have_noted_that() {
     holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::ReturnUnnoted).await);
 }
 
