@@ -484,6 +484,8 @@ enum Twist {
     NameTaken,
     /// Its return is not ratified, so no disk notes that, unless a put is refused for it.
     ReturnUnnoted,
+    /// Every disk goes back to before the removal too, so nothing knows that it has returned.
+    ReturnUnknown,
 }
 
 /// C's disk knows of the removal and not of the return, and is the first to tell the map.
@@ -491,6 +493,8 @@ async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
     let without_it = Backup::of(stage).await;
     let bucket = create(stage).await;
     let with_it = Backup::of(stage).await;
+    let images =
+        (twist == Twist::ReturnUnknown).then(|| [A, B, C].map(|it| (it, stage.snapshot(it))));
     stage.client(WRITER).in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
     if twist == Twist::NameTaken {
         take_the_recovered_name(stage, &bucket).await;
@@ -507,6 +511,10 @@ async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
         drop(untold);
         until("it is in doubt", || back().is_some_and(|it| it.in_doubt)).await?;
     } else {
+        for (node, image) in images.into_iter().flatten() {
+            stage.machine(node).crash(Crash::Power);
+            stage.roll_back(node, 0, image);
+        }
         with_it.rebuild(stage).await?;
         stage.until_whole().await?;
     }
@@ -543,6 +551,12 @@ fn an_old_disk_does_not_remove_a_bucket_whose_recovered_name_a_client_has_taken(
 #[test]
 fn a_bucket_that_has_come_back_takes_no_write_before_its_disks_have_noted_that() {
     holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::ReturnUnnoted).await);
+}
+
+#[test]
+#[should_panic(expected = "the bucket is gone")]
+fn known_issue_a_later_backup_of_a_disk_removes_a_bucket_that_came_back_with_every_disk() {
+    holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::ReturnUnknown).await);
 }
 
 /// Neither is answered, as most nodes are away. Both are in force.

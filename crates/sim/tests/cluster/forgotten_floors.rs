@@ -3,7 +3,7 @@
 use cairn_bench::history::Condition;
 use cairn_cluster::{Error, ListQuery, Operation, key};
 use cairn_map::registry::State;
-use cairn_map::{DiskId, NodeId};
+use cairn_map::{DiskId, NodeId, Refusal};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{Message, executor::sleep, trace};
 use cairn_sim::cluster::{Crash, Files, Layout, Machine, Value, ms, until, until_nothing};
@@ -971,7 +971,9 @@ async fn return_after_a_new_disk(stage: &Stage, is_forgotten: bool) -> Played {
     if is_forgotten {
         let added = stage.disk(WRITER).id;
         stage.order(Operation::DeclareLost(vec![added])).await?;
-        stage.operate(READER, Operation::ForgetDisks(vec![added])).await.ok();
+        if let Err(why) = stage.operate(READER, Operation::ForgetDisks(vec![added])).await {
+            assert!(why.contains(&Refusal::StillRebuilding.to_string()), "{why}");
+        }
     }
     stage.machine(first).start();
     sleep(stage.layout.upkeep.seal_every * 3).await;
