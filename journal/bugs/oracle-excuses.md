@@ -48,5 +48,7 @@ A second reader planted two losses there, and both are caught: a value that a ge
 
 A check of an erasure looks at a second member. Not timed.
 
-**A report that looks false, and is not settled** (`cluster` seed 8775075976764, at 9dbd51e). A put that was neither acknowledged nor read reached two disks. One was rolled back and the other declared lost, and a conditional delete
+## A report that looks false
+
+`cluster` seed 8775075976764, at 9dbd51e. A put that was neither acknowledged nor read reached two disks. One was rolled back and the other declared lost, and a conditional delete
 then found the key absent. The first disk was restored with the put and dropped it, which the oracle reports as the destruction of a last copy. Why no limit excuses that has not been traced.
