@@ -1,40 +1,49 @@
 # Checking the promises again
 
-At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), another such reader checked commit 70c47bb against
-that list, and against seven promises that it lacked. **Of these 93, 71 hold and 22 are broken. The check found no new bug.** "Holds" means only that no breach was seen.
+At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), another such reader checked commit 9dbd51e against
+that list, and against seven promises that it lacked. **Of these 93, 66 hold and 27 are broken. The runs found no lost data and no wrong answer to a client.** "Holds" means only that no breach was seen.
 
 ## The runs
 
 The *history check* starts clusters of real processes, breaks them under load, records every request and answer, and judges the record by twelve rules. It shares no code with Cairn or its audit.
-The *staged cases* each play one known bug or one promise on real processes. Neither is in this repository.
+The *staged cases* each play one known bug or one promise on real processes. Neither is in this repository. The machine had up to three times as much work as processors.
 
 | Build | Check | Result |
 |---|---|---|
 | 13e223f | History, seed 696310 | 131 findings, all of known bugs |
-| Part way through the fixes | History, seed 435702: 219 episodes of faults, 1.27 million requests | 8 findings, all from [the restored registry][power cut], since fixed |
-| 70c47bb | History, seed 121222: 235 episodes, 926 faults, 1.67 million requests | No finding. The judge refused all 72 doctored copies of the histories. |
-| 70c47bb | 79 of the 80 staged cases, once each | 75 pass. Three fail, for the known issues [survivor behind], [survivor alone] and [no registry]. One could not be staged. |
+| Part way through the fixes | History, seed 435702: 1.27 million requests | 8 findings, all from [the restored registry][power cut], since fixed |
+| 70c47bb | History, seed 121222: 1.67 million requests | No finding |
+| 243a328 | History, seeds 737855 and 117214: 2.84 million requests | One finding, with the first seed: a [stalled rebuild], since fixed |
+| 9dbd51e | History, seed 350231: 225 episodes, 942 faults, 3.61 million requests | No finding |
+| 9dbd51e | History, seed 737855, only the kind of cluster that had stalled: 31 episodes, 139 faults, 0.75 million requests | No finding |
+| 9dbd51e | The stalled rebuild, staged with 6,000 keys | Rebuilt after 28 s. On 243a328 it had not ended after seven minutes. |
+| 9dbd51e | All 80 staged cases | 76 pass. Three fail, for the known issues [survivor behind], [survivor alone] and [no registry]. One could not be staged. |
 
-- `overload` was left out, as the machine had three times as much work as processors.
+- The judge refused all 84 doctored copies of the last two histories.
 - `secrets` [can no longer be staged](bugs/strangers-fill-the-log.md#cost) as written. With `rustls` named in `CAIRN_LOG`, it passes.
+- `crash-in-flight` did not reach its 20,000 commits on the busy machine, and its script then waited for itself. Staged again when the machine was quieter, it passed.
 - `rebuild-over-other-cluster` passed for the wrong reason: its command is now refused for naming no nodes. With the nodes named, it is refused for the right one.
 
-**A clean run is weak evidence.** Neither check reaches the other known issues, nor a deadlock that the simulator found in the same build: a lost disk with a key of a removed bucket and
-its restored members waited for each other. The verdicts below leave that deadlock out. It has [since been fixed](bugs/a-lost-disk-and-a-round-wait-for-each-other.md).
+**A clean run is weak evidence.** A seed fixes the faults but not their timing, and neither check reaches the other known issues. More promises are broken than at earlier checks, as more issues have been listed since, and a list of errors that has grown now counts as a breach.
+
+### Wrong advice during a rebuild
+
+In the staged rebuild, `status` said once that 21 partitions needed a disk and "none is up; bring back a node or add one". Three healthy disks were up, and were still handing over.
+Eight seconds later the cluster was whole. It was right that copies were lacking, and wrong about why.
 
 ## The verdicts
 
-A *rule* is one of the history check's, a *case* is a staged one, and an *experiment* was run once on real processes for this entry. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
-Where a promise is broken, a test or one of the three failing cases shows it; the other checks in its row passed. The restores that give old values would also mislead listings, conditions and tags; those rows do not repeat them.
+All are for 9dbd51e. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
+Where a promise is broken, a test, a failing case or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
 
-Two of the links are not among the README's [known issues](../README.md#known-issues). [Power cut] is what a fix cost: the documents now promise less than the list does. [Excuses] is a fault of the tests.
+Three of the links are not among the README's [known issues](../README.md#known-issues) at that commit. [Wrong advice] is new. [Power cut] is what a fix cost: the documents now promise less than the list does. [Excuses] is a fault of the tests.
 
 ### The brief
 
 | Promise | Verdict | Check |
 |---|---|---|
 | A put is acknowledged only once two replicas have flushed it | holds | rule `quorum`; test `what_a_failed_flush_left_only_in_the_page_cache_is_not_acknowledged_later` |
-| It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
+| It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
 | Puts, gets and deletes of a key are linearizable | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
 | A get never mixes two values | holds | rule `bytes` |
 | An acknowledged delete stays | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
@@ -44,11 +53,11 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | Crashes and failing disks lose and corrupt nothing | holds | rules `order`, `readable`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
 | Garbage collection at 85% full is safe in a crash | holds | rules `order`, `readable` |
 | A crash with 20,000 writes in flight leaves nothing stale or torn | holds | case `crash-in-flight` |
-| A failed disk is rebuilt under load, never from a stale copy | holds | rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
+| A failed disk is rebuilt under load, never from a stale copy | holds since [stalled rebuild] was fixed | rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
 | A kill, pause, cut or restart costs no right answer | holds | rule `order`; case `failed-put-undoes-tags` |
 | An old or empty disk catches up before it answers | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
-| Confirmed data is never lost | **broken**: [late node]; [rotten claim], partly fixed since | its known issue's test; rules `order`, `upload`, `readable` |
-| The cluster works on when machines fail | **broken**: [no registry], [unratified move], [no room] | its known issue's test; rule `service` |
+| Confirmed data is never lost | **broken**: [late node], [recovered bucket], [rotten claim] | its known issue's test; rules `order`, `upload`, `readable` |
+| The cluster works on when machines fail | **broken**: [no registry], [unratified move], [full disk], [no room] | its known issue's test; rule `service` |
 | Objects of 4 KB to 2 GB are served | holds | rule `bytes`; cases `large-put`, `large-multipart` |
 | The real store is tested against a plain map, under faults | holds | test `any_scenario_conforms` |
 | Crash safety comes from the order of writes to extents | holds | test `leaving_out_any_kind_of_edge_is_caught` |
@@ -58,7 +67,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 
 | Promise | Verdict | Check |
 |---|---|---|
-| Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
+| Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
 | Heads too are linearizable, through any node | **broken**: [late node], [memory restored] | its known issue's test; rules `order`, `bytes` |
 | Deletes stay, and failed puts are all or nothing | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
 | A refused write has done nothing | holds | rule `order` |
@@ -66,14 +75,14 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | Damage never passes for absence or an older value | holds | rules `bytes`, `order`; test `a_rotten_copy_is_not_taken_for_a_failed_put_while_the_partition_is_in_doubt` |
 | With one disk in reach, no read or write succeeds | holds | rule `quorum`; case `wrong-node` |
 | A node that returns, even with an old disk, gives no wrong answer | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
-| A write is not denied while a disk has it, but for three limits | **broken**: [late node], [memory restored] | its known issue's test; rule `order`; case `restored-registry` |
+| A write is not denied while a disk has it, but for three limits | **broken**: [late node], [memory restored], [recovered bucket] | its known issue's test; rule `order`; case `restored-registry` |
 | A listing shows all acknowledged writes and deletes, or fails | holds | rules `order`, `bytes` |
-| Only an empty bucket is removed | holds | case `bucket-removal` |
+| Only an empty bucket is removed | **broken**: [recovered bucket] | its known issue's test; case `bucket-removal` |
 | No answer depends on a clock | holds | rule `date`; case `wrong-clock` |
 | A restored registry alone undoes no write | holds | rule `order`; case `restored-registry` |
-| A possible last copy is never erased | holds | rule `readable`; test `a_former_member_does_not_erase_its_copy_on_the_word_of_a_single_member` |
+| A possible last copy is never erased | **broken**: [recovered bucket] | its known issue's test; rule `readable` |
 | Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor]. How soon: not checked | its known issue's test; rule `order` |
-| An object gives errors only in the listed cases | holds, but the list has [grown][power cut] | rules `error`, `readable`; case `failed-put-rots` |
+| An object gives errors only in the listed cases | **broken**: the list has grown, by [power cut] and [rebuild after an upgrade] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
 
 ### Service and healing
 
@@ -84,17 +93,17 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | After a power cut, one node may stay away | **broken** if the registry went down too: [power cut] | test `nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator`; case `one-never-returns` |
 | Full disks serve gets and deletes, and reuse freed room | holds | case `complete-wedges`; test `a_full_disk_refuses_puts_serves_gets_and_takes_puts_again_after_deletes` |
 | The cluster heals in minutes with no operator | **broken**: [power cut], [survivor alone] | rule `heals`; case `survivor-alone` |
-| Failed and silent disks are given up and rebuilt | holds | rule `heals`; cases `hung-disk`, `etcd-quota`, `no-majority` |
-| A current last disk restores everything; one that is behind gives errors | holds | rule `readable`; case `last-commit-rots`; the experiment on doubt, below |
-| Nothing hangs, and background work ends under load | holds | rule `hang`; case `memory` |
+| Failed and silent disks are given up and rebuilt | holds since [stalled rebuild] was fixed | rule `heals`; cases `hung-disk`, `etcd-quota`, `no-majority` |
+| A current last disk restores everything; one that is behind gives errors | holds if the other two are known to be lost; otherwise see [survivor alone] | rule `readable`; case `last-commit-rots`; the experiment on doubt, below |
+| Nothing hangs, and background work ends under load | holds since [stalled rebuild] was fixed | rules `hang`, `heals`; case `memory` |
 | A request with no quorum ends; none is silent for a minute | holds. The 5 s for a step: not checked | rule `hang`; case `late-part` |
 | A long get outlives an overwrite | holds | case `slow-get` |
 | Weekly scrubs and gets repair damage | holds | case `rotten-blocks`; test `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` |
 | Rot in a commit, the index or the superblocks costs at most that commit | holds | cases `last-commit-rots`, `check-disk-sectors`; test `a_device_that_has_grown_survives_a_torn_first_superblock_area` |
 | A failed flush acknowledges nothing; passing read errors destroy nothing | holds | rule `quorum`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
 | Bad bytes and bad disks end no node | holds | rule `died`; case `first-disk-added` |
-| Memory is bounded | holds | rule `memory`; cases `memory`, `list-memory`, `large-put` |
-| An overloaded node says `SlowDown` and keeps serving | broken then, and fixed since: [overload] | case `overload`, run by the author of the fix |
+| Memory is bounded | **broken**: [removed buckets]; once, by 2%, [unread downloads] | its known issue's test; rule `memory`; cases `memory`, `list-memory`, `large-put` |
+| An overloaded node says `SlowDown` and keeps serving | **broken** on very slow disks: [shedding lapses] | its known issue's test; case `overload` |
 | Copies lie on three nodes and zones, and leave a lost zone | holds | case `most-of-a-rack` |
 
 ### S3
@@ -106,7 +115,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | One of several racing conditions wins, with no needless 503 | holds | rules `order`, `error`; test `conditional_writes_of_two_keys_do_not_make_each_other_fail` |
 | A copy onto itself undoes nothing | holds | rule `order`; test `a_copy_onto_itself_is_not_given_the_tags_of_an_earlier_object` |
 | Tags belong to one object and undo nothing | holds | rule `order`; cases `failed-put-undoes-tags`, `failed-put-returns-over-tags` |
-| An upload is completed or aborted, once | **broken**, and partly fixed since: [rotten claim] | that bug's tests; rule `upload`; case `lost-upload` |
+| An upload is completed or aborted, once | **broken** if an earlier release began the completion: [rotten claim] | its known issue's test; rule `upload`; case `lost-upload` |
 | A failed condition leaves the upload open; parts stay until it ends | holds | rule `upload`; case `failed-completion-undoes-part` |
 | Bytes, ranges, parts and metadata are of one put | holds | rule `bytes`; case `one-put` |
 | Conditions on reads are honoured | holds | rule `date`; case `wrong-clock` |
@@ -120,12 +129,12 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | Promise | Verdict | Check |
 |---|---|---|
 | A clean stop lets requests end, and keeps all data | holds | cases `clean-stop`, `ctrl-c-grace` |
-| `status` and the health checks tell the truth | holds | cases `etcd-quota-unseen`, `hung-disk` |
+| `status` and the health checks tell the truth | **broken** for some seconds: [wrong advice] | the staged rebuild; cases `etcd-quota-unseen`, `hung-disk` |
 | A drain keeps three copies; commands touch only the disks named | holds. The copies during a drain were not counted | rule `heals`; cases `shared-path`, `severed-node` |
-| Disks that are restored from a backup serve again | holds, but for the deadlock above | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
-| A lost or restored registry is noticed, and can be rebuilt | **broken**: [late node], [memory restored] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
+| Disks that are restored from a backup serve again | holds | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
+| A lost or restored registry is noticed, and can be rebuilt | **broken**: [late node], [memory restored], [recovered bucket], [rebuild after an upgrade] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
 | `accept-survivors` gives up only what is out of reach | holds | case `original-beside-its-backup` |
-| A node can move, has no double, and formats only blank disks | holds since [twin] was fixed | test `a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost`; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
+| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
 | Neither etcd's size of requests nor one lost member stops the map | holds | rule `service`; cases `etcd-starved`, `etcd-full` |
 | The embedded registry keeps what it has answered | holds | case `registry-disk-full`; test `a_file_cut_anywhere_keeps_every_whole_flush` |
 | `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks`, `export-beyond-lost-leaf` |
@@ -141,11 +150,11 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | Grants hold at once, and revocations for ever | holds since [withdrawn right] was fixed | test `a_withdrawn_right_does_not_return_with_a_restored_registry`; cases `revocation`, `etcd-full` |
 | The admin port needs its token, and the console runs no object's script | holds | cases `admin-port`, `console-script`, `console-link-outlives-bucket` |
 | Nodes talk in secret, and no secret is logged or left readable | holds | cases `wrong-node`, `secrets` |
-| No input ends a node, or costs it far more than the sender | holds | cases `list-memory`, `delete-echo`, `hash-flood` |
+| No input ends a node, or costs it far more than the sender | **broken**: [removed buckets] make the map grow without end | its known issue's test; cases `list-memory`, `delete-echo`, `hash-flood` |
 | Clients that hang shut nobody out | holds | cases `declared-space`, `declared-space-gone` |
 | No stranger can fill the log | holds | case `log-flood` |
 
-### Added to the list this time
+### Added to the list since
 
 | Promise | Verdict | Check |
 |---|---|---|
@@ -157,6 +166,7 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 | A recovered bucket is private | holds | experiment: a public bucket was removed and its disks restored. Strangers and a former guest were refused |
 | `cairn dev` restarts with its data | holds | experiment: after Ctrl-C, and after a kill of everything; test `a_restart_keeps_the_data_and_the_keys_and_may_grow_the_cluster` |
 
+[stalled rebuild]: bugs/a-hung-disk-stalls-the-hand-over.md
 [survivor behind]: bugs/a-survivor-that-is-behind.md
 [survivor alone]: bugs/a-survivor-that-is-alone.md
 [no registry]: bugs/two-members-and-no-registry.md
@@ -168,7 +178,12 @@ Two of the links are not among the README's [known issues](../README.md#known-is
 [unratified move]: bugs/errors-until-a-move-is-ratified.md
 [no room]: bugs/no-room-after-a-node-returns.md
 [full disk]: bugs/too-full-to-catch-up.md
-[overload]: bugs/overload-with-large-objects.md
+[wrong advice]: #wrong-advice-during-a-rebuild
+[shedding lapses]: bugs/shedding-lapses-between-batches.md
+[recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md#what-is-left
+[rebuild after an upgrade]: bugs/an-empty-partition-seems-to-have-been-left.md#what-is-left
+[removed buckets]: bugs/removed-buckets-add-up.md
+[unread downloads]: bugs/a-flood-of-downloads-overshoots.md
 [twin]: bugs/a-twin-with-the-same-address.md
 [excuses]: bugs/oracle-excuses.md
 [Version 2 links]: bugs/a-presigned-url-does-more-than-was-signed.md
