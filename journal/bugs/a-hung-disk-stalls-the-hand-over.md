@@ -33,3 +33,5 @@ One lost call leaves a member out for the rest of that pass. If two members of a
 A hand-over still waits out the look-ups and reads that are under way when the disk hangs. A copy from a disk that is marked down by mistake starts again. No format or protocol has changed.
 
 Attacked: a second reader found no place where a call that is left out counts as an answer. The first case healed in 28 s again, and 4,745 fresh seeds held.
+
+For the seconds that a healthy hand-over still delays a rebuild, `status` said that no disk was up to take the partitions. It now names the hand-over as a possible reason. That wording has no test.

@@ -291,8 +291,8 @@ pub enum Shortfall {
     #[error("there is no room for new copies of {partitions} partitions; add disks")]
     NoRoomToRebuild { partitions: usize },
     #[error(
-        "{partitions} partitions need a disk apart from their other two, and none is up; bring \
-         back a node or add one"
+        "{partitions} partitions need a disk apart from their other two, and none can take them; \
+         unless one is still handing them over, bring back a node or add one"
     )]
     NowhereToRebuild { partitions: usize },
 }
