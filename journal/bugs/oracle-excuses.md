@@ -48,7 +48,14 @@ A second reader planted two losses there, and both are caught: a value that a ge
 
 A check of an erasure looks at a second member. Not timed.
 
-## A report that looks false
+## A false report: a put that still awaited its third member
 
-`cluster` seed 8775075976764, at 9dbd51e. A put that was neither acknowledged nor read reached two disks. One was rolled back and the other declared lost, and a conditional delete
-then found the key absent. The first disk was restored with the put and dropped it, which the oracle reports as the destruction of a last copy. Why no limit excuses that has not been traced.
+`cluster` seed 8775075976764, at 9dbd51e. Two members flushed a put. The third never did and was never put on record as behind, so the put was neither acknowledged nor read.
+One holder was rolled back and the other declared lost, and a conditional delete then rightly found the key absent. The first holder was restored with the put and dropped it, as keeping it would have undone that delete.
+
+The oracle called that the destruction of a last copy. It knew that a write may still await a member only below the floor, and the third member's drive had rot, so it passed for a holder.
+`was_passed_over` now lets such a write go if no answer has named it, two drives have flushed the conditional write, and a member that was never on record as behind is not seen to have flushed it.
+A write that was acknowledged or read is named, so it is held to the same rule as before. An answer that names no version, such as a 404 or an unmet condition, is left to the check of the history, as under 10.
+
+`a_failed_put_on_two_members_may_be_passed_over_though_the_third_was_harmed` fails under the old rule. A second reader planted a read of the put in the same scene, and the erasure is then caught
+(`a_put_that_the_third_member_lacks_may_not_be_passed_over_once_it_has_been_read`).

@@ -12,7 +12,10 @@ use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
 use cairn_store::{Key, Version};
 
-use crate::excuses::{drop_a_failed_put_beside_harmed_drives, undo, undo_a_put};
+use crate::excuses::{
+    drop_a_failed_put_beside_harmed_drives, pass_over_a_put_that_awaited_a_harmed_member, undo,
+    undo_a_put,
+};
 use crate::stage::*;
 
 fn as_in_production(layout: &mut Layout) {
@@ -233,5 +236,20 @@ fn a_put_that_is_seen_on_one_drive_may_not_vanish_once_it_has_failed_a_condition
         drop_a_failed_put_beside_harmed_drives(&stage, "failed", refuse_a_creation).await?;
         assert_eq!(stage.client(READER).get("failed").await, Ok(None));
         Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_the_third_member_lacks_may_not_be_passed_over_once_it_has_been_read() {
+    is_caught("which the members lack", async |stage, plants| {
+        let key = stage.store_key("failed");
+        let read_it = async || {
+            let stat = stage.machine(A).drives()[0].contents().autopsy().stat(&key);
+            let found = stat.as_ref().and_then(ObjectInfo::of).expect("A has it");
+            if plants {
+                stage.history.read(READER, &key, stage.history.begin_read("failed"), Some(&found));
+            }
+        };
+        pass_over_a_put_that_awaited_a_harmed_member(&stage, "failed", read_it).await
     });
 }
