@@ -59,3 +59,9 @@ A write that was acknowledged or read is named, so it is held to the same rule a
 
 `a_failed_put_on_two_members_may_be_passed_over_though_the_third_was_harmed` fails under the old rule. A second reader planted a read of the put in the same scene, and the erasure is then caught
 (`a_put_that_the_third_member_lacks_may_not_be_passed_over_once_it_has_been_read`).
+
+## A report that has not been traced
+
+`cluster` seed 254397402932912 fails with and without that change. After a rebuild of the registry, disk 6 drops its copy of an upload's record. Disk 4 has the record intact.
+So has disk 1 before and after, but a fault keeps an autopsy from opening that drive just then, while its store stays open. Three disks have the record 0.3 s later, so nothing is lost in this run.
+Whether disk 6 or the oracle is wrong is not known, and no test shows it yet.
