@@ -158,8 +158,11 @@ impl Machine {
     ) -> Option<Arc<Contents>> {
         let end = self.starts.borrow().iter().rfind(|it| it.at <= until)?.ended_at;
         let opens = |it: &Arc<Contents>| it.autopsy().opened.is_ok();
-        let [.., before, last] = &self.states_in_life(drive, until)[..] else { return None };
-        let is_wrecked = last.by_fault && opens(before) && !opens(last);
+        let states = self.states_in_life(drive, until);
+        // Further faults may have struck the wreck.
+        let wrecks = states.iter().rev().take_while(|it| it.by_fault && !opens(it)).count();
+        let before = states.iter().nth_back(wrecks)?;
+        let is_wrecked = wrecks > 0 && opens(before);
         (is_wrecked && end.is_none_or(|end| end >= since)).then(|| before.clone())
     }
 
