@@ -60,8 +60,13 @@ A write that was acknowledged or read is named, so it is held to the same rule a
 `a_failed_put_on_two_members_may_be_passed_over_though_the_third_was_harmed` fails under the old rule. A second reader planted a read of the put in the same scene, and the erasure is then caught
 (`a_put_that_the_third_member_lacks_may_not_be_passed_over_once_it_has_been_read`).
 
-## A report that has not been traced
+## A false report: a wrecked drive that rotted again
 
-`cluster` seed 254397402932912 fails with and without that change. After a rebuild of the registry, disk 6 drops its copy of an upload's record. Disk 4 has the record intact.
-So has disk 1 before and after, but a fault keeps an autopsy from opening that drive just then, while its store stays open. Three disks have the record 0.3 s later, so nothing is lost in this run.
-Whether disk 6 or the oracle is wrong is not known, and no test shows it yet.
+`cluster` seed 254397402932912. After a rebuild of the registry, disk 6 dropped its copy of an upload's record at 21.69 s, once both members, disks 1 and 4, had verified theirs.
+Rot had left disk 1's drive impossible to open at 5.29 s, while its store ran on, and struck it again at 7.0 and 14.4 s. The oracle saw a copy on such a drive only if exactly one fault had struck.
+
+`before_wreck` now looks back past any number of faults. A second reader found that this alone would count a copy that a later fault had destroyed.
+So after more than one fault, a store that is opened on the drive as it was before the wreck must read the whole entry from the drive as those faults left it.
+The rule for one fault is unchanged, and does not look at what that fault did to the entry. Nor can the bytes be checked if earlier rot already hid the store's last flushes, after one fault or several.
+
+The seed passes now, but no scripted scene plays this case yet. No test shows either that a copy which a later fault destroyed is refused.

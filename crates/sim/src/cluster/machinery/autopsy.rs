@@ -74,6 +74,12 @@ impl Autopsy {
         Self { bench, store, opened, entries, is_complete }
     }
 
+    /// Has its open store read from `disk` from now on.
+    pub(super) fn running_on(self, disk: SimDisk) -> Self {
+        *self.bench.disk.lock() = disk;
+        self
+    }
+
     /// What it has under `key`; nothing, if it cannot tell.
     pub fn stat(&self, key: &Key) -> Option<Stat> {
         match self.is_complete {

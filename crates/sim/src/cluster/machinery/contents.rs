@@ -87,6 +87,12 @@ impl Contents {
         })
     }
 
+    /// What a store that was opened on it can still read once the medium has become `later`.
+    pub fn autopsy_on(&self, later: &Self) -> Autopsy {
+        executor::spend(STEPS_AN_AUTOPSY);
+        Autopsy::of(self.disk.clone()).running_on(later.disk.clone())
+    }
+
     /// Takes one autopsy at most, however often it is asked.
     pub fn outline(&self) -> &Outline {
         self.outline.get_or_init(|| {
