@@ -81,8 +81,8 @@ impl Config {
 
     /// What these settings allow the clients of the S3 port.
     ///
-    /// The memory is shared out in sixteenths. What is left over is for windows that are read before
-    /// a get is charged, and for what the allocator has not yet used again. Bodies get less than the
+    /// The memory is shared out in sixteenths. What is left over is for answers that are too short
+    /// to be charged, and for what the allocator has not yet used again. Bodies get less than the
     /// coordinator's `transfer_bytes` too. That refuses whoever comes last, so memory must run short
     /// here first, where it is known who holds it.
     pub fn limits(&self, transfer_bytes: u64) -> Limits {

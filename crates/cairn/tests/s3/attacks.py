@@ -79,6 +79,17 @@ def is_at_a_standstill():
     return state() == before
 
 
+@contextlib.contextmanager
+def peers_paused():
+    """So that whatever is asked of the node meanwhile is all under way together."""
+    with contextlib.ExitStack() as pause:
+        for node in CLUSTER["nodes"][1:]:
+            other = int(Path(node["pid_file"]).read_text())
+            os.kill(other, signal.SIGSTOP)
+            pause.callback(os.kill, other, signal.SIGCONT)
+        yield
+
+
 def await_answers(connections):
     """Returns once each has been closed or has the beginning of an answer, which stays unread."""
     for connection in connections:
@@ -112,6 +123,7 @@ class Attacks(BucketTest):
             self.assertTrue(s3.get_object(**self.at(f"honest{number}"))["Body"].read() == body)
             s3.close()
         self.assertEqual(ask_admin("/v1/status", CLUSTER["admin_token"]).status, 200)
+        Key().revoke()
 
     @contextlib.contextmanager
     def within_budget(self):
@@ -218,6 +230,35 @@ class Attacks(BucketTest):
     def test_downloads_are_never_read(self):
         self.outlast(self.long_get())
 
+    def open_while_peers_are_silent(self, request):
+        """For a third of the keys, the node's own disk gives a window, which then waits for the peers' votes."""
+        for key in range(12):
+            self.put(str(key), bytes(16 * MIB))
+        places = itertools.islice(itertools.cycle(itertools.product(range(15), range(12))), 1000)
+        heads = [request(f"{self.bucket}/{key}", f"bytes={at * MIB}-{16 * MIB - 1}").head() for at, key in places]
+        with self.within_budget():
+            with peers_paused():
+                for head in heads:
+                    self.hold(S3, 1, head)
+                    time.sleep(0.001)
+            await_answers(self.crowd)
+            self.wait_for("the crowd to count as slow", is_at_a_standstill)
+            self.assert_served()
+
+    def test_downloads_are_opened_while_peers_are_silent(self):
+        self.open_while_peers_are_silent(lambda source, span: Signed("GET", f"/{source}", headers={"Range": span}))
+
+    def test_copies_are_opened_while_peers_are_silent(self):
+        upload = self.s3.create_multipart_upload(**self.at("copy"))["UploadId"]
+        path = f"/{self.bucket}/copy?partNumber=1&uploadId={upload}"
+
+        def copy(source, span):
+            # The condition fails, which spares the disks.
+            headers = {"x-amz-copy-source": source, "x-amz-copy-source-range": span, "x-amz-copy-source-if-match": '"other"'}
+            return Signed("PUT", path, headers=headers)
+
+        self.open_while_peers_are_silent(copy)
+
     def test_downloads_are_begun_afresh_just_before_each_honest_request(self):
         request, s3, body = self.long_get(), client_without_retries(), os.urandom(4 * MIB)
         put = lambda: s3.put_object(**self.at("honest"), Body=body)
@@ -271,14 +312,9 @@ class Attacks(BucketTest):
     def test_many_ordinary_listings_cut_no_slow_download_off(self):
         body = os.urandom(32 * MIB)
         self.put("slow", body)
-        others = [int(Path(node["pid_file"]).read_text()) for node in CLUSTER["nodes"][1:]]
         with Signed("GET", f"/{self.bucket}/slow").begin() as download:
             self.wait_for("the download to count as slow", is_at_a_standstill)
-            # So that the listings are all under way together.
-            with contextlib.ExitStack() as pause:
-                for other in others:
-                    os.kill(other, signal.SIGSTOP)
-                    pause.callback(os.kill, other, signal.SIGCONT)
+            with peers_paused():
                 self.hold(S3, 200, Signed("GET", f"/{self.bucket}?max-keys=100").head(), SOURCES[:1])
                 time.sleep(0.5)
             await_answers(self.crowd)

@@ -19,8 +19,8 @@ pub(super) const FREE_ANSWER_BYTES: u64 = 64 * 1024;
 const RESERVED_SHARE: u64 = 16;
 const SMALL_UPLOAD_BYTES: u64 = 1 << 20;
 
-/// The memory for bodies is short when less than one part in so many is free.
-const SHORT_SHARE: u64 = 8;
+/// The most that is read in opening an object, however much of it is asked for.
+const WINDOW_BYTES: u64 = 1 << 20;
 
 /// Memory that a connection holds for a body. It is given back when this is dropped.
 pub struct Charge {
@@ -39,36 +39,40 @@ impl Charge {
         &self.connection
     }
 
-    /// Has `make` make an answer, and charges for the bytes that it says the answer will hold,
-    /// unless they are few. A client can ask for one at no cost to itself, so it never gets the
-    /// reserve. An answer that has to wait for memory is dropped meanwhile, and made again.
+    /// Has `open` begin to read an object, and charges for the bytes that it says will be held,
+    /// unless they are few. `open` is told how much it may ask for, and gives no object if that was
+    /// too little. So nothing is read that has not been charged.
     ///
-    /// While memory is short that would waste most of what is made. So `measure` is asked first.
-    pub async fn for_answer<T, F, M>(
+    /// The size is not known at first. While half of the memory is free, a window is charged on the
+    /// chance. A client can ask at no cost to itself, so this never gets the reserve.
+    pub async fn for_reading<T, F>(
         connection: &Arc<Connection>,
-        measure: impl FnOnce() -> M,
-        make: impl Fn() -> F,
-    ) -> S3Result<(T, Option<Arc<Self>>)>
+        open: impl Fn(u64) -> F,
+    ) -> S3Result<(T, Self)>
     where
-        F: Future<Output = S3Result<(T, u64)>>,
-        M: Future<Output = S3Result<u64>>,
+        F: Future<Output = S3Result<(Option<T>, u64)>>,
     {
-        let budget = &connection.clients.pool(Resource::Bodies).budget;
-        let mut charge = None;
-        if budget.used() > budget.limit() - budget.limit() / SHORT_SHARE {
-            charge = Self::for_work(connection, Box::pin(measure()).await?).await?;
+        let mut charge = Self::new(connection);
+        let mut paid_bytes = WINDOW_BYTES;
+        if !charge.grow_within(paid_bytes, connection.clients.limits.body_bytes / 2) {
+            paid_bytes = FREE_ANSWER_BYTES;
         }
         loop {
-            let (answer, bytes) = make().await?;
-            if bytes <= FREE_ANSWER_BYTES {
-                return Ok((answer, None));
+            let object;
+            (object, paid_bytes) =
+                open(if paid_bytes < WINDOW_BYTES { paid_bytes } else { u64::MAX }).await?;
+            let bytes = match paid_bytes {
+                ..=FREE_ANSWER_BYTES => 0,
+                _ => paid_bytes.min(charge.limit_bytes(false)),
+            };
+            if !charge.try_grow(bytes, false) {
+                drop(object);
+                charge.resize(0);
+                Box::pin(charge.wait_for(bytes, false)).await?;
+            } else if let Some(object) = object {
+                charge.resize(bytes);
+                return Ok((object, charge));
             }
-            let growing = charge.get_or_insert_with(|| Self::new(connection));
-            if growing.try_grow(bytes, false) {
-                return Ok((answer, charge.map(Arc::new)));
-            }
-            drop(answer);
-            Box::pin(growing.wait_for(bytes, false)).await?;
         }
     }
 
@@ -135,8 +139,12 @@ impl Charge {
     }
 
     fn try_grow(&mut self, bytes: u64, may_use_reserve: bool) -> bool {
+        self.grow_within(bytes, self.limit_bytes(may_use_reserve))
+    }
+
+    fn grow_within(&mut self, bytes: u64, limit_bytes: u64) -> bool {
         let before = self.share.amount();
-        let has_room = bytes <= before || self.resize(bytes) <= self.limit_bytes(may_use_reserve);
+        let has_room = bytes <= before || self.resize(bytes) <= limit_bytes;
         if !has_room {
             self.resize(before);
         }
@@ -239,6 +247,7 @@ impl AsRef<[u8]> for Charged {
 mod tests {
     use std::cell::Cell;
 
+    use futures::future::join_all;
     use tokio::time::Instant;
 
     use super::*;
@@ -246,25 +255,44 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// Two connections that the node is working for, and so does not evict.
-    fn connections() -> [Arc<Connection>; 2] {
+    /// Connections that the node is working for, and so does not evict.
+    fn connections<const COUNT: usize>() -> [Arc<Connection>; COUNT] {
         let limits = Limits { body_bytes: 16 * MIB, ..Config::default().limits(u64::MAX) };
         let clients = Clients::new("test", limits, &mut Default::default());
-        [(); 2].map(|()| {
+        [(); COUNT].map(|()| {
             let connection = clients.enter([10, 0, 0, 1].into()).ok().unwrap();
             connection.stop_waiting();
             connection
         })
     }
 
+    /// Opens an object of 1 MiB, whose quorum is slow, and adds what it holds meanwhile to `held`.
+    async fn open(most_bytes: u64, held: &Cell<u64>) -> S3Result<(Option<()>, u64)> {
+        held.set(held.get() + most_bytes.min(MIB));
+        sleep(FULL_PAUSE).await;
+        Ok(((most_bytes >= MIB).then_some(()), MIB))
+    }
+
     #[tokio::test(start_paused = true)]
     async fn an_answer_for_which_there_is_no_room_is_not_made() {
-        let ([holder, asker], made) = (connections(), Cell::new(0));
+        let ([holder, asker], read) = (connections(), Cell::new(0));
         let mut held = Charge::new(&holder);
         held.resize(15 * MIB);
-        let make = || async { Ok((made.set(made.get() + 1), MIB)) };
-        assert!(Charge::for_answer(&asker, || async { Ok(MIB) }, make).await.is_err());
-        assert_eq!(made.get(), 0);
+        assert!(Charge::for_reading(&asker, |most| open(most, &read)).await.is_err());
+        assert_eq!(read.get(), FREE_ANSWER_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gets_that_are_opened_together_read_no_window_that_is_not_charged() {
+        let (connections, read) = (connections::<100>(), Cell::new(0));
+        let get = async |it| Charge::for_reading(it, |most| open(most, &read)).await.map(drop);
+        let look = async {
+            sleep(FULL_PAUSE / 2).await;
+            let charged = connections[0].clients.pool(Resource::Bodies).budget.used();
+            assert!(charged > 0 && read.get() <= charged + 100 * FREE_ANSWER_BYTES);
+        };
+        let (outcomes, ()) = tokio::join!(join_all(connections.iter().map(get)), look);
+        assert!(outcomes.iter().all(Result::is_ok));
     }
 
     #[tokio::test(start_paused = true)]

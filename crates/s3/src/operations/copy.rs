@@ -4,6 +4,7 @@ use std::mem;
 
 use cairn_cluster::{ByteRange, Description, Error, Object, Put};
 use futures::StreamExt;
+use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
@@ -16,7 +17,7 @@ use crate::checksum::{self, Algorithm, checksum_fields};
 use crate::clients::Charge;
 use crate::error::from_cluster;
 use crate::metadata::{ObjectRecord, Record, StoredHeaders};
-use crate::payload::{Digests, Payload, Verifier};
+use crate::payload::{self, Digests, Payload, Verifier};
 use crate::tags::Tags;
 use crate::text;
 
@@ -80,13 +81,11 @@ impl Operations {
 
     async fn copy_elsewhere(&self, copy: &CopyRequest<'_>) -> S3Result<Stored> {
         let (permit, condition) = (permit(&copy.request.extensions), copy.precondition.condition());
-        let (bucket, key, headers) = (permit.source(), copy.source_key, &copy.request.headers);
-        let (object, tags) = match copy.tags {
-            Some(_) => (self.open(bucket, key, ByteRange::ALL, headers).await?, Tags::default()),
-            None => self.open_with_tags(bucket, key, ByteRange::ALL, headers).await?,
-        };
+        let (request, key) = (copy.request, copy.source_key);
+        let ((object, tags), charge) =
+            self.open_source(request, key, ByteRange::ALL, copy.tags.is_none()).await?;
         let described = copy.describe(&object.metadata, tags)?;
-        let mut payload = self.bytes_to_copy(copy, object)?;
+        let mut payload = self.bytes_to_copy(copy, object, charge)?;
         let put = self.begin_put(permit, &copy.request.input.key, &payload)?;
         self.store_object(permit, put, &mut payload, described, condition.as_deref()).await
     }
@@ -94,12 +93,12 @@ impl Operations {
     /// It may replace only the object that it read, or it would undo a write that came between. What
     /// it keeps of the headers and tags is read when its turn among conditional writes has come.
     async fn copy_onto_itself(&self, copy: &CopyRequest<'_>) -> S3Result<Stored> {
-        let S3Request { headers, extensions, .. } = copy.request;
-        let (permit, key) = (permit(extensions), copy.source_key);
+        let (permit, key) = (permit(&copy.request.extensions), copy.source_key);
         for _ in 0..MAX_TRIES_ONTO_ITSELF {
-            let object = self.open(permit.source(), key, ByteRange::ALL, headers).await?;
+            let ((object, _), charge) =
+                self.open_source(copy.request, key, ByteRange::ALL, false).await?;
             let source = object.info;
-            let mut payload = self.bytes_to_copy(copy, object)?;
+            let mut payload = self.bytes_to_copy(copy, object, charge)?;
             if !copy.precondition.holds(Some(&source)) {
                 return Err(from_cluster(Error::ConditionFailed { exists: true }));
             }
@@ -120,9 +119,14 @@ impl Operations {
     }
 
     /// The bytes of the source, with the checksum that the copy is to have.
-    fn bytes_to_copy(&self, copy: &CopyRequest<'_>, source: Object) -> S3Result<Payload> {
+    fn bytes_to_copy(
+        &self,
+        copy: &CopyRequest<'_>,
+        source: Object,
+        charge: Charge,
+    ) -> S3Result<Payload> {
         let checksum = ObjectRecord::decode(&source.metadata)?.checksum;
-        let mut payload = self.copy_of(source, copy.request)?;
+        let mut payload = self.copy_of(source, charge, &copy.request.headers)?;
         if let Some(algorithm) = copy.algorithm.or(checksum.map(|it| it.algorithm)) {
             payload.compute(algorithm)?;
         }
@@ -143,9 +147,9 @@ impl Operations {
         let permit = permit(&request.extensions);
         let (_, key) = locate(&input.copy_source)?;
         let wanted = range.map_or(ByteRange::ALL, |(first, last)| ByteRange::Between(first, last));
-        let object = self.open(permit.source(), key, wanted, &request.headers).await?;
+        let ((object, _), charge) = self.open_source(&request, key, wanted, false).await?;
         let size_bytes = object.info.size_bytes;
-        let mut payload = self.copy_of(object, &request)?;
+        let mut payload = self.copy_of(object, charge, &request.headers)?;
         if range.is_some_and(|(_, last)| last >= size_bytes) {
             return Err(s3_error!(InvalidRange, "the source has {size_bytes} bytes"));
         }
@@ -160,9 +164,28 @@ impl Operations {
         }))
     }
 
-    /// What was opened of a copy's source, if that meets the conditions of `request`.
-    fn copy_of<T>(&self, object: Object, request: &S3Request<T>) -> S3Result<Payload> {
+    /// The charge is for the writing too, so that a copy waits for memory only while it holds none.
+    async fn open_source<T: Sync>(
+        &self,
+        request: &S3Request<T>,
+        key: &str,
+        range: ByteRange,
+        with_tags: bool,
+    ) -> S3Result<((Object, Tags), Charge)> {
         let S3Request { headers, extensions, .. } = request;
+        let bucket = permit(extensions).source();
+        let open = |range| async move {
+            match with_tags {
+                true => self.open_with_tags(bucket, key, range, headers).await,
+                false => Ok((self.open(bucket, key, range, headers).await?, Tags::default())),
+            }
+        };
+        let connection = extensions.get().expect("the guard passes a copy's connection on");
+        read::open_charged(connection, range, payload::HELD_BYTES, open).await
+    }
+
+    /// What was opened of a copy's source, if that meets the conditions in `headers`.
+    fn copy_of(&self, object: Object, charge: Charge, headers: &HeaderMap) -> S3Result<Payload> {
         if conditions::ON_SOURCE.judge(headers, &object.info.attributes) != Verdict::Met {
             return Err(s3_error!(PreconditionFailed, "the source does not meet the conditions"));
         }
@@ -170,7 +193,7 @@ impl Operations {
         Ok(Payload::new(
             read::pieces(object.body).boxed(),
             Verifier::new(size_bytes),
-            Charge::new(extensions.get().expect("the guard passes a copy's connection on")),
+            charge,
             self.config.stall_timeout(),
         ))
     }

@@ -62,7 +62,9 @@ impl Operations {
                 (*response.headers_mut(), *response.body_mut()) =
                     self.get_object(request()?, connection).await?;
             }
-            "HeadObject" => *response.headers_mut() = self.head_object(request()?).await?,
+            "HeadObject" => {
+                *response.headers_mut() = self.head_object(request()?, connection).await?
+            }
             "PutObject" => *response.headers_mut() = self.put_object(request()?).await?,
             "DeleteObject" => {
                 let request = request()?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_cluster::{Body, ByteRange, Object, Read};
 use cairn_map::Bucket;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
@@ -29,8 +29,9 @@ use crate::text;
 /// What S3 gives an object that was put without a content type.
 const DEFAULT_CONTENT_TYPE: HeaderValue = HeaderValue::from_static("binary/octet-stream");
 
-/// The most that a get holds: the window being sent, and two that are read ahead.
-const HELD_BYTES: u64 = 3 << 20;
+/// The most that a get holds: two windows that are read ahead, the one being sent, and the one
+/// before it, which stays whole for as long as its last piece waits in the connection's buffer.
+const HELD_BYTES: u64 = 4 << 20;
 
 /// It takes two, unless the object is replaced between them by one with other parts.
 const MAX_PART_OPENINGS: usize = 8;
@@ -41,40 +42,48 @@ impl Operations {
         request: ObjectRequest<'_>,
         connection: &Arc<Connection>,
     ) -> S3Result<(HeaderMap, s3s::Body)> {
-        let open = || async {
-            let (headers, object) = self.open_for_get(&request).await?;
-            let held_bytes = (object.range.end - object.range.start).min(HELD_BYTES);
-            Ok(((headers, object), held_bytes))
+        let (headers, object, charge) = match request.parameter("partNumber") {
+            Some(number) => Box::pin(self.read_part(&request, &number, connection)).await?,
+            None => self.read_range(&request, connection).await?,
         };
-        let measure = || async {
-            let ObjectRequest { permit, key, parts: Parts { headers, .. } } = &request;
-            let object = self.open(permit.bucket(), key, ByteRange::Nothing, headers).await?;
-            let span = to_read(range_in(headers)).clip(object.info.size_bytes);
-            Ok((span.end - span.start).min(HELD_BYTES))
-        };
-        // Before the first piece is taken, since that starts the reading ahead.
-        let ((headers, object), charge) = Charge::for_answer(connection, measure, open).await?;
         Ok((headers, self.send(&request, object, charge, connection).await?))
     }
 
-    async fn open_for_get(&self, request: &ObjectRequest<'_>) -> S3Result<(HeaderMap, Object)> {
-        if let Some(number) = request.parameter("partNumber") {
-            return Box::pin(self.read_part(request, &number)).await;
-        }
-        let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
-        let bucket = permit.bucket();
+    async fn read_range(
+        &self,
+        request: &ObjectRequest<'_>,
+        connection: &Arc<Connection>,
+    ) -> S3Result<(HeaderMap, Object, Charge)> {
+        let Parts { headers, uri, .. } = request.parts;
         let mut range = range_in(headers);
-        let mut object = self.open(bucket, key, to_read(range), headers).await?;
-        if range.is_some() && !conditions::range_stands(headers, &object.info.attributes) {
+        loop {
+            let (object, charge) = self.open_to_send(request, to_read(range), connection).await?;
+            if range.is_none() || conditions::range_stands(headers, &object.info.attributes) {
+                return Ok((describe(&object, range, headers, uri)?, object, charge));
+            }
             range = None;
-            object = self.open(bucket, key, ByteRange::ALL, headers).await?;
         }
-        Ok((describe(&object, range, headers, uri)?, object))
     }
 
-    pub(super) async fn head_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
+    async fn open_to_send(
+        &self,
+        request: &ObjectRequest<'_>,
+        range: ByteRange,
+        connection: &Arc<Connection>,
+    ) -> S3Result<(Object, Charge)> {
+        let ObjectRequest { permit, key, parts: Parts { headers, .. } } = request;
+        let open = |range| self.open(permit.bucket(), key, range, headers).map_ok(|it| (it, ()));
+        let ((object, ()), charge) = open_charged(connection, range, 0, open).await?;
+        Ok((object, charge))
+    }
+
+    pub(super) async fn head_object(
+        &self,
+        request: ObjectRequest<'_>,
+        connection: &Arc<Connection>,
+    ) -> S3Result<HeaderMap> {
         if let Some(number) = request.parameter("partNumber") {
-            return Ok(Box::pin(self.read_part(&request, &number)).await?.0);
+            return Ok(Box::pin(self.read_part(&request, &number, connection)).await?.0);
         }
         let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
         let bucket = permit.bucket();
@@ -89,15 +98,16 @@ impl Operations {
         &self,
         request: &ObjectRequest<'_>,
         number: &str,
-    ) -> S3Result<(HeaderMap, Object)> {
-        let ObjectRequest { permit, key, parts: Parts { method, headers, uri, .. } } = request;
+        connection: &Arc<Connection>,
+    ) -> S3Result<(HeaderMap, Object, Charge)> {
+        let Parts { method, headers, uri, .. } = request.parts;
         let number = part_number(number.parse().unwrap_or(0))?;
         if headers.contains_key(header::RANGE) {
             return Err(s3_error!(InvalidRequest, "ask for a range or a part, not both"));
         }
         let mut opened = ByteRange::Nothing;
         for _ in 0..MAX_PART_OPENINGS {
-            let object = self.open(permit.bucket(), key, opened, headers).await?;
+            let (object, charge) = self.open_to_send(request, opened, connection).await?;
             let Part { span, checksum } = find_part(&object, number)?;
             // HTTP has no way to write a range of no bytes.
             let range = span
@@ -122,7 +132,7 @@ impl Operations {
             if let count @ 1.. = object.info.attributes.parts {
                 answer.insert(X_AMZ_MP_PARTS_COUNT, count.into());
             }
-            return Ok((answer, object));
+            return Ok((answer, object, charge));
         }
         Err(s3_error!(SlowDown, "the object keeps changing; try again"))
     }
@@ -143,7 +153,7 @@ impl Operations {
         &self,
         request: &ObjectRequest<'_>,
         object: Object,
-        charge: Option<Arc<Charge>>,
+        charge: Charge,
         connection: &Arc<Connection>,
     ) -> S3Result<s3s::Body> {
         let Object { range, mut body, .. } = object;
@@ -155,7 +165,7 @@ impl Operations {
             sent_bytes.inc_by(size_bytes);
             return Ok(first.into());
         }
-        let sent_bytes = sent_bytes.clone();
+        let (sent_bytes, charge) = (sent_bytes.clone(), Arc::new(charge));
         let (cut_gets, client) = (self.cut_gets.clone(), connection.clone());
         let path = request.parts.uri.path().to_owned();
         let rest = pieces(body).inspect_err(move |error| {
@@ -164,12 +174,43 @@ impl Operations {
         });
         let frames = stream::iter([Ok(first)]).chain(rest).map_ok(move |piece| {
             sent_bytes.inc_by(piece.len() as u64);
-            Frame::data(match &charge {
-                Some(charge) => charge.clone().attach(piece),
-                None => piece,
-            })
+            Frame::data(charge.clone().attach(piece))
         });
         Ok(s3s::Body::http_body_unsync(StreamBody::new(frames)))
+    }
+}
+
+/// Has `open` open `range` of an object, and charges for reading it and for holding up to
+/// `passed_on_bytes` of it elsewhere.
+pub async fn open_charged<T, F>(
+    connection: &Arc<Connection>,
+    range: ByteRange,
+    passed_on_bytes: u64,
+    open: impl Fn(ByteRange) -> F,
+) -> S3Result<((Object, T), Charge)>
+where
+    F: Future<Output = S3Result<(Object, T)>>,
+{
+    let open = |most_bytes| {
+        open(shortened(range, most_bytes)).map_ok(move |opened| {
+            let span = range.clip(opened.0.info.size_bytes);
+            let bytes = span.end - span.start;
+            let held_bytes = bytes.min(HELD_BYTES) + bytes.min(passed_on_bytes);
+            ((opened.0.range == span).then_some(opened), held_bytes)
+        })
+    };
+    Charge::for_reading(connection, open).await
+}
+
+/// A range that has `most_bytes` at most, and is the same in any object where `range` has no more.
+fn shortened(range: ByteRange, most_bytes: u64) -> ByteRange {
+    let end = |first: u64| first.saturating_add(most_bytes.max(1) - 1);
+    match range {
+        _ if most_bytes == u64::MAX => range,
+        ByteRange::Nothing => range,
+        ByteRange::From(first) => ByteRange::Between(first, end(first)),
+        ByteRange::Between(first, last) => ByteRange::Between(first, last.min(end(first))),
+        ByteRange::Last(count) => ByteRange::Last(count.min(most_bytes)),
     }
 }
 

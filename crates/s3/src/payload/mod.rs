@@ -33,7 +33,7 @@ const BATCH_TIME: Duration = Duration::from_secs(1);
 const PROGRESS_BYTES: usize = 1024;
 
 /// What a streamed body is charged at most: it is only ever held a window or two at a time.
-const HELD_BYTES: u64 = 2 << 20;
+pub const HELD_BYTES: u64 = 2 << 20;
 
 /// The room for the first batch. After that it doubles, so a body has at most twice the room that
 /// it has filled, and batches still end where the coordinator's blocks do.
