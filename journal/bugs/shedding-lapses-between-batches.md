@@ -1,39 +1,48 @@
-# On very slow disks a node stops shedding between two batches, and lets the whole crowd in
+# On very slow disks a node lets the whole crowd in between two batches, or refuses all of it
 
 Kind: hang or crash. Status: partly fixed.
 
 ## How it showed
 
-The long audit's `a_crowd_is_turned_away` failed in 2 of 10 runs on a very busy machine: none of its last 1,000 puts was acknowledged. Hundreds of puts timed out with `ServiceUnavailable`.
+The long audit's `a_crowd_is_turned_away` failed now and then on a busy machine: none of its last 1,000 puts was acknowledged. Hundreds of puts timed out with `ServiceUnavailable`.
 
 ## Cause
 
-The scenario makes each request to a disk take a hundred times as long as the host's disk took. On a busy host a flush then takes 2 to 10 s.
+The scenario makes each request to a disk take a hundred times as long as the host's disk took. Such disks are silent for seconds, and then answer hundreds of commits at once.
 
-A queue is judged only when an answer comes, and its limit lapsed a set time after that. In each of three runs that we watched, it lapsed while the disks were silent and the queue of commits was full.
-That grew from about 280 to 600 at once. Then the disks refused calls as stalled, commits timed out, and all new puts were refused until the queue was back under 256.
+- **The limit lapsed in the silence.** A queue is judged only when an answer comes. A first fix kept the limit until the next answer, unless a commit had timed out. So one quick commit ended it, and so did one that timed out.
+- **Refusing was too quick.** For a second after each batch, writes that found no room were refused at once. The crowd could use up a thousand puts in that time, and have none waiting for the next batch.
 
 ## Fix
 
-A full queue of commits that has refused a write keeps its limit until the next answer, or for two quorum timeouts. If that answer was slow, the limit is renewed.
+A full queue of commits keeps its limit for two quorum timeouts after the last commit that was slow and succeeded. Quick commits and failed ones neither end that nor renew it, so commits that hang
+for one partition cannot keep the writers of others out for longer. This takes the place of three rules.
+
+A write that finds no room waits for it, for up to 2 s, as soon as commits have been silent for 0.2 s.
+
+We played the scenario in simulated time, with disks that take 0.5, 1.5 or 2 s for each write and each flush. Before, 9 of the 12 last thousands of puts had no success. Now each has at least 40.
 
 ## What is left
 
-The scenario still failed 2 of 12 runs on that machine, with four times as much work as processors. With its disks in memory (`--dir /dev/shm`) it held in 6 of 6.
+A commit may take 10 s. It waits for the batch in progress and then for its own, and for a third if a member is recorded as behind meanwhile. So on disks that take over five seconds for a batch most commits time out,
+however few are let in. With no success the node cannot tell that from commits that hang, and now and then lifts its limit. We found no rule of admission that helps. A longer timeout would not help the scenario, whose clients give up after 12 s.
 
-- In one failed run the disks finished 10 of the crowd's commits in the last 11 s, so there was no room to give.
-- In the other the limit lapsed again, as it did in two runs that held. One quick answer has that effect, on purpose: commits that hang for one partition must not keep the writers of others out.
-  We suppose, and have not shown, that the quick answer was the second attempt of a commit.
+**So the scenario still fails where the host's disk is busy.** We timed the slowed requests. In each of 14 failed runs the longest flush took 6 to 38 s, since the host had taken 60 to 380 ms.
+These runs were on a machine with three to ten times as much work as processors:
+
+| Disks | Before | After |
+|---|--:|--:|
+| On the host's disk, which a dozen builds and tests shared | 7 of 14 held | 11 of 25 held |
+| In memory (`--dir /dev/shm`) | not run again | 15 of 15 held |
+
+The load varied. In the six pairs that ran side by side on the host's disk, three runs of each build held.
 
 ## Test
 
-In `crates/cluster/src/policy/admission/tests.rs`: `a_crowd_is_not_let_in_while_slow_disks_pause_between_two_batches`, and for what is left `known_issue_one_quick_commit_lets_a_crowd_in_while_slow_disks_pause`.
+In `crates/cluster/src/policy/admission/tests.rs`: `a_crowd_is_not_let_in_while_slow_disks_pause_between_two_batches`, `quick_commits_let_no_crowd_in_while_slow_disks_pause`,
+`a_commit_that_times_out_lets_no_crowd_in_while_slow_disks_pause` and `a_write_that_finds_no_room_soon_after_a_batch_waits_for_the_next`. `writers_whose_commits_hang_do_not_keep_a_later_writer_out` guards the other side.
+In `crates/cluster/src/tests/admission.rs`: `a_crowd_on_very_slow_disks_is_refused_in_part_and_served_throughout`, and for what is left `known_issue_a_crowd_times_out_on_disks_that_take_six_seconds_for_a_batch`.
 
 ## Cost
 
-If the disks stall during an overload, writes beyond the limit are refused for up to 10 s, where it was 3.5 s.
-
-Attacked: in a model of the queue, 600 writers whose commits all timed out took each slot again as it fell free. The limit then never lapsed, and a writer whose commits
-would have succeeded was refused for as long as they went on. Now neither rule applies from when a commit fails after a long wait until one succeeds after a long wait
-(`writers_whose_commits_hang_do_not_keep_a_later_writer_out`). So on disks that are slow enough for commits to time out, the limit can lapse as it did before.
-With this change the scenario failed 1 run of 6 on a busy machine, and without it 2 of 3. Those failures were not traced.
+After an overload of its disks, a node refuses writes beyond the limit for up to 10 s. On disks that pause for over 0.2 s, a `SlowDown` may come up to 2 s late.

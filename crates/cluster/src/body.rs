@@ -155,6 +155,7 @@ impl Body {
         if self.unread.is_empty() {
             return false;
         }
+        let _waiting = self.share.as_ref().map(|share| self.node.body_waits(share));
         let mut answers = FuturesUnordered::from_iter(self.hold_elsewhere());
         self.keep_leases();
         let Config { quorum_timeout, min_hedge, .. } = self.node.config;
@@ -229,6 +230,7 @@ impl Body {
     }
 
     async fn fetch(&mut self) -> Result<(), Refusal> {
+        let _waiting = self.share.as_ref().map(|share| self.node.body_waits(share));
         let timeout = self.node.config.call_timeout(self.priority == Priority::Background);
         if self.unread.end > self.node.config.window_bytes {
             self.hold_elsewhere();

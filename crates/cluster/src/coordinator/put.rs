@@ -137,6 +137,7 @@ impl Put {
         self.coordinator
             .node
             .charge(&mut self.share, come_bytes.min(WINDOWS_HELD * window_bytes))?;
+        let _waiting = self.waits();
         while let Some(block) = self.cut(&mut bytes) {
             self.cut_bytes += block.bytes().len() as u64;
             self.window.push(block);
@@ -152,6 +153,10 @@ impl Put {
             Some(put_stream) => Box::pin(put_stream.catch_up()).await,
             None => Ok(()),
         }
+    }
+
+    fn waits(&self) -> Share {
+        self.coordinator.node.body_waits(&self.share)
     }
 
     /// The next whole block, copied only if it does not lie within `bytes`.
@@ -219,6 +224,7 @@ impl Put {
         etag: [u8; 16],
         metadata: impl FnOnce(Description) -> Option<Bytes>,
     ) -> Result<ObjectInfo, Error> {
+        let _waiting = self.waits();
         let (key, body) = self.finish().await?;
         self.coordinator.replace_with_copy(&key, source, etag, body, metadata).await
     }
@@ -230,6 +236,7 @@ impl Put {
         metadata: Bytes,
         condition: &Condition<'_>,
     ) -> Result<ObjectInfo, Error> {
+        let _waiting = self.waits();
         let (key, body) = self.finish().await?;
         let Self { coordinator, size_bytes, .. } = &self;
         let (mut proposer, version, dating) = coordinator.prepare_if(&key, condition).await?;
@@ -245,6 +252,7 @@ impl Put {
     /// Makes the object visible. Done once two replicas have flushed it, and the third has too or
     /// is marked behind.
     pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
+        let _waiting = self.waits();
         let (key, body) = self.finish().await?;
         let info =
             self.coordinator.write_object(&key, etag, metadata, body, self.size_bytes).await?;

@@ -37,8 +37,16 @@ impl Node {
     /// Fails if a body that will come to hold `bytes` should not be begun.
     pub(crate) fn admit_body(&self, bytes: u64) -> Result<(), Error> {
         let is_admitted = bytes <= self.config.window_bytes
-            || self.admission.admits_long_body(&self.transfers, self.now());
+            || self.admission.admits_long_body(&self.waiting_bodies, self.now());
         if is_admitted { Ok(()) } else { Err(self.refuse()) }
+    }
+
+    /// Counts the body that `holds` this against new ones, until the result is dropped. One that is
+    /// waiting for its client is no load, and must not keep others out.
+    pub(crate) fn body_waits(&self, holds: &Share) -> Share {
+        let mut waiting = self.waiting_bodies.share();
+        waiting.resize(holds.amount());
+        waiting
     }
 
     /// Fails if a large write of `key` that was admitted should not send its `bytes` after all.

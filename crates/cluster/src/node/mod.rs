@@ -46,6 +46,8 @@ pub struct Node {
     pub(crate) counters: Counters,
     jobs: Jobs,
     pub(crate) transfers: Budget,
+    /// As much of `transfers` as is held by bodies that wait for the cluster, and not for a client.
+    pub(crate) waiting_bodies: Budget,
     /// For the first windows that its disks are reading. No coordinator knows their sizes yet.
     pub(crate) first_windows: Budget,
     /// For the windows by which puts are ahead of their replicas.
@@ -67,6 +69,7 @@ impl Node {
             counters: Counters::default(),
             jobs: Jobs::new(env.runtime.clone()),
             transfers: Budget::new(config.transfer_bytes),
+            waiting_bodies: Budget::new(config.transfer_bytes),
             first_windows: Budget::new(config.transfer_bytes / 4),
             lead: Budget::new(config.lead_bytes),
             admission: AdmissionControl::new(&config).into(),

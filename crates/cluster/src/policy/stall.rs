@@ -19,7 +19,11 @@ impl StallClock {
     }
 
     pub fn has_stalled(&self, now: Instant) -> bool {
-        now - Instant(Duration::from_micros(self.progressed_at_us.load(Relaxed))) > self.threshold
+        self.silence(now) > self.threshold
+    }
+
+    pub fn silence(&self, now: Instant) -> Duration {
+        now - Instant(Duration::from_micros(self.progressed_at_us.load(Relaxed)))
     }
 
     /// Notes progress, but only once in each `period`, so that all threads can keep their copies

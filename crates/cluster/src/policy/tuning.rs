@@ -57,7 +57,7 @@ pub const MAX_BASE_WAIT: Duration = ms(200);
 /// Throughput is averaged over about this long. Less would follow each batch of answers.
 pub const THROUGHPUT_WINDOW: Duration = ms(400);
 /// A node that sheds begins a long body only while one part in so many of its memory for bodies is
-/// in use. A larger part would begin more bodies than it can finish.
+/// held by those that wait for the cluster. A larger part would begin more bodies than it can finish.
 pub const LONG_BODY_SHARE: u64 = 32;
 /// So many refusals a second for each thread take about a thirtieth of the processors. More would
 /// tell more clients at once, and serve fewer.

@@ -1,6 +1,6 @@
 //! Which requests a node sheds.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use cairn_map::DiskId;
@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::stage::{Stage, WINDOW, body};
 use super::world::{Fate, HOP};
 use crate::policy::tuning::REQUESTS_PER_WINDOW;
-use crate::{Config, Error, key};
+use crate::{ByteRange, Config, Error, key};
 
 const RUN: Duration = Duration::from_secs(12);
 
@@ -65,15 +65,9 @@ async fn a_stall_of_every_disk_delays_requests_and_fails_none() {
     assert!(stage.count("overloads") > 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwards() {
-    let config = Config { transfer_bytes: 32 * WINDOW as u64, ..Stage::config() };
-    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
-    let (short, long) = (body(0, 100), body(1, 3 * WINDOW));
-    stage.put("k", &short).await.unwrap();
-    let mut begun = stage.client.put(&stage.bucket, "begun", long.len() as u64);
-    begun.write(long.slice(..2 * WINDOW)).await.unwrap();
-
+/// Runs `meanwhile` once gets have overloaded the node, and returns when that is over.
+async fn during_an_overload(stage: &Stage, meanwhile: impl Future<Output = ()>) {
+    stage.put("k", &body(0, 100)).await.unwrap();
     (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(200)));
     let end = Instant::now() + RUN / 4;
     let client = async |nth: u64| {
@@ -82,16 +76,56 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
             stage.get("k").await.unwrap();
         }
     };
-    let puts = async {
+    let meanwhile = async {
         sleep(RUN / 6).await;
         assert!(!stage.client.node.admits_read());
-        assert_eq!(stage.put("long", &long).await, Err(Error::Overloaded));
-        stage.put("short", &short).await.unwrap();
-        stage.put("two windows", &long.slice(..2 * WINDOW)).await.unwrap();
+        meanwhile.await;
     };
-    join(join_all((0..400).map(client)), puts).await;
+    join(join_all((0..400).map(client)), meanwhile).await;
     sleep(Duration::from_secs(1)).await;
+}
+
+async fn stage_with_little_memory() -> Stage {
+    let config = Config { transfer_bytes: 32 * WINDOW as u64, ..Stage::config() };
+    Stage::with(3, vec![[1, 2, 3]], config).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwards() {
+    for begun_is_put in [true, false] {
+        let stage = stage_with_little_memory().await;
+        let (short, long, longer) = (body(0, 100), body(1, 3 * WINDOW), body(2, 40 * WINDOW));
+        stage.put("begun", &longer).await.unwrap();
+        let slow = ["Append", "Read"]
+            .map(|call| [1, 2, 3].map(|node| (node, call, Fate::Delayed(RUN / 60))));
+        stage.obstruct(slow.as_flattened());
+        let begun = async {
+            sleep(RUN / 12).await;
+            match begun_is_put {
+                true => _ = stage.put("begun", &longer).await.unwrap(),
+                false => _ = stage.get("begun").await.unwrap(),
+            }
+        };
+        let puts = async {
+            assert_eq!(stage.put("long", &long).await, Err(Error::Overloaded));
+            stage.put("short", &short).await.unwrap();
+            stage.put("two windows", &long.slice(..2 * WINDOW)).await.unwrap();
+        };
+        join(begun, during_an_overload(&stage, puts)).await;
+        stage.put("long", &long).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_whose_clients_have_stopped_keep_no_long_body_out_of_an_overloaded_node() {
+    let (stage, long) = (stage_with_little_memory().await, body(1, 5 * WINDOW));
     stage.put("long", &long).await.unwrap();
+    let mut upload = stage.client.put(&stage.bucket, "begun", long.len() as u64);
+    upload.write(long.slice(..2 * WINDOW)).await.unwrap();
+    let mut download =
+        stage.client.get(&stage.bucket, "long", ByteRange::ALL.into()).await.unwrap();
+    download.body.next().await.unwrap();
+    during_an_overload(&stage, async { _ = stage.put("honest", &long).await.unwrap() }).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -245,4 +279,44 @@ async fn fewer_slow_gets_are_an_overload_if_each_reads_a_window() {
         join_all((0..200).map(client)).await;
         assert_eq!(refused.get(), sheds, "with {size_bytes} bytes each");
     }
+}
+
+/// The audit's `a_crowd_is_turned_away`, on disks that take exactly `latency_ms` for each write
+/// and each flush.
+async fn a_crowd_is_served_throughout(latency_ms: u64) {
+    let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+    stage.put("k", &body(0, 10)).await.unwrap();
+    (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(latency_ms)));
+    let (begun, outcomes) = (Cell::new(0), RefCell::new(vec![None; 6000]));
+    let client = async |nth: u64| {
+        sleep(Duration::from_millis(nth)).await;
+        while let number @ ..6000 = begun.replace(begun.get() + 1) {
+            if stage.client.node.admit(true).await {
+                let outcome = stage.put(&(number % 600).to_string(), &body(nth, 10)).await;
+                outcomes.borrow_mut()[number] = Some(outcome.is_ok());
+            }
+            sleep(Duration::from_millis(100 + nth / 6)).await;
+        }
+    };
+    join_all((0..600).map(client)).await;
+    // Shedding has begun by the third thousand.
+    for outcomes in outcomes.borrow().chunks(1000).skip(2) {
+        let count = |wanted| outcomes.iter().filter(|&&it| it == wanted).count();
+        let (served, failed) = (count(Some(true)), count(Some(false)));
+        assert!(served > failed, "too few are served: {served}, and {failed} time out");
+        assert!(count(None) > 0, "nobody is refused");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_on_very_slow_disks_is_refused_in_part_and_served_throughout() {
+    for latency_ms in [500, 1500, 2000] {
+        a_crowd_is_served_throughout(latency_ms).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "too few are served")]
+async fn known_issue_a_crowd_times_out_on_disks_that_take_six_seconds_for_a_batch() {
+    a_crowd_is_served_throughout(3000).await;
 }

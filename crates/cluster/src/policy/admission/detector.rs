@@ -34,8 +34,6 @@ pub(super) struct Tick {
     /// By those that were served, in all.
     pub waited: Duration,
     pub left_waiting: u64,
-    /// Whether the last long wait was in vain.
-    pub hangs: bool,
 }
 
 #[derive(Default)]
@@ -112,12 +110,8 @@ impl OverloadDetector {
     }
 
     fn keeps_refusing(&mut self, tick: &Tick) -> bool {
-        // Going by the served, so that requests which are stuck cannot keep a limit in force. But
-        // a tick that ends a slow disk's silence has only the first answer of its batch.
-        let limit = self.concurrency_limit();
-        let is_slow =
-            !tick.hangs && tick.mean_wait() > self.slow_wait() && self.waiting(tick) >= limit;
-        let is_full = tick.refused > 0 && (tick.mean_waiting() > limit / 4 || is_slow);
+        // Going by the served, so that requests which are stuck cannot keep a limit in force.
+        let is_full = tick.refused > 0 && tick.mean_waiting() > self.concurrency_limit() / 4;
         self.refusing_for = if is_full { self.refusing_for + tick.length } else { Duration::ZERO };
         self.refusing_for > STEADY_REFUSALS
     }

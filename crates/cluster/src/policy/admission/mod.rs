@@ -50,7 +50,7 @@ impl AdmissionControl {
         counters: &Counters,
     ) -> bool {
         let end = runtime.now() + self.reads.stall.threshold * 2;
-        while self.has_stalled(runtime.now()) && runtime.now() < end {
+        while self.has_stalled(writes, runtime.now()) && runtime.now() < end {
             runtime.sleep(TICK).await;
             if self.admits(writes, || runtime.now()) {
                 return true;
@@ -87,8 +87,8 @@ impl AdmissionControl {
     }
 
     /// Whether load is being shed and nothing is answered. When that ends, many may find room.
-    fn has_stalled(&self, now: Instant) -> bool {
-        self.reads.has_stalled(now) || self.commits.has_stalled(now)
+    fn has_stalled(&self, writes: bool, now: Instant) -> bool {
+        self.reads.has_stalled(now) || (writes && self.commits.has_stalled(now))
     }
 
     /// How long a commit of `bytes` may take. One that is given up in a queue is written all the

@@ -1,6 +1,6 @@
 //! Counting the requests that wait at one phase, without a lock, and keeping to a limit on them.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,13 +21,15 @@ pub(crate) struct RequestQueue {
     length: AtomicU64,
     limit: AtomicU64,
     shedding_until_us: AtomicU64,
-    /// How long a full queue goes on refusing, if no answer comes to judge it by.
+    /// For how long slow disks may be silent between two batches.
     longest_silence: Duration,
-    /// Set by the first refusal of a tick, and cleared when that ends.
-    silent_until_us: AtomicU64,
-    /// Whether the last long wait was in vain. Then silence is no sign of slow disks: the queue may
-    /// be full of commits that hang, and only letting others in can show that theirs do not.
-    hangs: AtomicBool,
+    /// That long after a request last *succeeded* in spite of a long wait or an overload. Commits that
+    /// hang for some partitions do not renew it, and so cannot keep the writers of others out.
+    slow_until_us: AtomicU64,
+    /// The same as of the last refusal. Until then the queue sheds whenever it is full.
+    limited_until_us: AtomicU64,
+    /// After so long without an answer, a request that finds no room is kept waiting for one.
+    pause: Duration,
     backlogged_until_us: AtomicU64,
     /// Of the last tick in which it was backlogged.
     mean_wait_us: AtomicU64,
@@ -50,14 +52,17 @@ pub(crate) struct Slot<'a> {
 
 impl RequestQueue {
     pub(super) fn new(phase: Phase, config: &Config) -> Self {
-        let limits = config.latency_limits;
-        let latency_limit = if phase == Phase::Read { limits.get } else { limits.put };
+        let (limits, stall) = (config.latency_limits, StallClock::new(config));
         // Reads may be waiting for a quorum that is not there. Commits have all ended by then.
-        let longest_silence = config.quorum_timeout * if phase == Phase::Read { 0 } else { 2 };
+        let (latency_limit, longest_silence, pause) = match phase {
+            Phase::Read => (limits.get, Duration::ZERO, stall.threshold),
+            Phase::Commit => (limits.put, config.quorum_timeout * 2, 2 * TICK),
+        };
         Self {
             window_bytes: config.window_bytes,
             longest_silence,
-            stall: StallClock::new(config),
+            pause,
+            stall,
             detector: Mutex::new(OverloadDetector::new(phase, latency_limit)),
             ..Self::default()
         }
@@ -93,14 +98,15 @@ impl RequestQueue {
 
     pub fn has_room(&self, now: impl Fn() -> Instant) -> bool {
         let has_room = self.length() < self.limit() || !self.is_shedding(now());
-        if !has_room && self.refused.fetch_add(1, Relaxed) == 0 {
-            self.silent_until_us.store(micros(now() + self.longest_silence), Relaxed);
+        if !has_room {
+            self.refused.fetch_add(1, Relaxed);
+            self.limited_until_us.store(self.slow_until_us.load(Relaxed), Relaxed);
         }
         has_room
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
-        self.is_shedding(now) && self.stall.has_stalled(now)
+        self.is_shedding(now) && self.stall.silence(now) > self.pause
     }
 
     pub(super) fn served_per_second(&self) -> u64 {
@@ -122,9 +128,7 @@ impl RequestQueue {
 
     pub fn is_shedding(&self, now: Instant) -> bool {
         micros(now) < self.shedding_until_us.load(Relaxed)
-            || (micros(now) < self.silent_until_us.load(Relaxed)
-                && self.length() >= self.limit()
-                && !self.hangs.load(Relaxed))
+            || (micros(now) < self.limited_until_us.load(Relaxed) && self.length() >= self.limit())
     }
 
     /// Whether clients are queueing, so that other work should make way.
@@ -138,9 +142,9 @@ impl RequestQueue {
         Duration::from_micros(mean_wait_us.unwrap_or_default())
     }
 
-    fn end_tick_if_due(&self, now: Instant) {
-        let Some(length) = self.stall.progressed(now, TICK) else { return };
-        self.silent_until_us.store(0, Relaxed);
+    /// Says whether that has shown an overload.
+    fn end_tick_if_due(&self, now: Instant) -> bool {
+        let Some(length) = self.stall.progressed(now, TICK) else { return false };
         let tick = Tick {
             ended: now,
             length,
@@ -148,48 +152,45 @@ impl RequestQueue {
             refused: self.refused.swap(0, Relaxed),
             waited: Duration::from_micros(self.waited_us.swap(0, Relaxed)),
             left_waiting: self.length(),
-            hangs: self.hangs.load(Relaxed),
         };
         if tick.mean_waiting() > BACKLOG_LENGTH {
             self.mean_wait_us.store(tick.mean_wait().as_micros() as u64, Relaxed);
             self.backlogged_until_us.store(micros(now + 2 * TICK), Relaxed);
         }
         let mut detector = self.detector.lock();
-        if let Some(period) = detector.note(&tick) {
+        let period = detector.note(&tick);
+        if let Some(period) = period {
             self.shedding_until_us.fetch_max(micros(now + period), Relaxed);
         }
         self.limit.store(detector.concurrency_limit(), Relaxed);
         self.served_per_second.store(detector.served_per_second as u64, Relaxed);
+        period.is_some()
     }
 }
 
 impl Slot<'_> {
     /// The phase has succeeded. One that fails says nothing about how fast the rest are.
     pub fn served(self, now: Instant) {
-        if self.has_waited_long(now) {
-            self.queue.hangs.store(false, Relaxed);
+        if self.count(now) || self.has_waited_long(now) {
+            self.queue.slow_until_us.store(micros(now + self.queue.longest_silence), Relaxed);
         }
-        self.count(now);
     }
 
     fn has_waited_long(&self, now: Instant) -> bool {
         now - self.joined > self.queue.stall.threshold
     }
 
-    fn count(self, now: Instant) {
+    fn count(&self, now: Instant) -> bool {
         self.queue.served.fetch_add(self.weight, Relaxed);
         let waited_us = (now - self.joined).as_micros() as u64;
         self.queue.waited_us.fetch_add(waited_us * self.weight, Relaxed);
-        self.queue.end_tick_if_due(now);
+        self.queue.end_tick_if_due(now)
     }
 
     /// A commit has failed. If it waited through a stall, then its wait is all that there is to go by.
     pub fn failed(self, now: Instant) {
-        if self.has_waited_long(now) {
-            self.queue.hangs.store(true, Relaxed);
-            if self.queue.stall.has_stalled(now) {
-                self.count(now);
-            }
+        if self.has_waited_long(now) && self.queue.stall.has_stalled(now) {
+            self.count(now);
         }
     }
 }

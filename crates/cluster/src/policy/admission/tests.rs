@@ -164,21 +164,45 @@ fn a_crowd_is_not_let_in_while_slow_disks_pause_between_two_batches() {
     assert_eq!(server.run(300, 2, 0).1, 0);
 }
 
-#[test]
-#[should_panic(expected = "the crowd was let in")]
-fn known_issue_one_quick_commit_lets_a_crowd_in_while_slow_disks_pause() {
-    let queue = admission().commits;
-    let mut server = Server::new(&queue);
+/// Disks that have kept 600 writers waiting for twelve seconds, and have now been silent for three.
+fn paused_under_a_crowd(queue: &RequestQueue) -> Server<'_> {
+    let mut server = Server::new(queue);
     for ms in 0..12_000 {
         server.run(1, usize::from(server.waiting.len() < 600), ms % 2);
     }
     server.run(3000, 1, 0);
     assert_eq!(queue.length(), queue.limit());
+    server
+}
+
+#[test]
+fn quick_commits_let_no_crowd_in_while_slow_disks_pause() {
+    let queue = admission().commits;
+    let mut server = paused_under_a_crowd(&queue);
     for _ in 0..2 {
         queue.join(server.now).served(server.now);
         server.run(1500, 0, 0);
     }
     assert_eq!(server.run(300, 1, 0).1, 300, "the crowd was let in");
+}
+
+#[test]
+fn a_commit_that_times_out_lets_no_crowd_in_while_slow_disks_pause() {
+    let queue = admission().commits;
+    let mut server = paused_under_a_crowd(&queue);
+    server.waiting.pop_front().unwrap().1.failed(server.now);
+    assert_eq!(server.run(6000, 1, 0).1, 5999, "the crowd was let in");
+}
+
+/// Otherwise a crowd is refused as fast as it can ask, and none of it may be there for the next batch.
+#[test]
+fn a_write_that_finds_no_room_soon_after_a_batch_waits_for_the_next() {
+    let admission = admission();
+    let mut server = paused_under_a_crowd(&admission.commits);
+    server.run(200, 1, 1);
+    assert!(!admission.has_stalled(true, server.now));
+    server.run(300, 1, 0);
+    assert!(admission.has_stalled(true, server.now) && !admission.has_stalled(false, server.now));
 }
 
 #[test]
