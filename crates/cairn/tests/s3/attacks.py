@@ -230,6 +230,20 @@ class Attacks(BucketTest):
     def test_downloads_are_never_read(self):
         self.outlast(self.long_get())
 
+    def test_reads_that_first_find_out_their_size_give_all_their_bytes(self):
+        self.hold(S3, 12, self.long_get())
+        self.wait_for("half of the memory", lambda: metric("s3_body_bytes") > BODY_BYTES / 2)
+        read = lambda key, **options: self.s3.get_object(**self.at(key), **options)["Body"].read()
+        for size in 0, 10, 64 * KIB, 64 * KIB + 1, 200 * KIB, 3 * MIB:
+            body = os.urandom(size)
+            self.put("key", body)
+            self.s3.copy_object(**self.at("copy"), CopySource=self.at("key"))
+            self.assertTrue(read("key") == read("key", PartNumber=1) == read("copy") == body, size)
+            spans = {"5-": body[5:], "5-70000": body[5:70001], "-7": body[-7:], "-70000": body[-70000:]}
+            for span, wanted in spans.items() if size else []:
+                self.assertTrue(read("key", Range=f"bytes={span}") == wanted, (size, span))
+        self.assertGreater(metric("s3_body_bytes"), BODY_BYTES / 2)
+
     def open_while_peers_are_silent(self, request):
         """For a third of the keys, the node's own disk gives a window, which then waits for the peers' votes."""
         for key in range(12):
