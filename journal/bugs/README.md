@@ -74,17 +74,17 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [On an overloaded machine, a flood of unread downloads can take a node slightly over its memory for clients](a-flood-of-downloads-overshoots.md) | **open** |
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
-| [On very slow disks a node stops shedding between two batches, and lets the whole crowd in](shedding-lapses-between-batches.md) | **partly fixed** |
+| [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
+| [A flood of downloads or copies takes a node over its memory for clients](a-flood-of-downloads-overshoots.md) | fixed |
 | [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
 | [A hung disk stalls the hand-over of leftovers, and with it its own rebuild](a-hung-disk-stalls-the-hand-over.md) | fixed |
 | [A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`](a-late-drive-and-dev-without-a-registry.md) | fixed |
@@ -136,6 +136,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A client's long changes of the map starve revocations](long-changes-starve-revocations.md) | fixed |
 | [Names that collide in a hash stall gets in every bucket](names-that-collide-in-a-hash.md) | fixed |
 | [Some requests are neither honoured nor refused](parts-of-a-request-are-passed-over.md) | fixed |
+| [While a node sheds load, transfers whose clients have stopped keep all long ones out](stalled-bodies-keep-long-ones-out.md) | fixed |
 | [Anybody can fill the log at 100 MiB a second](strangers-fill-the-log.md) | fixed |
 | [Uploads that trickle, stop or hang up keep room from everybody else](uploads-keep-room-they-only-declared.md) | fixed |
 
