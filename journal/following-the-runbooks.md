@@ -19,4 +19,19 @@ put and deleted before each step, and afterwards every key's bytes and a listing
 | A power cut with etcd, ended in each of the four ways | The advised `declare-lost` [was refused](bugs/steps-of-the-guide-that-did-not-work.md). |
 | etcd and all folders lost | [One rebuild was not enough](bugs/steps-of-the-guide-that-did-not-work.md) soon after another. Partitions that had moved also need `accept-survivors`. |
 
-Not followed: block devices, separate machines, etcd with TLS, the systemd unit, a drive that hangs, a node that sheds load, and a slow rebuild.
+## A second time, at commit c8219df
+
+Somebody else followed them on three to seven nodes with etcd, each cluster in a network namespace. Three clients put, tagged, uploaded in parts, deleted and checked all the while. After each runbook
+every key, its tags, a listing and `/health/whole` were checked, and the three copies of 25 keys. Steps were also given twice, too early and half way.
+
+| Runbook | How it went |
+|---|---|
+| Set-up, restarting, adding and retiring, a dead machine, the secret, a leaked key | As written. |
+| A failed disk, a full `state_dir`, a severed node, a full cluster, two disks lost | As written. |
+| etcd down, over its quota, lost and restored; a power cut, ended in four ways | As written. |
+| Upgrading from 13e223f: as written, with a dead node, half way, and starting the old build afterwards | Nothing was lost. |
+| A backup, one node at a time | [It lacked objects](bugs/a-slow-backup-lacks-objects.md) if the copying was slow. |
+| Restoring disks and whole machines: on block devices, at new addresses, after false starts, from 13e223f's images, from retired machines' images, with nothing but the images | Each ended with all that was in the backup. [The advice on the way](bugs/advice-that-misleads-an-operator.md) was missing or wrong in places. |
+| Moving a node; replacing a drive that hangs | [The text lacked a step](bugs/advice-that-misleads-an-operator.md). |
+
+Never followed: separate machines, etcd with TLS, the systemd unit, a node that sheds load, and a slow rebuild.

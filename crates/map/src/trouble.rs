@@ -35,7 +35,8 @@ pub enum Trouble {
     Behind { disk: DiskId, partitions: usize },
     #[error(
         "in {partitions} partitions two disks lost their writes, and the third may lack some; \
-         older keys there give errors until an operator accepts the survivors"
+         older keys there give errors until an operator accepts the survivors; bring back whatever \
+         disks you can, and then run `cairn admin accept-survivors`"
     )]
     Doubted { partitions: usize },
 }

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use cairn_cluster::Operation;
-use cairn_map::{AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Presence, Right};
+use cairn_map::{
+    AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Presence, Right, registry,
+};
 use futures::future::join_all;
 use serde::de::IgnoredAny;
 
@@ -15,7 +17,7 @@ const BY_NUMBER: &str = "give the number of the disk that you mean, from `cairn 
 pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
     let host = daemon.host()?;
     // Names are resolved in the latest map if there is one to be had. Rebuilding needs none.
-    let _ = host.node().refresh().await;
+    let latest = host.node().refresh().await;
     let map = host.node().map();
     let live = |target| disks(&map, target, |disk| !disk.is_lost());
     let grant =
@@ -69,6 +71,11 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             host.operate(Operation::ForgetDisks(disks(&map, target, |_| true)?)).await?;
             format!("Forgot {target}. Take it out of the node's configuration.")
         }
+        Command::AcceptSurvivors { partition: None }
+            if latest.as_ref().is_ok_and(|map| map.doubted().next().is_none()) =>
+        {
+            "No partition is in doubt now, so nothing was accepted.".into()
+        }
         Command::AcceptSurvivors { partition } => {
             // A drive that has only just been plugged in is within reach too.
             let look = |node| daemon.send::<IgnoredAny>(node, AdminCall::OpenMissingDisks);
@@ -78,6 +85,10 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             "Accepted what survived.".into()
         }
         Command::RebuildRegistry { without, with } => {
+            // Otherwise the nodes, which cannot compare their maps with it, would seem to be gone.
+            if let Err(error @ registry::Error::Unavailable(_)) = latest {
+                return Err(error.into());
+            }
             let gone: Vec<_> = without.iter().filter(|name| !with.contains(name)).collect();
             let (without, with) = (without.clone(), with.clone());
             host.operate(Operation::RebuildRegistry { without, with }).await?;
@@ -88,7 +99,7 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
                 let dead = nodes.flat_map(|node| map.disks_of(node.id)).filter(|it| !it.is_lost());
                 host.operate(Operation::DeclareLost(dead.map(|disk| disk.id).collect())).await?;
             }
-            "Rebuilt the registry. Every disk is now synced with its peers again.".into()
+            "Rebuilt the registry. `cairn admin status` says what is still waited for.".into()
         }
         Command::TrustRegistry => {
             host.operate(Operation::TrustRegistry).await?;

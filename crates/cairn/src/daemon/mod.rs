@@ -73,7 +73,10 @@ impl Daemon {
 
     /// An error until the node has a map.
     pub fn host(&self) -> Result<&Arc<Host>> {
-        self.host.get().context("this node is opening its disks, or waiting for the registry")
+        self.host.get().context(
+            "this node is opening its disks, or waiting for the registry; its log says which, and \
+             what to do",
+        )
     }
 
     /// What the clients of the S3 port may hold. The admin port has the same timeouts.
@@ -112,9 +115,16 @@ impl Daemon {
         }
         let (began, mut diagnosis) = (Instant::now(), host.diagnose().await);
         // Without the registry, no node knows that its map is the newest.
-        diagnosis.troubles.splice(..0, host.registry_problem().map(|problem| problem.to_string()));
+        let problem = host.registry_problem().map(|problem| problem.to_string());
+        diagnosis.troubles.splice(..0, problem.or_else(|| self.why_not_enrolled(host)));
         *last = Some((began, diagnosis.clone()));
         Ok(diagnosis)
+    }
+
+    /// What keeps this node from taking its place in the map. No peer can tell, as it answers none.
+    fn why_not_enrolled(&self, host: &Host) -> Option<String> {
+        let mut jobs = host.node().jobs().into_iter();
+        jobs.find(|job| self.enrolled.get().is_none() && job.name == "join")?.last_error
     }
 
     /// Answers a call from another node. Only what is brief runs on the connection's task.

@@ -100,6 +100,7 @@ pub fn run(args: AdminArgs) -> Result<()> {
         }
         Action::Command(command) => {
             let command = &args.with_every_node(command.clone())?;
+            args.refuse_to_lose_a_running_node(command)?;
             if let Some(warning) = warning(command, &status).filter(|_| !args.yes) {
                 confirm(&warning)?;
             }
@@ -130,6 +131,27 @@ impl AdminArgs {
             with.extend(unnamed.collect::<Vec<_>>());
         }
         Ok(command)
+    }
+
+    /// A node at a new address seems gone to its peers, but the operator's list still leads to it.
+    fn refuse_to_lose_a_running_node(&self, command: &Command) -> Result<()> {
+        let Command::RebuildRegistry { without, with } = command else { return Ok(()) };
+        if self.config.is_some() {
+            return Ok(());
+        }
+        let manifest = Manifest::load(&self.cluster)?;
+        let is_gone = |name| without.contains(name) && !with.contains(name);
+        for node in manifest.nodes.iter().filter(|node| is_gone(&node.name)) {
+            ensure!(
+                AdminClient::of(&manifest, node).status().is_err(),
+                "{} is running at {}, and --without would declare its disks lost, so nothing was \
+                 done. If it has a new address or has yet to join, name it in --with too. If it \
+                 must go, stop it first",
+                node.name,
+                node.admin
+            );
+        }
+        Ok(())
     }
 
     fn show(&self, value: &impl Serialize, for_people: String) -> Result<()> {
@@ -204,7 +226,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         Command::RebuildRegistry { with, .. } => format!(
             "This replaces whatever the registry holds with the newest map that any node has. Every \
              disk is then synced with its peers. It waits for the nodes in that map, and for {}. Name \
-             any other node with --with, or its writes are given up.",
+             any other node with --with, or its writes are given up. The disks of a node that is only \
+             in --without are declared lost, for ever.",
             with.join(", ")
         ),
         Command::TrustRegistry => "This says that the registry was not restored from a backup. If it \

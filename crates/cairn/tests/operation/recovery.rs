@@ -1,6 +1,7 @@
 //! Getting a cluster back when etcd, or more than etcd, is gone.
 
 use std::fs;
+use std::process::Command;
 
 use cairn::{Done, Manifest, WHOLE_PATH};
 
@@ -29,11 +30,7 @@ fn lose_every_state_dir(cluster: &Cluster) {
     }
 }
 
-#[test]
-fn the_registry_is_rebuilt_when_every_node_has_a_new_address() {
-    let mut etcd = EtcdCluster::start();
-    let mut cluster = stopped_cluster(&etcd);
-    etcd.wipe();
+fn change_every_address(cluster: &mut Cluster) {
     for file in (0..3).map(|node| cluster.config_path(node)).chain([cluster.manifest_path()]) {
         let text = fs::read_to_string(&file).unwrap();
         let moved = |text: String, node| {
@@ -42,6 +39,66 @@ fn the_registry_is_rebuilt_when_every_node_has_a_new_address() {
         fs::write(file, (1..=3).fold(text, moved)).unwrap();
     }
     cluster.manifest = Manifest::load(&cluster.manifest_path()).unwrap();
+}
+
+#[test]
+fn status_names_each_step_of_a_restore_at_new_addresses() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    let disks: Vec<_> = cluster.manifest.nodes.iter().flat_map(|it| it.disks.clone()).collect();
+    for disk in &disks {
+        let mut copy = Command::new("cp");
+        copy.arg("--sparse=always").arg(disk).arg(disk.with_extension("backup"));
+        succeeded(copy.output().unwrap()).unwrap();
+    }
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    cluster.wait_until_whole();
+    cluster.s3(0, "photos").put("key", b"later").unwrap();
+    assert!(
+        cluster.admin(&["accept-survivors", "--yes"]).unwrap().contains("nothing was accepted")
+    );
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    disks.iter().for_each(|disk| fs::rename(disk.with_extension("backup"), disk).unwrap());
+    change_every_address(&mut cluster);
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+
+    for name in ["n1", "n2", "n3"] {
+        cluster.wait_for_complaint(0, WHOLE_PATH, &format!("`cairn admin give-up {name}`"));
+    }
+    for name in ["n1", "n2", "n3"] {
+        cluster.admin(&["give-up", name]).unwrap();
+    }
+    cluster.wait_for_status("the last step", |status| {
+        matches!(&status.troubles[..], [only] if only.contains("`cairn admin accept-survivors`"))
+    });
+    cluster.admin(&["accept-survivors", "--yes"]).unwrap();
+    assert_eq!(eventually("a get", || cluster.s3(0, "photos").get("key")), Some(b"value".into()));
+}
+
+#[test]
+fn a_rebuild_takes_no_running_node_for_gone() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    etcd.wipe();
+    change_every_address(&mut cluster);
+    start_without_a_registry(&mut cluster);
+    cluster.wait_for_complaint(0, WHOLE_PATH, "`cairn admin rebuild-registry`");
+
+    let refusal = |more: &[&str]| {
+        cluster.admin(&[&["rebuild-registry", "--yes"], more].concat()).unwrap_err()
+    };
+    assert!(refusal(&["--without", "n2,n3"]).contains("n2 is running"));
+    assert!(refusal(&[]).contains("both --without and --with"));
+    etcd.kill_all();
+    assert!(refusal(&[]).contains("the registry cannot be reached"));
+}
+
+#[test]
+fn the_registry_is_rebuilt_when_every_node_has_a_new_address() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    etcd.wipe();
+    change_every_address(&mut cluster);
     start_without_a_registry(&mut cluster);
 
     let rebuild = ["rebuild-registry", "--without", "n2,n3", "--with", "n2,n3", "--yes"];

@@ -160,7 +160,10 @@ pub enum OperationError {
     #[error(transparent)]
     Registry(#[from] registry::Error),
     /// A node that had to take part did not.
-    #[error("node {0} does not answer; start it, or say that it is gone for good")]
+    #[error(
+        "node {0} does not answer; start it. For `rebuild-registry`, name it in --without if it is \
+         gone for good, and in both --without and --with if it has a new address or has yet to join"
+    )]
     Unanswered(String),
     /// A disk that can be read may have newer values than the survivors.
     #[error(

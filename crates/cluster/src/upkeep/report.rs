@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cairn_map::{DiskId, Map, NodeId, Trouble, registry};
+use cairn_map::{DiskId, Map, Node, NodeId, Trouble, registry};
 use futures::StreamExt;
 use futures::future::{select, try_join_all};
 
@@ -68,8 +68,15 @@ impl Host {
             let Some(node) = map.node(id) else { continue };
             let matters = map.disks_of(id).any(|disk| holds_data(&disk));
             let Some(Answer::Report(report)) = answer else {
-                let list = if matters { &mut troubles } else { &mut problems };
-                list.push(format!("node {} does not answer; check it", node.name));
+                let Node { name, address, .. } = node;
+                let silence = format!("node {name} does not answer at {address}; check it");
+                match matters {
+                    true => troubles.push(format!(
+                        "{silence}. If it is dead, or has moved without its disks as they were, \
+                         `cairn admin give-up {name}` ends the wait"
+                    )),
+                    false => problems.push(silence),
+                }
                 continue;
             };
             for disk in map.disks_of(id).filter(holds_data) {

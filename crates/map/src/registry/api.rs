@@ -115,12 +115,15 @@ pub enum Error {
     #[error("the map was changed by someone else meanwhile; read it and try again")]
     Conflict,
     /// No log was ever founded here, or its data is lost.
-    #[error("the registry holds no map; found the cluster, or rebuild the registry from the nodes")]
+    #[error(
+        "the registry holds no map; if it has lost its data, start every node and run `cairn admin \
+         rebuild-registry`. Only a new cluster is founded with `cairn setup`"
+    )]
     Empty,
     /// The caller's position is not in this log, whose head is given.
     #[error(
         "the registry (at epoch {}) lacks changes that this node has seen, as after a restore \
-         from a backup; rebuild it from the nodes", .0.epoch.0
+         from a backup; run `cairn admin rebuild-registry`", .0.epoch.0
     )]
     Diverged(Position),
     /// Its map is not of the caller's cluster. A node finds that out, as the map is opaque here.
