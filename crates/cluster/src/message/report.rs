@@ -29,6 +29,8 @@ pub struct NodeReport {
     pub process: ProcessId,
     /// The last other process that it has seen reporting as this node, since it began to itself.
     pub twin: Option<ProcessId>,
+    /// Whether no call from a peer has come to this process yet.
+    pub is_unreached: bool,
 }
 
 /// Drawn at random each time that a node starts.
@@ -85,7 +87,8 @@ impl NodeReport {
     /// `None` if it is of another format.
     pub fn decode(body: &[u8]) -> Option<Self> {
         match body.split_first()? {
-            (&FORMAT, rest) => postcard::from_bytes(rest).ok(),
+            // The last field was added later, and what is left over is ignored.
+            (&FORMAT, rest) => postcard::from_bytes(&[rest, &[0]].concat()).ok(),
             (1, rest) => Self::decode_format_1(rest),
             _ => None,
         }
@@ -147,5 +150,14 @@ mod tests {
             Some((Epoch(9), 42))
         );
         assert_eq!(report.severed, [NodeId(3)]);
+    }
+
+    #[test]
+    fn a_report_that_does_not_say_whether_it_was_reached_is_read() {
+        let report = NodeReport { is_unreached: true, started: true, ..NodeReport::default() };
+        let body = report.encode();
+        assert_eq!(NodeReport::decode(&body), Some(report.clone()));
+        let earlier = NodeReport { is_unreached: false, ..report };
+        assert_eq!(NodeReport::decode(&body[..body.len() - 1]), Some(earlier));
     }
 }

@@ -88,10 +88,11 @@ pub(crate) enum Answer {
     Disputed(bool),
     /// `None` if no note says, and an earlier release may have left the partition without one.
     Settled(Option<bool>),
-    /// A process, and how many disks it serves.
+    /// A process, how many disks it serves, and whether it has a copy of each of its node's disks.
     Process {
         id: ProcessId,
         serving: usize,
+        has_every_disk: bool,
     },
 }
 

@@ -6,6 +6,7 @@ mod load;
 mod members;
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -58,6 +59,7 @@ pub struct Node {
     /// Weak, because it is built on this node.
     pub(crate) service: OnceLock<Weak<dyn Service>>,
     asking_around: tokio::sync::Mutex<()>,
+    was_reached: AtomicBool,
 }
 
 impl Node {
@@ -77,6 +79,7 @@ impl Node {
             follower,
             service: OnceLock::new(),
             asking_around: tokio::sync::Mutex::new(()),
+            was_reached: AtomicBool::new(false),
             env,
             config,
         })
@@ -180,7 +183,15 @@ impl Node {
 
     /// Answers another node's call, or refuses one that is not for this node. Run it to its end.
     pub fn serve(self: &Arc<Self>, call: Call) -> impl Future<Output = Frame> + use<> {
+        if !self.was_reached() && call.is_for(self.id) {
+            self.was_reached.store(true, Relaxed);
+        }
         self.dispatch(call).map(Wire::encode)
+    }
+
+    /// Whether any call to this node's address has ever come to this process.
+    pub(crate) fn was_reached(&self) -> bool {
+        self.was_reached.load(Relaxed)
     }
 
     fn dispatch(&self, call: Call) -> BoxFuture<'static, Response> {

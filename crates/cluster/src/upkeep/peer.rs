@@ -121,7 +121,9 @@ impl Host {
                 Ok(Answer::Settled(noted.or(is_sure.then_some(true))))
             }
             Question::WhoIs(node) if node == self.id() => {
-                Ok(Answer::Process { id: self.process, serving: self.serving.lock().len() })
+                let (serving, has_every_disk) = (self.serving.lock().len(), self.has_every_disk());
+                let has_every_disk = has_every_disk == Some(true);
+                Ok(Answer::Process { id: self.process, serving, has_every_disk })
             }
             Question::WhoIs(node) => {
                 self.ask_briefly(node, Question::WhoIs(node)).await.ok_or(Refusal::Unreachable)

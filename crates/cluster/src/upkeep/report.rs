@@ -154,6 +154,7 @@ impl Host {
             trust: self.trust(),
             process: self.process,
             twin: self.twin_watch.read(|watch| watch.twin),
+            is_unreached: !self.node.was_reached(),
         }
     }
 

@@ -7,10 +7,13 @@
 //!
 //! The original also goes on answering its peers, even if it cannot report. So a process asks them whom
 //! they reach under its node's name: before it opens a disk, and whenever it finds a twin's report.
+//!
+//! A copy that starts while the original is down passes for a restart, and serves. But if no call has
+//! ever reached it, it has taken no write from a peer, and it gives way when the original is back.
 
 use std::time::Duration;
 
-use cairn_map::{NodeId, Presence};
+use cairn_map::{Disk, Epoch, NodeId, Presence};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -69,7 +72,8 @@ impl Host {
         let is_running = last.twin == Some(self.process);
         let serves_more =
             last.disks.iter().filter(|it| it.serving).count() > self.serving.lock().len();
-        if is_running && serves_more && !is_alone {
+        let may_replace_it = last.is_unreached && self.has_every_disk() != Some(false);
+        if is_running && serves_more && !is_alone && !may_replace_it {
             return Err(self.give_way());
         }
         self.twin_watch.update(|watch| watch.must_ask_peers |= is_running);
@@ -86,7 +90,8 @@ impl Host {
     }
 
     /// An error if calls to this node go to another process, which serves disks, and no fewer than
-    /// this one. The first peer that can tell decides, so one that is down holds up no start.
+    /// this one; or which has them all, if this one would not be missed. The first peer that can tell
+    /// decides, so one that is down holds up no start.
     pub(super) async fn give_way_if_peers_reach_a_twin(&self) -> Result<(), IdentityLost> {
         let map = self.node.map();
         let mut peers: Vec<NodeId> = map.node_ids().filter(|&id| id != self.id()).collect();
@@ -95,12 +100,42 @@ impl Host {
         let mut answers: FuturesUnordered<_> =
             peers.into_iter().take(PEERS_ASKED).map(ask).collect();
         while let Some(answer) = answers.next().await {
-            if let Some(Answer::Process { id, serving }) = answer {
-                let outranks = id != self.process && serving >= self.serving.lock().len().max(1);
-                return if outranks { Err(self.give_way()) } else { Ok(()) };
+            if let Some(Answer::Process { id, serving, has_every_disk }) = answer {
+                let serves_as_many = serving >= self.serving.lock().len().max(1);
+                let outranks = serves_as_many || (has_every_disk && self.is_dispensable());
+                return if id != self.process && outranks { Err(self.give_way()) } else { Ok(()) };
             }
         }
         Ok(())
+    }
+
+    /// Whether each disk that the map has for this node is here, however old. `None` while a drive has
+    /// yet to be read.
+    pub(super) fn has_every_disk(&self) -> Option<bool> {
+        let map = self.node.map();
+        let mut disks = map.disks_of(self.id()).filter(|it| it.opened_at > Epoch(0));
+        self.slots.read(|slots| {
+            let has_all = disks.all(|disk| slots.values().any(|it| it.label == Some(disk.id)));
+            (has_all || slots.values().all(|it| it.examined)).then_some(has_all)
+        })
+    }
+
+    /// Whether no peer has ever called this process, and all that its node holds is on two other disks.
+    /// The twin's copies may be of any age.
+    fn is_dispensable(&self) -> bool {
+        let map = self.node.map();
+        let is_elsewhere = |id| {
+            let has_it = |it: &&Disk| {
+                it.node != self.id() && it.presence == Presence::Up && it.is_unmarked(id)
+            };
+            map.partition(id).is_some_and(|it| {
+                let seats = it.seats.into_iter().map(|seat| map.seated(seat));
+                it.doubt.is_none() && seats.filter(has_it).count() > 1
+            })
+        };
+        let mut held =
+            map.disks_of(self.id()).flat_map(|it| it.partitions.iter().chain(it.leftover.iter()));
+        !self.node.was_reached() && held.all(is_elsewhere)
     }
 
     /// Has this process end.

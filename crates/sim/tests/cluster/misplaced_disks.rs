@@ -8,8 +8,9 @@ use cairn_cluster::{DiskSpec, DiskState, Env, Format, Host, Operation, Setup};
 use cairn_disk::Image;
 use cairn_map::NodeId;
 use cairn_map::registry::Call;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{Process, sleep};
-use cairn_sim::cluster::machinery::{Drive, Hold, Message, REGISTRY, SimRuntime};
+use cairn_sim::cluster::machinery::{Drive, Hold, Message, REGISTRY, SimRuntime, trace};
 use cairn_sim::cluster::{Crash, Folder, Layout, ms, until};
 
 use crate::accepting::lose_a_put;
@@ -110,6 +111,15 @@ fn leave_to_format_ends_with_the_attempt_that_is_refused() {
 /// Starts a process with A's name and address, an empty folder, and `image` on its drive. Calls to A
 /// still reach A. The flag is set when the clone ends itself.
 fn start_clone(stage: &Stage, image: Option<Image>) -> (Process, Arc<AtomicBool>) {
+    launch_clone(stage, image, false)
+}
+
+/// The same, but if it `takes_the_address`, calls to A reach the clone from then on.
+fn launch_clone(
+    stage: &Stage,
+    image: Option<Image>,
+    takes_the_address: bool,
+) -> (Process, Arc<AtomicBool>) {
     let (process, map) = (Process::start("clone".into()), stage.map());
     let Layout { geometry, timing, store, upkeep, config, .. } = stage.layout.clone();
     let drive = Drive::new(geometry.disk_bytes, geometry.sector_bytes as usize, timing);
@@ -125,9 +135,12 @@ fn start_clone(stage: &Stage, image: Option<Image>) -> (Process, Arc<AtomicBool>
         registry: stage.registry.client(WRITER),
     };
     let has_ended = Arc::new(AtomicBool::new(false));
-    let flag = has_ended.clone();
+    let (flag, network) = (has_ended.clone(), stage.network.clone());
     process.spawn(async move {
         let host = Host::start(env, config, setup).await.expect("the map is readable");
+        if takes_the_address {
+            network.listen(A, process, host.node().clone());
+        }
         host.until_identity_is_lost().await;
         flag.store(true, SeqCst);
     });
@@ -227,7 +240,7 @@ fn a_clone_that_started_while_its_original_was_cut_off_from_all_ends_when_that_i
 async fn return_to_a_clone(
     stage: &Stage,
     is_current: bool,
-) -> Result<(Process, Arc<AtomicBool>), cairn_sim::Violation> {
+) -> Result<(Process, Arc<AtomicBool>), Violation> {
     stage.put_without(C).await?;
     stage.machine(A).crash(Crash::Power);
     let disk = stage.disk(A);
@@ -258,8 +271,7 @@ fn a_clone_that_started_while_its_original_was_down_costs_no_write_and_no_right_
 }
 
 #[test]
-#[should_panic(expected = "the original gave way")]
-fn known_issue_a_node_gives_way_to_a_clone_that_started_while_it_was_down() {
+fn a_node_does_not_give_way_to_a_clone_that_started_while_it_was_down() {
     let counters = holds_with(as_in_production, async |stage| {
         let (clone, _) = return_to_a_clone(&stage, true).await?;
         sleep(ms(6000)).await;
@@ -267,6 +279,74 @@ fn known_issue_a_node_gives_way_to_a_clone_that_started_while_it_was_down() {
         Ok(())
     });
     assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+/// An init system starts the clone again, sooner than the original can find itself alone.
+#[test]
+fn a_node_takes_its_place_back_from_a_clone_that_no_peer_has_reached() {
+    let counters = holds_with(as_in_production, async |stage| {
+        let (mut clone, disk) = (return_to_a_clone(&stage, true).await?, stage.disk(A).id);
+        let image = stage.snapshot(A);
+        for _ in 0..10 {
+            until("the clone ends", || clone.1.load(SeqCst)).await?;
+            clone.0.kill();
+            sleep(stage.layout.upkeep.alone_after / 2).await;
+            clone = start_clone(&stage, Some(image.clone()));
+        }
+        assert_eq!(state(&stage, A, 0), Some(DiskState::Serving(disk)));
+        clone.0.kill();
+        Ok(())
+    });
+    assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
+}
+
+/// Has A restart where no call comes to it, and gives the address to a clone once A serves.
+async fn lose_the_address(stage: &Stage, image: Option<Image>) -> Result<Process, Violation> {
+    let calls = stage.network.hold(|it| it.to == A && it.from != REGISTRY);
+    stage.restart(A);
+    until("A serves", || !stage.machine(A).replicas().is_empty()).await?;
+    let (clone, _) = launch_clone(stage, image, true);
+    sleep(ms(200)).await;
+    drop(calls);
+    Ok(clone)
+}
+
+/// A must keep its disk, and go on serving it.
+async fn outlast_a_usurper(stage: &Stage, clone: Process) -> Played {
+    sleep(ms(6000)).await;
+    assert_eq!(trace::counted("identity_lost"), 0, "the original gave way");
+    assert_eq!(trace::counted("old-disk"), 0, "its disk was recorded as rolled back");
+    assert!(!stage.disk(A).is_lost());
+    clone.kill();
+    stage.restart(A);
+    Ok(())
+}
+
+#[test]
+fn a_blank_clone_that_has_taken_the_address_does_not_stop_a_node_that_nobody_reaches() {
+    holds_with(as_in_production, async |stage| {
+        outlast_a_usurper(&stage, lose_the_address(&stage, None).await?).await
+    });
+}
+
+#[test]
+fn nor_does_an_old_one_while_the_node_has_one_of_the_two_copies_of_a_write() {
+    holds_with(as_in_production, async |stage| {
+        let (image, _behind) = (stage.snapshot(A), stage.hold_rounds(C));
+        stage.put_without(C).await?;
+        stage.let_reports_pass().await;
+        outlast_a_usurper(&stage, lose_the_address(&stage, Some(image)).await?).await
+    });
+}
+
+#[test]
+fn an_old_clone_that_has_taken_the_address_does_not_stop_a_node_that_has_had_calls() {
+    holds_with(as_in_production, async |stage| {
+        let image = stage.snapshot(A);
+        stage.put().await?;
+        stage.let_reports_pass().await;
+        outlast_a_usurper(&stage, launch_clone(&stage, Some(image), true).0).await
+    });
 }
 
 /// The questions of its earlier lives are passed on to a later one, and its own are never answered.

@@ -102,13 +102,13 @@ impl fmt::Display for DiskState {
 pub(super) struct Slot {
     state: DiskState,
     /// Whether its label has been looked for yet.
-    examined: bool,
+    pub examined: bool,
     /// Whether the device failed when it was last looked for or handed over, and so may hold anything.
     is_failing: bool,
     /// Whether it had then been failing for as long as a silent disk is waited for.
     has_long_failed: bool,
     /// The disk whose label was found there.
-    label: Option<DiskId>,
+    pub label: Option<DiskId>,
     /// Whether it has given way to another path with the same label.
     is_second_copy: bool,
     /// What it has yet to hand over, if that disk is lost and can be read.
