@@ -7,7 +7,7 @@ use cairn_map::{DiskId, NodeId, Refusal};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{Message, executor::sleep, trace};
 use cairn_sim::cluster::{Crash, Files, Layout, Machine, Value, ms, until, until_nothing};
-use cairn_store::Version;
+use cairn_store::{Handle, Version};
 
 use crate::old_copies::delete_without_trace;
 use crate::stage::*;
@@ -319,23 +319,30 @@ fn an_upload_that_was_aborted_cannot_be_completed() {
     });
 }
 
+/// Gives how many there were.
+async fn forget_notes(store: &Handle) -> usize {
+    let (start, end) = (key::local(b"floors/"), key::local(b"floors0"));
+    let notes = store.scan(start, Some(end), 100).await.expect("it is well").entries;
+    for (key, stat) in &notes {
+        store.forget(key.clone(), stat.version).await.expect("it is well");
+    }
+    store.flush().await.expect("it is well");
+    notes.len()
+}
+
 /// Makes the disks of `nodes` look as an earlier release would have left them, and stops the nodes.
 async fn erase_floor_notes(stage: &Stage, nodes: &[NodeId]) {
     for machine in nodes.iter().map(|&node| stage.machine(node)) {
         let erased = machine.perform(async |host| {
             let store = &host.replicas()[0].store;
-            let (start, end) = (key::local(b"floors/"), key::local(b"floors0"));
-            let notes = store.scan(start, Some(end), 100).await.expect("it is well").entries;
-            for (key, stat) in &notes {
-                store.forget(key.clone(), stat.version).await.expect("it is well");
-            }
+            let notes = forget_notes(store).await;
             let key = key::local(b"stamp");
             loop {
                 store.flush().await.expect("it is well");
                 let stamp =
                     store.stat(key.clone()).await.ok().flatten().expect("it has opened").version;
                 if stamp.born == 0 {
-                    break notes.len();
+                    break notes;
                 }
                 let old = Version { step: stamp.step + 1, born: 0, ..stamp };
                 store.delete(key.clone(), old).await.expect("it has room");
@@ -649,6 +656,32 @@ fn a_forgotten_disk_at_the_roll_call_brings_no_deleted_value_back() {
 #[test]
 fn nor_does_one_that_has_seen_the_floor() {
     holds(async |stage| plug_in_a_disk(&stage, &[A, B, C], true).await);
+}
+
+/// The members are as if no garbage collection had begun since they joined. The rebuilt map has not heard
+/// that A was rolled back past the floor, so A looks like a disk that took a seat after the backup.
+#[test]
+fn members_that_have_yet_to_note_a_floor_are_not_recalled_for_a_value_that_was_deleted_below_it() {
+    holds(async |stage| {
+        let (kept, image) = (prepare(&stage, 3).await?, stage.snapshot(A));
+        delete_without_trace(&stage).await?;
+        drain(&stage, &[A, B, C]).await?;
+        let folders = folders(&stage).await;
+        let hand_over = stage.hold(A, [D, E, F], "LookUp");
+        stage.bring_back(A, image);
+        stage.until_caught(&hand_over, 1).await?;
+        for machine in [D, E, F].map(|node| stage.machine(node)) {
+            machine.perform(async |host| forget_notes(&host.replicas()[0].store).await).await;
+            machine.crash(Crash::Power);
+        }
+        stage.machine(A).crash(Crash::Power);
+        drop(hand_over);
+        rebuild_from(&stage, &folders).await?;
+        expect_kept(&stage, kept).await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None), "it was deleted");
+        assert_eq!(trace::counted("leaving-found-out"), 0, "a member is said to have left");
+        Ok(())
+    });
 }
 
 /// A has the claim and B has left. They vote before the one witness has copied it.
