@@ -321,22 +321,74 @@ fn seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed() {
     }
 }
 
-/// Room is made early in a pause of minutes, which is longer than a scene waits.
-fn a_seat_that_fitted_nowhere_moves(make_room: impl AsyncFn(&World) + Copy + Sync + 'static) {
+/// `act` begins early in a pause of minutes, which is longer than a scene waits.
+fn after_many_tries(act: impl AsyncFn(&Rc<World>) -> Played + Copy + Sync + 'static) {
     let scene = async move |world: Rc<World>| {
         miss_what_fits_nowhere(&world, 300_000, 5).await?;
         sleep(ms(100_000)).await;
         let tried = world.map().epoch();
         until("it is tried again", || world.map().epoch() > tried).await?;
         sleep(ms(10_000)).await;
-        let is_behind = || world.map().disks_of(FULL).any(|it| !it.behind.is_empty());
-        assert!(is_behind());
-        make_room(&world).await;
-        until("all have three copies", || !is_behind()).await
+        assert!(is_behind(&world));
+        act(&world).await
     };
     campaign(2)
         .run(|run| script(run, six_small_disks, scene).map(|it| it.counters))
         .expect_no_violation();
+}
+
+fn is_behind(world: &World) -> bool {
+    world.map().disks_of(FULL).any(|it| !it.behind.is_empty())
+}
+
+fn a_seat_that_fitted_nowhere_moves(make_room: impl AsyncFn(&World) + Copy + Sync + 'static) {
+    after_many_tries(async move |world| {
+        make_room(world).await;
+        until("all have three copies", || !is_behind(world)).await
+    });
+}
+
+/// Undoes [`fill`] on all but `FULL`.
+async fn empty_the_others(world: &World) {
+    for machine in world.machines().into_iter().filter(|it| it.id != FULL) {
+        let store = machine.replicas().remove(0).store.clone();
+        let emptying = async move {
+            for number in 0..1000_u32 {
+                store.forget(key::local(&number.to_be_bytes()), Version::default()).await.ok();
+            }
+        };
+        machine.perform(|_| emptying).await;
+    }
+}
+
+/// Deletes so many small objects, one each half second, and counts the moves that start in 20 s.
+async fn moves_beside_deletes(world: &Rc<World>, count: usize) -> usize {
+    let deletes = async {
+        for name in world.names().iter().filter(|it| !it.starts_with("large")).take(count) {
+            world.client(A).delete(name).await.expect("a delete needs no room");
+            sleep(ms(500)).await;
+        }
+    };
+    let ((), moves) = futures::join!(deletes, moves_within(world, ms(20_000)));
+    empty_the_others(world).await;
+    moves
+}
+
+#[test]
+fn a_seat_that_fitted_nowhere_for_long_is_tried_again_soon_after_a_little_is_deleted() {
+    after_many_tries(async |world| {
+        assert!(moves_beside_deletes(world, 1).await > 0, "the pause goes on");
+        Ok(())
+    });
+}
+
+#[test]
+fn steady_deletes_leave_a_pause_between_the_tries() {
+    after_many_tries(async |world| {
+        let moves = moves_beside_deletes(world, 40).await;
+        assert!(moves <= 4, "{moves} moves began in four of the shortest pauses");
+        Ok(())
+    });
 }
 
 #[test]
@@ -346,17 +398,7 @@ fn a_seat_that_fitted_nowhere_for_long_moves_soon_after_a_disk_is_added() {
 
 #[test]
 fn a_seat_that_fitted_nowhere_for_long_moves_soon_after_other_disks_are_emptied() {
-    a_seat_that_fitted_nowhere_moves(async |world| {
-        for machine in world.machines().into_iter().filter(|it| it.id != FULL) {
-            let store = machine.replicas().remove(0).store.clone();
-            let emptying = async move {
-                for number in 0..1000_u32 {
-                    store.forget(key::local(&number.to_be_bytes()), Version::default()).await.ok();
-                }
-            };
-            machine.perform(|_| emptying).await;
-        }
-    });
+    a_seat_that_fitted_nowhere_moves(empty_the_others);
 }
 
 #[test]

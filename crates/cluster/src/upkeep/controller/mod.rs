@@ -42,8 +42,8 @@ struct Controller<'a> {
     /// How often each partition was to leave a full disk, and when it may be tried again. Its size is
     /// only estimated, so each try may fill the disk that it goes to, and be cancelled.
     reliefs: BTreeMap<PartitionId, (u32, Instant)>,
-    /// The least that each disk has held since those tries began, in percent.
-    least_fill: BTreeMap<DiskId, u64>,
+    /// The least that each disk has held since those tries began.
+    least_used_bytes: BTreeMap<DiskId, u64>,
     lost_disks: usize,
     /// How many had been added then, and had yet to open.
     unopened_disks: usize,
@@ -92,7 +92,7 @@ impl<'a> Controller<'a> {
             liveness: Liveness::default(),
             planned: None,
             reliefs: BTreeMap::new(),
-            least_fill: BTreeMap::new(),
+            least_used_bytes: BTreeMap::new(),
             lost_disks: 0,
             unopened_disks: 0,
             moving: 0,
@@ -184,7 +184,7 @@ impl<'a> Controller<'a> {
             return Vec::new();
         }
         let mut obstacles = self.liveness.obstacles();
-        self.review_reliefs(map, &obstacles);
+        self.review_reliefs(map);
         let tried = self.reliefs.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id);
         obstacles.tried = tried.collect();
         let shape = shape(map, &obstacles);
@@ -221,25 +221,27 @@ impl<'a> Controller<'a> {
         due.into_iter().map(|step| step.change).collect()
     }
 
-    /// Forgets the tries that are no longer needed, and ends all pauses if there is new room. What a
-    /// cancelled try gives back is not new.
-    fn review_reliefs(&mut self, map: &Map, obstacles: &Obstacles) {
+    /// Forgets the tries that are no longer needed, and makes all pauses as short as the first if there
+    /// is any new room. What a cancelled try gives back is not new.
+    fn review_reliefs(&mut self, map: &Map) {
         self.reliefs.retain(|&id, _| {
             let is_behind = |seat| map.seated(seat).behind.contains(id);
             map.partition(id).is_some_and(|it| it.seats.into_iter().any(is_behind))
         });
         let serves =
             |id| map.disk(id).is_some_and(|it| it.presence == Presence::Up && it.is_in_service());
-        self.least_fill.retain(|&id, _| !self.reliefs.is_empty() && serves(id));
+        self.least_used_bytes.retain(|&id, _| !self.reliefs.is_empty() && serves(id));
         let mut has_new_room = false;
-        for (&id, &percent) in obstacles.fill_percent.iter().filter(|(id, _)| serves(**id)) {
-            if self.least_fill.get(&id).is_none_or(|&least| percent < least) {
-                self.least_fill.insert(id, percent);
+        for it in self.liveness.reports().flat_map(|it| &it.disks).filter(|it| serves(it.disk)) {
+            if self.least_used_bytes.get(&it.disk).is_none_or(|&least| it.used_bytes < least) {
+                self.least_used_bytes.insert(it.disk, it.used_bytes);
                 has_new_room = true;
             }
         }
         if has_new_room {
-            self.reliefs.values_mut().for_each(|it| *it = Default::default());
+            // Not at once, or steady deletes would leave no pause at all.
+            let soon = self.host.node.now() + self.host.upkeep.report_every * PLAN_PERIODS;
+            self.reliefs.values_mut().for_each(|(tries, due)| (*tries, *due) = (0, soon.min(*due)));
         }
     }
 }
