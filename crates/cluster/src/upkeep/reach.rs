@@ -46,6 +46,8 @@ struct Probe {
     known: Knowledge,
     /// When the registry had last been rebuilt, by this node's map.
     rebuilt_at: Epoch,
+    /// The peer's latest opening when it was asked.
+    opening: Option<Epoch>,
 }
 
 impl Reach {
@@ -63,7 +65,14 @@ impl Host {
     ) -> Result<Option<BTreeSet<DiskId>>, registry::Error> {
         // Each node starts with those after itself, or all would dial the same few at once.
         let later = peers.split_off(&self.id());
-        let probes = join_all(later.into_iter().chain(peers).map(|peer| self.probe(peer))).await;
+        let peers = Vec::from_iter(later.into_iter().chain(peers));
+        let probes = join_all(peers.iter().map(|&peer| self.probe(peer))).await;
+        // One that is down holds up all the answers, and others may have opened meanwhile. A round
+        // without those would have to name each of their partitions in its record.
+        let renew = async |(peer, probe): (NodeId, Probe)| {
+            if probe.opening < self.latest_opening(peer) { self.probe(peer).await } else { probe }
+        };
+        let probes = join_all(peers.into_iter().zip(probes).map(renew)).await;
         let are_covered = || probes.iter().all(|probe| self.follower().covers(&probe.known));
         if !are_covered() {
             // A peer may only have heard of the latest change first.
@@ -98,6 +107,7 @@ impl Host {
         if probe.ended <= Some(asked) {
             // Peers that are known to be away would keep the turns until they time out.
             let _turn = if self.is_up(peer) { self.reach.turns.acquire().await.ok() } else { None };
+            let opening = self.latest_opening(peer);
             let answer = self.ask_briefly(peer, Question::Probe).await;
             let (now, mut unanswered) = (self.node.now(), self.reach.unanswered.lock());
             // A severed peer that has been called silent for it must not seem to have been mended.
@@ -115,7 +125,7 @@ impl Host {
                 _ if probe.rebuilt_at == rebuilt_at => (Vec::new(), probe.known.clone()),
                 _ => Default::default(),
             };
-            *probe = Probe { ended: Some(now), serving, known, rebuilt_at };
+            *probe = Probe { ended: Some(now), serving, known, rebuilt_at, opening };
         }
         probe.clone()
     }
@@ -161,6 +171,10 @@ impl Host {
             .map(|node| async move { self.ask_briefly(node, Question::Probe).await.map(|_| node) });
         let answered: BTreeSet<_> = join_all(asked).await.into_iter().flatten().collect();
         map.is_majority(|node| self.is_up(node) || answered.contains(&node))
+    }
+
+    fn latest_opening(&self, peer: NodeId) -> Option<Epoch> {
+        self.node.peek_map().disks_of(peer).map(|disk| disk.opened_at).max()
     }
 
     fn is_up(&self, peer: NodeId) -> bool {
