@@ -329,6 +329,20 @@ fn a_blank_clone_that_has_taken_the_address_does_not_stop_a_node_that_nobody_rea
     });
 }
 
+/// The clone has the address by the time that A's peers look whom they reach.
+#[test]
+fn nor_does_it_keep_that_node_from_starting() {
+    holds_with(as_in_production, async |stage| {
+        let question = stage.hold(A, [B, C, WRITER, READER], "WhoIs");
+        stage.restart(A);
+        stage.until_caught(&question, 1).await?;
+        let (clone, _) = launch_clone(&stage, None, true);
+        sleep(ms(30)).await;
+        question.release();
+        outlast_a_usurper(&stage, clone).await
+    });
+}
+
 #[test]
 fn nor_does_an_old_one_while_the_node_has_one_of_the_two_copies_of_a_write() {
     holds_with(as_in_production, async |stage| {
@@ -339,13 +353,20 @@ fn nor_does_an_old_one_while_the_node_has_one_of_the_two_copies_of_a_write() {
     });
 }
 
+/// A closes its disk when it reads the clone's report, and is slow to open it again.
 #[test]
 fn an_old_clone_that_has_taken_the_address_does_not_stop_a_node_that_has_had_calls() {
     holds_with(as_in_production, async |stage| {
         let image = stage.snapshot(A);
         stage.put().await?;
         stage.let_reports_pass().await;
-        outlast_a_usurper(&stage, launch_clone(&stage, Some(image), true).0).await
+        let (reopening, reports) = (stage.hold_change(A, "OpenDisk"), stage.cut(REGISTRY, [A]));
+        let (clone, _) = launch_clone(&stage, Some(image), true);
+        sleep(ms(700)).await;
+        drop(reports);
+        sleep(ms(2000)).await;
+        reopening.release();
+        outlast_a_usurper(&stage, clone).await
     });
 }
 
