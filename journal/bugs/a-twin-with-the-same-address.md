@@ -1,6 +1,6 @@
 # A second machine with a node's file acts as that node, and its healthy disk is recorded as lost
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: fixed.
 
 ## How it showed
 
@@ -24,18 +24,23 @@ whenever it finds the report of a running twin. It stops if they reach another t
 
 A copy with an old disk reports it as old at once, lest a crash hide that. The original takes this for a sign that it was turned back, and reopens its disks as after a crash.
 
+A copy that starts while the original is down passes for a restart, and serves. When the original came back, it was the one to stop, even if the peers reached only it. Now each report says whether
+any call has ever come to its process. A newcomer that has all the node's disks does not give way to a process that has had none. That process stops instead, once its peers reach the newcomer and each of the node's
+partitions has two other members that are up and unmarked. It makes the same check when it starts, or an init system could restart it so often that the original never found itself alone.
+The original's disks are then recorded as rolled back, since the copy has opened them, and catch up.
+
 ## What is left
 
 An original that is down, or that nobody can reach, cannot be told from a node that has restarted, and the copy takes its place. A disk that the copy lacks is recorded as lost, and hands over when it is
-back. Once both report and one serves a disk, one of them stops and says why. If the original has only just started, that may be the original, even where the peers reach only it. The node is then away until an
-operator stops the copy.
+back. If calls have come to the copy, it is the node now and has the newer data, so the original stops and says why.
 
-Staged with a blank and with a current copy, this cost no write and no right answer. No fix was built. If the peers' word alone decided, a blank copy that had taken over the address would stop
-the node that has the data. The test is `known_issue_a_node_gives_way_to_a_clone_that_started_while_it_was_down`.
+If no call has come to the copy, but some partition lacks two other sound members, both wait and say why. And the rule cannot tell which machine is the original: an old copy that takes the address
+replaces a node that no peer has called since it started, under the same condition. That is as if the node had stayed down.
 
 ## Test
 
 `a_clone_that_advertises_the_address_of_its_original_loses_no_disk` on real processes. In `misplaced_disks.rs`, `a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost` and the scenes after it.
+For a copy that came first: `a_node_does_not_give_way_to_a_clone_that_started_while_it_was_down`, `a_node_takes_its_place_back_from_a_clone_that_no_peer_has_reached`, and the four after it, in which the copy takes the address.
 That the peers stop a copy has been tested in the simulator only, as it takes two machines with one IP address. That they stop no honest restart is tested on real processes too.
 
 The wait was first the simulator's 1.5 s of silence. One scene in `erasing.rs` holds a call to the registry while two losses are recorded, and the call then timed out, so the scene missed its danger.
@@ -48,6 +53,6 @@ It now holds its plan back for half a period more when one replacement has opene
 
 Behind address translation that does not lead back to the node, each start takes 4 s more, and one with a missing or old disk waits until that is given up.
 
-A node that starts with a blank, damaged or old disk records that up to 4 s later, and is ready that much later. Its other disks serve meanwhile. A report is about 10 bytes longer.
+A node that starts with a blank, damaged or old disk records that up to 4 s later, and is ready that much later. Its other disks serve meanwhile. A report is about 11 bytes longer. Its last byte was added later, and is taken for zero where it is missing. The answer to `WhoIs` gained a field too.
 
 A start after a crash makes one more round trip, by way of a peer. It waits for that up to 0.2 s; a copy whose peers are slower is stopped only once it has met the original's reports. There is one more question between nodes.

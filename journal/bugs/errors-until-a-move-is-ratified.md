@@ -27,6 +27,12 @@ Two cures were worked out, and neither was built, as each changes the rules for 
 - End a move in two steps. Once the first is proposed it must stand, though today a lost disk or a doubt cancels a move at once.
 - Keep the disk that left in the quorums until the end is ratified. It has no marks by then, so a restored one would be believed, and a write that reached it late could outlast its hand-over.
 
+No cure can do without the disk that left. Say A and B stay, C has left, D has joined, and A is away. In another history the move was cancelled, and A and C took a write.
+B and D see the same in both cases, so not even a get may rest on them alone.
+
+That suggests a third cure, also not built. Count D as soon as the nodes of C and of one member that stayed have vowed to the end of the move. No other history can then find two of the previous three.
+C would be asked for its vow only, and not for its keys. But the registry may be away, so each request would have to carry those vows, and the model of two histories would have to be checked with that.
+
 ## Test
 
 In `crates/sim/tests/cluster/no_majority.rs`: `a_drain_does_not_end_without_a_majority_so_its_partition_can_do_without_a_member`, `a_get_or_a_commit_that_is_under_way_goes_on_once_the_end_of_a_move_is_ratified`,

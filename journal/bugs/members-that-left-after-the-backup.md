@@ -60,7 +60,8 @@ The scenes are `nor_do_they_if_the_true_members_were_given_up_for_the_rebuild`, 
 A roll call can last for ever, but it fills no disk with tombstones: no round counts in it, so no member votes and no client deletes anything. That was read, and not staged.
 
 A fourth reader left out each of those rules in turn. No scene missed that members are recalled together; `one_true_member_that_returns_late_is_enough` now does.
-None of these scenes fails if a member that has kept notes since before the floor is not believed. That rule only spares a recall.
+If a member that has kept notes since before the floor is not believed, a deleted value comes back in `members_that_have_yet_to_note_a_floor_are_not_recalled_for_a_value_that_was_deleted_below_it`, on 24 seeds of 24.
+That scene takes the members' notes away by hand, as a simulated disk notes a floor within moments of joining.
 
 That reader also found that a disk which was added after the rebuild, and then forgotten by hand, made a true member pass for a removed disk, which erased its keys. `forget` now removes no disk while the map may lack members,
 so dead disks stay in `status` until the roll call and the acceptance are over. `so_it_is_if_the_operator_tries_to_forget_a_new_disk_before_it_returns` fails without that rule.

@@ -41,4 +41,6 @@ Attacked: with a disk destroyed during such a move, nothing was lost (`what_a_fu
 But where the partition was larger than the planner's estimate, and fitted on no other disk, its move was begun and cancelled without end: 81 times in 40 s, each filling the disk that it went to.
 Now the controller waits ten reporting periods before it tries a partition again, and twice as long each time, up to 256 times that (`seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed`).
 A second attack showed that room which appeared in such a pause went unused until its end, for up to 43 minutes. Now the pauses start afresh when a disk is added or returns,
-or holds a percent less than at any time since the tries began (`a_seat_that_fitted_nowhere_for_long_moves_soon_after_a_disk_is_added`, and `…_other_disks_are_emptied`). Deletes that free less than that still wait for the pause.
+or holds less than at any time since the tries began (`a_seat_that_fitted_nowhere_for_long_moves_soon_after_a_disk_is_added`, and `…_other_disks_are_emptied`).
+That was first counted in percent, so small deletes went unnoticed, and now in bytes (`…_is_tried_again_soon_after_a_little_is_deleted`). The shortest pause is always kept, so steady deletes can cost
+a try every ten reporting periods (`steady_deletes_leave_a_pause_between_the_tries`). A partition that shrinks while no disk's use falls still waits for the pause.

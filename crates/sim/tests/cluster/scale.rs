@@ -107,15 +107,21 @@ fn recovering_from_a_crash_of_each_node_takes_the_registry_less_than_a_byte_for_
 
 #[test]
 fn recovering_from_a_crash_of_all_takes_the_registry_less_than_a_byte_for_each_seat() {
-    recover_from_a_crash_of_all(ms(2), 48);
+    recover_from_a_crash_of_all(ms(2), 48, 100);
 }
 
 #[test]
 fn that_holds_too_if_nodes_start_so_slowly_that_rounds_begin_without_them() {
-    recover_from_a_crash_of_all(ms(40), 8);
+    recover_from_a_crash_of_all(ms(40), 8, 100);
 }
 
-fn recover_from_a_crash_of_all(between_starts: Duration, seeds: u64) {
+/// Rounds that do not hear them take over 85% of that limit, and now and then all of it.
+#[test]
+fn a_round_hears_the_peers_that_open_while_it_waits_for_one_that_is_down() {
+    recover_from_a_crash_of_all(ms(40), 1, 85);
+}
+
+fn recover_from_a_crash_of_all(between_starts: Duration, seeds: u64, limit_percent: u64) {
     let layout = || {
         let mut layout = Layout { drives: 2, ..layout() };
         layout.upkeep.partitions_per_disk = 100;
@@ -131,7 +137,7 @@ fn recover_from_a_crash_of_all(between_starts: Duration, seeds: u64) {
         world.until_whole().await?;
         let bytes = trace::counted(DELTA_BYTES) - before;
         let seats = 3 * u64::from(world.map().partition_count());
-        assert!(bytes < seats, "{bytes} bytes for {seats} seats");
+        assert!(bytes * 100 < seats * limit_percent, "{bytes} bytes for {seats} seats");
         Ok(())
     };
     campaign(seeds)
