@@ -1,6 +1,6 @@
 # After a crash of all, rounds left out peers that had opened, and a test could fail by chance
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: partly fixed.
 
 ## How it showed
 
@@ -15,6 +15,11 @@ named each of them in its record, and needed a second round.
 ## Fix
 
 When all probes have ended, the peers that have opened a disk since they were asked are asked once more (`probe_all`, in `upkeep/reach.rs`).
+
+## What is left
+
+One seed of 500 still took 6,841 bytes, and the next highest 4,634. So about one change to the timing in sixty will still fail the test. That seed was not traced. In another high one, rounds recorded
+their results while peers kept opening, and each such record names the partitions that it passed over. Holding those records back would save the bytes, but would delay votes after a crash of all.
 
 ## Test
 
