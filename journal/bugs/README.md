@@ -23,7 +23,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
-| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
@@ -38,6 +37,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Restoring a backup erases the buckets that were removed since](a-restore-erases-removed-buckets.md) | fixed |
 | [A restored failed put that cannot be read for a while undoes a conditional write](a-restored-put-that-cannot-be-read-for-a-while.md) | fixed |
 | [A backup that is taken one node at a time, as the guide said, lacks objects](a-slow-backup-lacks-objects.md) | fixed |
+| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | fixed |
 | [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |
 | [A former member erases its copy on the word of a single member](erasing-on-one-members-word.md) | fixed |
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
@@ -147,6 +147,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [The cluster's oracle lets pass more than the three limits allow](oracle-excuses.md) | **partly fixed** |
+| [After a crash of all, rounds left out peers that had opened, and a test could fail by chance](rounds-without-peers-that-have-opened.md) | **partly fixed** |
 | [A small step of etcd's clock counts as a restart, and can fail a test by chance](a-step-of-the-clock-ends-a-run.md) | fixed |
 | [A scenario of the short audit fails now and then, as it forbids a doubt that is right](an-audit-scenario-forbids-a-right-doubt.md) | fixed |
 | [The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit](the-oracle-finds-no-version-for-tags.md) | fixed |
