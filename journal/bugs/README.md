@@ -51,7 +51,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
+| [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
 | [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
@@ -59,10 +61,10 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
 | [A virtual host in another case, or with a final dot, acts on another bucket](a-host-in-another-spelling.md) | fixed |
 | [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
-| [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | fixed |
 | [Members go on serving old values after they have learned that their registry was restored](a-restored-registry-bears-members-out.md) | fixed |
 | [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
 | [A failed put that a second restore brings back undoes an acknowledged conditional write](a-second-restore-brings-a-failed-put-back.md) | fixed |
+| [A disk that serves through a rebuild votes before it has told of a removed bucket](a-serving-disk-votes-before-it-recalls.md) | fixed |
 | [After an overwrite through a node with a slow clock, the new value passes for the old](a-slow-clock-dates-an-overwrite.md) | fixed |
 | [`check-disk` passes a disk with damaged parts or tags](check-disk-overlooks-parts-and-tags.md) | fixed |
 | [ListParts shows an upload that has ended as open, with parts missing](list-parts-shows-an-ended-upload.md) | fixed |
@@ -70,6 +72,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A restored disk drops its tombstones before it has caught up, and deleted values return](restored-disk-drops-tombstones.md) | fixed |
 | [`accept-survivors` gives up writes that are on attached disks](survivors-accepted-beside-attached-disks.md) | fixed |
 | [A value comes back after its delete, when the floor stops between two epochs](value-returns-after-a-failed-delete.md) | fixed |
+| [`status` says that no disk is up while healthy disks are handing over](wrong-advice-during-a-rebuild.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -88,6 +91,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A flood of downloads or copies takes a node over its memory for clients](a-flood-of-downloads-overshoots.md) | fixed |
 | [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
 | [A hung disk stalls the hand-over of leftovers, and with it its own rebuild](a-hung-disk-stalls-the-hand-over.md) | fixed |
+| [The last report of a dead node undoes `give-up`](a-last-report-undoes-give-up.md) | fixed |
 | [A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`](a-late-drive-and-dev-without-a-registry.md) | fixed |
 | [A long get fails after 20 s if its source is cut off just as its key is overwritten](a-long-get-loses-its-source-and-its-version.md) | fixed |
 | [A lost disk with a removed bucket's tombstone and its restored members wait for each other](a-lost-disk-and-a-round-wait-for-each-other.md) | fixed |

@@ -34,4 +34,4 @@ A hand-over still waits out the look-ups and reads that are under way when the d
 
 Attacked: a second reader found no place where a call that is left out counts as an answer. The first case healed in 28 s again, and 4,745 fresh seeds held.
 
-For the seconds that a healthy hand-over still delays a rebuild, `status` said that no disk was up to take the partitions. It now names the hand-over as a possible reason. That wording has no test.
+For the seconds that a healthy hand-over still delays a rebuild, `status` said that no disk was up to take the partitions. That is [mended](wrong-advice-during-a-rebuild.md).

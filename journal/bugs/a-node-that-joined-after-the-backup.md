@@ -23,3 +23,6 @@ the promise that the cluster heals by itself. So never restore the registry with
 For a disk, `known_issue_a_restored_cluster_serves_without_a_disk_that_was_added_after_the_backup`.
 
 Attacked: the case of a disk was staged, and serves the old value too.
+
+The argument covers a disk only if its node's configuration goes back too. In that scene it does not: the node has a drive that fails and that the map does not know. A node that waits could refuse to agree while it has one,
+as it does in a roll call. That has not been tried. It would make every power cut with a dead drive in some node wait for `trust-registry`.

@@ -1,6 +1,6 @@
 # A registry that is rebuilt without naming a node that joined late serves old values
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: partly fixed.
 
 ## How it showed
 
@@ -12,12 +12,25 @@ No saved map knows such a node, so the list can only come from the operator, and
 
 ## Fix
 
-`cairn setup` writes each node into `cluster.json` before it can join, and `rebuild-registry` now waits for all of those that are not in `--without`. With `--config` it demands a list. The question before the rebuild shows the names. An old copy of the file, a node configured by hand, or a call straight to the admin endpoint still rests on the operator's word of who exists.
+`cairn setup` writes each node into `cluster.json` before it can join, and `rebuild-registry` now waits for all of those that are not in `--without`. With `--config` it demands a list. The question before the rebuild shows the names.
+
+That still rested on the operator's list: an old copy of the file, or a node that was configured by hand, gave old values. So each disk now keeps the names of all nodes. Before a node answers the roll call,
+it adds to it every name on its disks that is not there yet.
 
 ## Test
 
 `a_rebuild_waits_for_a_node_that_only_the_operators_list_has` failed before. That a node on the list is waited for was tested already, in `sim/tests/cluster/roll_call.rs`.
+There, `a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not_name_it` fails without the disks' lists. Two scenes beside it give such a node up, and forget one.
 
 ## Cost
 
 A node that was forgotten stays in the file, and is waited for until it is named in `--without`.
+So is one that a disk still names, because the disk was away when it was forgotten.
+
+Each disk has one small entry for each node. There is one new change to the map (`CallNode`), and during a roll call the map also lists those that have answered.
+
+## What is left
+
+If every disk in reach is restored to before the node joined too, and the operator does not name it, old values are served until it returns:
+`known_issue_a_rebuild_does_not_wait_for_a_node_that_neither_the_operator_nor_a_disk_names`. No fix is possible. All that is left is the same as if the node had never joined, and then the rebuild must end.
+The disks write their lists in the background, so one that stops within a flush of the joining, or just after it has opened, lacks the name. A disk that joined late and is not in its node's configuration is not waited for either.

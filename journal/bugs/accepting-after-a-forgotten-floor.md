@@ -55,9 +55,25 @@ Both scenes fail on 24 seeds of 24 without their rule. The oracle now wants the 
 - While a partition is in doubt, a key with an unfinished claim from before the rebuild takes only plain puts and deletes.
 - The top bit of a version's `born` has a meaning, and there are three new messages and one new change to the map.
 
+## The notes came too late
+
+A disk noted its floors only when it next collected garbage, up to five minutes later. That left two gaps, and in each the deleted value was back.
+
+| The gap | The rule now | Test |
+|---|---|---|
+| An earlier release had dropped the tombstone, and the restore came just after the upgrade. | A disk notes its floors before it first opens under this release. | `a_disk_notes_its_floors_before_it_serves_under_this_release` |
+| With no upgrade at all: the members that had dropped it were drained, and took their notes back. The new ones had none yet. | A disk that joins, or was rolled back, notes the floor before it records its round. | `a_disk_notes_the_floor_before_it_takes_a_seat` |
+
+Such a round costs one more read of the registry. The note takes the place of one that was written anyway.
+
 ## What is left
 
-With no witness within reach, the value still returns. A disk writes its first notes within five minutes of serving under this release, so this takes a restore before then, or the loss of every disk with a note.
+The value still returns if an earlier release dropped the tombstone, and the registry and all folders were lost before any member had opened under this one.
 `known_issue_a_deleted_value_returns_if_no_disk_has_noted_the_forgotten_floor` shows it.
 
-An earlier release kept only the last rise of any floor. Taking that for each partition's floor was not built: a disk that was behind, or was leaving a partition, would dispute live objects for good.
+An earlier release kept only the last rise of any floor. The attempt was to take that for the floor of each partition of which the disk has a key. It mends that scene, and was undone, as it
+puts live objects in dispute for good with every disk healthy: `a_floor_that_no_disk_has_noted_puts_no_live_object_in_dispute` fails with it.
+
+No rule can tell the two apart. In one run, A misses a delete and the others drop its tombstone. In the other, nothing deletes the key: the partition splits, the key's half moves to A and two new disks,
+which are destroyed, and the rest drop tombstones of the other half. The saved maps know of neither, and the disks are left with the same keys and the same last rise. In the second run A is the survivor, and must be served.
+The only safe answer for both is the doubt, which stands until an operator ends it.

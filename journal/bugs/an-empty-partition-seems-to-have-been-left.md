@@ -28,11 +28,17 @@ The note makes it no witness, and is replaced when it leaves. The checks for a d
 
 A third kind of note, written once for each partition of a disk. A round that writes any waits for one more flush. Nothing was timed.
 
+## Just after an upgrade
+
+A disk that was settled under an earlier release had no note until its first round. It now [notes its floors](accepting-after-a-forgotten-floor.md#the-notes-came-too-late) before it first opens, so no check had to be relaxed.
+`a_rebuild_just_after_an_upgrade_puts_no_empty_partition_in_doubt` failed before.
+
 ## What is left
 
-A disk that was settled under an earlier release still has no note until its first round or garbage collection. If the disks open again before that, and the copy of the map misses it, a rebuild puts their empty partitions in doubt.
-`known_issue_a_rebuild_just_after_an_upgrade_puts_an_empty_partition_in_doubt` shows it. A disk that the copy has seen open under this release could be spared the search for keys. That was not built, as a mistake there erases data.
+A copy from before the upgrade puts every partition in doubt: `known_issue_a_rebuild_from_a_map_that_an_earlier_release_saved_needs_an_acceptance`.
 
-A copy from before the upgrade puts every partition in doubt, [by design](members-that-left-after-the-backup.md#cost): `known_issue_a_rebuild_from_a_map_that_an_earlier_release_saved_needs_an_acceptance`.
+That cannot go without a wrong answer. In that scene the members have no notes, and have written since the copy was saved. So have members that an earlier release stopped halfway through leaving, while the disks that took their seats are unknown and away
+(`nor_if_the_rebuilt_map_has_never_heard_of_those`). Nothing in reach tells the two apart, and in the second a missing key is no delete.
+A disk that has flushed nothing since its folder was saved could be spared. That was not built: each attempt to open a disk may flush it, and a mistake would erase data.
 
 Otherwise no acceptance is needed. See `a_rebuild_with_nothing_lost_needs_no_acceptance` and the scenes after it.

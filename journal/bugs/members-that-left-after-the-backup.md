@@ -20,7 +20,7 @@ left the floor falls, and everything is handed over. An earlier release left no 
 ## Test
 
 `members_that_have_since_forgotten_a_partition_do_not_have_its_keys_dropped` and `nor_do_those_that_forgot_it_under_an_earlier_release`. Each failed on 24 seeds of 24 without its rule.
-The second now passes without the search for keys, as the later rules for members with no note cover it too.
+The second now passes without the search for keys, but `the_last_copy_is_served_though_a_member_with_no_note_and_no_key_lacks_it` does not.
 
 ## Cost
 
@@ -65,6 +65,10 @@ That scene takes the members' notes away by hand, as a simulated disk notes a fl
 
 That reader also found that a disk which was added after the rebuild, and then forgotten by hand, made a true member pass for a removed disk, which erased its keys. `forget` now removes no disk while the map may lack members,
 so dead disks stay in `status` until the roll call and the acceptance are over. `so_it_is_if_the_operator_tries_to_forget_a_new_disk_before_it_returns` fails without that rule.
+
+A fifth reader found that a member with no note was still believed by any disk that the copy has in the partition. If the member had been stopped halfway, a joining disk or a member that was rolled back erased the last copy.
+The key could as well have been deleted, so it is now neither erased nor served: while members may be missing, it is handed over as [disputed](../../docs/healing.md#a-forgotten-floor).
+`the_last_copy_is_not_erased_on_the_word_of_a_member_that_was_stopped_halfway` stages both. The cost: after a rebuild from a copy that an earlier release saved, the deleted values on an old disk give errors until they are deleted again.
 
 ## What is left
 

@@ -134,6 +134,8 @@ pub enum Change {
     /// A disk has left these partitions in a history that the map has forgotten. What it lacks below
     /// their floors need not have been deleted.
     RecallLeaving { disk: DiskId, partitions: Vec<PartitionId> },
+    /// A disk knows of a node that the roll call lacks, which is now waited for too.
+    CallNode { node: String, rebuilt_at: Epoch },
 }
 
 impl Change {

@@ -150,6 +150,11 @@ impl Map {
         self.nodes.len()
     }
 
+    /// The highest id that a node may have had. It grows with each that joins.
+    pub fn last_node(&self) -> NodeId {
+        self.last_node
+    }
+
     /// One disk.
     pub fn disk(&self, id: DiskId) -> Option<&Disk> {
         self.disks.get(id)

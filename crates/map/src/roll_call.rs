@@ -4,6 +4,11 @@
 //! folders can go back too. The latest writes may then be on disks that it has elsewhere, or does
 //! not have at all. So no round counts in a partition until each node has said that its devices
 //! have handed over all that they hold of it without being members.
+//!
+//! Nor need the copy know every node, so the disks may name more. A node that has answered or was
+//! given up stays on the list until the end, with no partitions, so that none is called twice.
+
+use imbl::OrdMap;
 
 use crate::{Epoch, Map, PartitionId, PartitionSet, Refusal};
 
@@ -11,9 +16,13 @@ impl Map {
     /// This map, which has just been rebuilt, waiting for its nodes but for those that it must do
     /// `without`, and for those that it must do `with`.
     pub fn with_roll_call(mut self, without: &[String], with: &[String]) -> Self {
-        let known = self.nodes().map(|node| &node.name).chain(self.roll_call.keys());
-        let awaited = known.filter(|name| !without.contains(name)).chain(with);
-        self.roll_call = awaited.map(|name| (name.clone(), None::<PartitionSet>)).collect();
+        let known = self.nodes().map(|node| node.name.as_str()).chain(self.unheard());
+        let mut list: OrdMap<_, _> =
+            known.map(|it| (it.to_owned(), None::<PartitionSet>)).collect();
+        list.extend(without.iter().map(|name| (name.clone(), Some(PartitionSet::default()))));
+        list.extend(with.iter().map(|name| (name.clone(), None::<PartitionSet>)));
+        self.roll_call = list;
+        self.end_roll_call_if_all_are_heard();
         self
     }
 
@@ -24,11 +33,16 @@ impl Map {
 
     /// The nodes that have yet to answer the roll call in full.
     pub fn unheard(&self) -> impl Iterator<Item = &str> {
-        self.roll_call.keys().map(String::as_str)
+        self.roll_call.keys().map(String::as_str).filter(|node| self.is_unheard(node))
     }
 
     /// Whether the node of that name is one of them.
     pub fn is_unheard(&self, node: &str) -> bool {
+        self.roll_call.get(node).is_some_and(|it| it.as_ref().is_none_or(|it| !it.is_empty()))
+    }
+
+    /// Whether the roll call that is going on has that node, heard or not.
+    pub fn has_called(&self, node: &str) -> bool {
         self.roll_call.contains_key(node)
     }
 
@@ -53,11 +67,25 @@ impl Map {
         if before.as_ref() == Some(&left) {
             return Err(Refusal::AlreadySo);
         }
-        match left.is_empty() {
-            true => self.roll_call.remove(node),
-            false => self.roll_call.insert(node.into(), Some(left)),
-        };
+        self.roll_call.insert(node.into(), Some(left));
+        self.end_roll_call_if_all_are_heard();
         Ok(())
+    }
+
+    pub(crate) fn call_node(&mut self, node: &str, rebuilt_at: Epoch) -> Result<(), Refusal> {
+        if rebuilt_at != self.rebuilt_at || self.roll_call.is_empty() {
+            return Err(Refusal::Overtaken);
+        } else if self.has_called(node) {
+            return Err(Refusal::AlreadySo);
+        }
+        self.roll_call.insert(node.into(), None);
+        Ok(())
+    }
+
+    fn end_roll_call_if_all_are_heard(&mut self) {
+        if self.unheard().next().is_none() {
+            self.roll_call.clear();
+        }
     }
 
     /// Has both halves of each partition wait, in a doubling from `count` partitions.

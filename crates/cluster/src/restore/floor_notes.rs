@@ -1,9 +1,9 @@
 //! What a disk remembers of its partitions' floors, in case the map forgets them.
 //!
 //! A member that has settled a floor has all that was born below it, or something newer. It notes
-//! that floor before it drops a tombstone, and is then a *witness*: a value from below the floor that
-//! it lacks has been deleted. The note lies on the disk that it describes, so it stays true if that
-//! is rolled back. The disk takes it back before it forgets the partition.
+//! that floor before it drops a tombstone or takes a seat, and is then a *witness*: a value from below
+//! the floor that it lacks has been deleted. The note lies on the disk that it describes, so it stays
+//! true if that is rolled back. The disk takes it back before it forgets the partition.
 //!
 //! That holds within one history, and a version does not name its history. So a value that a witness
 //! lacks is never dropped on its word. It is kept as [disputed](Version::disputed).
@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Disk, Epoch, Map, PartitionId};
+use cairn_map::{Disk, DiskId, Epoch, Map, PartitionId, Synced};
 use cairn_store::{Error, Handle, Key, Version};
 use futures::future::try_join_all;
 use parking_lot::RwLock;
@@ -71,6 +71,18 @@ impl Table {
         }
     }
 
+    /// The notes that `floors`, which are of `count` partitions, would raise.
+    fn risen(
+        &self,
+        count: u32,
+        floors: impl IntoIterator<Item = (PartitionId, Epoch)>,
+    ) -> Vec<(PartitionId, Note)> {
+        let pieces = (floors.into_iter())
+            .flat_map(|(id, floor)| self.pieces(count, id).map(move |piece| (piece, floor)));
+        let risen = pieces.filter(|&(piece, floor)| self.floor(piece) < floor);
+        risen.map(|(piece, floor)| (piece, Note::Settled(floor))).collect()
+    }
+
     /// Whether the disk has settled a floor of partition `id` of `map`, or has left that since `map`
     /// last heard of it. To join again it would have raised the map's stamp. `None` if no note says.
     fn is_settled(&self, map: &Map, disk: &Disk, id: PartitionId) -> Option<bool> {
@@ -118,12 +130,19 @@ impl FloorNotes {
 
     /// The disk must have all that was born below `floors`. None of its notes is lowered.
     pub async fn raise(&self, Floors { partition_count, floors }: Floors) -> Result<(), Error> {
-        self.write(partition_count, |table| {
-            let pieces = floors.iter().flat_map(|(&id, &floor)| {
-                table.pieces(partition_count, id).map(move |piece| (piece, floor))
-            });
-            let risen = pieces.filter(|&(piece, floor)| table.floor(piece) < floor);
-            risen.map(|(piece, floor)| (piece, Note::Settled(floor))).collect()
+        self.write(partition_count, |table| table.risen(partition_count, floors)).await
+    }
+
+    /// Comes before the rounds are recorded that make `disk` a settled member. It has not copied the
+    /// tombstones below the horizon, and those that dropped them may now leave. The rounds began under
+    /// `map`, and the node's map must have been refreshed since they ended.
+    pub async fn inherit(&self, map: &Map, disk: DiskId, rounds: &[&Synced]) -> Result<(), Error> {
+        let count = map.partition_count();
+        self.write(count, |table| {
+            // In its turn, or it could replace the note that a cancelled move has made it leave.
+            let latest = self.node.map();
+            let ids = rounds.iter().filter(|it| latest.stands(disk, it)).map(|it| it.partition);
+            table.risen(count, ids.filter_map(|id| Some((id, map.partition(id)?.floor))))
         })
         .await
     }

@@ -10,7 +10,8 @@
 //! buckets. A node [confirms](confirm) its own catalog with most others before it first uses it, and
 //! before it says that there is no such bucket.
 //!
-//! Each disk also notes its partitions' [floors](floor_notes). A disk that goes back is found out by the notes of `flush_notes.rs`.
+//! Each disk also notes its partitions' [floors](floor_notes) and the [nodes](known_nodes). A disk that
+//! goes back is found out by the notes of `flush_notes.rs`.
 
 mod archive;
 mod catalog;
@@ -18,6 +19,7 @@ mod confirm;
 mod disk_vow;
 mod floor_notes;
 mod flush_notes;
+pub(crate) mod known_nodes;
 mod monitor;
 mod ratifier;
 mod ratify;

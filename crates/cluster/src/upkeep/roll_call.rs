@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use cairn_map::{Change, Disk, Epoch, Loss, Map, PartitionSet, Presence};
+use cairn_store::Handle;
 
 use super::Host;
 use super::disk::Slot;
 use crate::OperationError;
 use crate::jobs::Blocker;
+use crate::restore::known_nodes;
 
 impl Host {
     pub(super) async fn keep_answering_roll_calls(self: &Arc<Self>) {
@@ -62,9 +64,26 @@ impl Host {
         });
         self.resume_hand_overs(map, &left);
         for disk in serving.values() {
+            self.call_nodes_known_to(&disk.replica.store, map).await?;
             left.extend(self.strays(disk, map).await?);
         }
         Some(left.into_iter().collect())
+    }
+
+    /// Done when the roll call has every node that a disk knows of.
+    async fn call_nodes_known_to(&self, store: &Handle, map: &Map) -> Option<()> {
+        let mut nodes = known_nodes::read(store).await.ok()?;
+        nodes.retain(|node| !self.node.peek_map().has_called(node));
+        if nodes.is_empty() {
+            return Some(());
+        }
+        tracing::warn!(
+            path = "nodes-recalled",
+            "a disk knows of nodes that the map lacks: {nodes:?}"
+        );
+        let call = |node| Change::CallNode { node, rebuilt_at: map.rebuilt_at() };
+        // Each is refused only if it has been called, or this roll call is over.
+        self.follower().propose_each(nodes.into_iter().map(call).collect()).await.ok().map(drop)
     }
 
     /// Stops waiting for those of `nodes` that have not answered, and says whether there were any.

@@ -107,6 +107,7 @@ impl Map {
             }
             Change::Readmit { disk, stamp } => self.readmit(disk, stamp),
             Change::Recall(ref entry) => self.recall(entry),
+            Change::CallNode { ref node, rebuilt_at } => self.call_node(node, rebuilt_at),
             Change::RecallFloor { rose_at } => self.recall_floor(rose_at),
             Change::RecallLeaving { disk, ref partitions } => self.recall_leaving(disk, partitions),
             Change::MarkUnvouched { disk, opened_at } => self.mark_unvouched(disk, opened_at),

@@ -59,7 +59,7 @@ impl Map {
     }
 
     /// Whether nothing has happened since a round began that takes away from what it proved.
-    fn stands(&self, disk: DiskId, synced: &Synced) -> bool {
+    pub fn stands(&self, disk: DiskId, synced: &Synced) -> bool {
         let undisturbed = |disk| self.disk(disk).is_some_and(|disk| disk.opened_at <= synced.began);
         self.partition(synced.partition).is_some_and(|it| it.seated_at <= synced.began)
             && undisturbed(disk)

@@ -2,11 +2,14 @@
 
 use cairn_bench::history::Condition;
 use cairn_cluster::{Error, ListQuery, Operation, key};
+use cairn_disk::Image;
 use cairn_map::registry::State;
-use cairn_map::{DiskId, NodeId, Refusal};
+use cairn_map::{Change, DiskId, NodeId, Refusal};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{Message, executor::sleep, trace};
-use cairn_sim::cluster::{Crash, Files, Layout, Machine, Value, ms, until, until_nothing};
+use cairn_sim::cluster::{
+    Crash, Files, Layout, Machine, Value, Workload, ms, until, until_nothing,
+};
 use cairn_store::{Handle, Version};
 
 use crate::old_copies::delete_without_trace;
@@ -31,13 +34,13 @@ async fn prepare(stage: &Stage, spares: usize) -> Result<Value, Violation> {
     put(stage, KEPT).await
 }
 
-async fn folders(stage: &Stage) -> Vec<Files> {
+pub async fn folders(stage: &Stage) -> Vec<Files> {
     stage.let_reports_pass().await;
     stage.machines().iter().map(|it| it.folder().files()).collect()
 }
 
 /// Leaves the nodes down.
-fn go_back(stage: &Stage, registry: State, folders: &[Files]) {
+pub fn go_back(stage: &Stage, registry: State, folders: &[Files]) {
     stage.registry.restore(registry);
     for (machine, files) in stage.machines().into_iter().zip(folders) {
         machine.crash(Crash::Power);
@@ -226,6 +229,22 @@ fn so_do_witnesses_that_the_rebuilt_map_has_never_heard_of() {
     });
 }
 
+/// And waits until the tombstones below them are dropped.
+async fn raise_every_floor(stage: &Stage) -> Played {
+    let epoch = stage.map().epoch();
+    let has_risen = || stage.map().partitions().all(|(_, it)| it.horizon > epoch);
+    until_nothing(async || {
+        for nth in 0..8 {
+            stage.client(READER).delete(&format!("another {nth}")).await.ok();
+        }
+        sleep(ms(500)).await;
+        (!has_risen()).then(|| "the floors do not rise".into())
+    })
+    .await?;
+    sleep(stage.layout.upkeep.seal_every).await;
+    Ok(())
+}
+
 #[test]
 fn a_split_that_is_forgotten_with_the_floor_changes_nothing() {
     holds(async |stage| {
@@ -234,17 +253,7 @@ fn a_split_that_is_forgotten_with_the_floor_changes_nothing() {
         replace_while_away(&stage, A).await?;
         stage.order(Operation::Split).await?;
         stage.client(WRITER).delete(KEY).await.expect("all are well");
-        let epoch = stage.map().epoch();
-        let has_risen = || stage.map().partitions().all(|(_, it)| it.horizon > epoch);
-        until_nothing(async || {
-            for nth in 0..8 {
-                stage.client(READER).delete(&format!("another {nth}")).await.ok();
-            }
-            sleep(ms(500)).await;
-            (!has_risen()).then(|| "the floors do not rise".into())
-        })
-        .await?;
-        sleep(stage.layout.upkeep.seal_every).await;
+        raise_every_floor(&stage).await?;
         rebuild_from(&stage, &folders).await?;
         accept_and_check(&stage, kept).await
     });
@@ -371,6 +380,43 @@ fn known_issue_a_deleted_value_returns_if_no_disk_has_noted_the_forgotten_floor(
         let kept = prepare(&stage, 1).await?;
         let folders = delete_without_a(&stage).await?;
         erase_floor_notes(&stage, &[B, C, D]).await;
+        rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
+        until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// An earlier release dropped the tombstone. The members open under this one, and no more.
+#[test]
+fn a_disk_notes_its_floors_before_it_serves_under_this_release() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        let folders = delete_without_a(&stage).await?;
+        let no_rounds = [B, C, D].map(|node| stage.hold_rounds(node));
+        upgrade(&stage, &[B, C, D]).await?;
+        go_back(&stage, State::default(), &folders);
+        drop(no_rounds);
+        rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
+        until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// All that dropped the tombstone have taken their notes back. The new members never had it.
+#[test]
+fn a_disk_notes_the_floor_before_it_takes_a_seat() {
+    let rare_collection = |layout: &mut Layout| layout.upkeep.seal_every = ms(4000);
+    holds_with(rare_collection, async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        let spares = Vec::from_iter((0..3).map(|_| stage.add_machine(0)));
+        spares.iter().for_each(|machine| machine.start());
+        until("they serve", || spares.iter().all(|it| it.host().is_some())).await?;
+        let folders = delete_without_a(&stage).await?;
+        spares.iter().for_each(|machine| machine.add_drive());
+        until("they have disks", || spares.iter().all(|it| !it.replicas().is_empty())).await?;
+        drain(&stage, &[B, C, D]).await?;
         rebuild_from(&stage, &folders).await?;
         accept(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
@@ -530,6 +576,17 @@ fn nor_does_it_if_the_true_members_return_later() {
     holds(async |stage| rebuild_without_a_former_member(&stage, &[D, E, F]).await);
 }
 
+/// Any key will do for those that a disk had yet to forget.
+async fn leave_one_key(stage: &Stage, node: NodeId) {
+    let (key, epoch) = (stage.store_key("unreached"), stage.map().epoch().0);
+    let machine = stage.machine(node);
+    let leave_one = machine.perform(async move |host| {
+        let version = Version { epoch, born: epoch, ..Version::default() };
+        host.replicas()[0].store.delete(key, version).await.expect("it has room");
+    });
+    leave_one.await;
+}
+
 /// An earlier release left no note, and had forgotten only some keys when it was stopped.
 async fn stop_halfway(stage: &Stage, are_known: bool) -> Result<(Value, Vec<Files>), Violation> {
     let spares = Vec::from_iter((0..3).map(|_| stage.add_machine(usize::from(are_known))));
@@ -542,14 +599,7 @@ async fn stop_halfway(stage: &Stage, are_known: bool) -> Result<(Value, Vec<File
     until("they have disks", || spares.iter().all(|it| !it.replicas().is_empty())).await?;
     drain(stage, &[A, B, C]).await?;
     for node in [A, B, C] {
-        // Any key will do for those that it had not come to.
-        let (key, epoch) = (stage.store_key("unreached"), stage.map().epoch().0);
-        let machine = stage.machine(node);
-        let leave_one = machine.perform(async move |host| {
-            let version = Version { epoch, born: epoch, ..Version::default() };
-            host.replicas()[0].store.delete(key, version).await.expect("it has room");
-        });
-        leave_one.await;
+        leave_one_key(stage, node).await;
         erase_floor_notes(stage, &[node]).await;
     }
     Ok((kept, folders))
@@ -935,8 +985,7 @@ fn known_issue_a_rebuild_from_a_map_that_an_earlier_release_saved_needs_an_accep
 
 /// The disks have opened under this release, and open again before their first round.
 #[test]
-#[should_panic(expected = "and yet there is a doubt")]
-fn known_issue_a_rebuild_just_after_an_upgrade_puts_an_empty_partition_in_doubt() {
+fn a_rebuild_just_after_an_upgrade_puts_no_empty_partition_in_doubt() {
     holds(async |stage| {
         with_an_empty_partition(&stage).await?;
         let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
@@ -1023,4 +1072,108 @@ fn one_true_member_that_returns_late_is_enough() {
 #[test]
 fn so_it_is_if_the_operator_tries_to_forget_a_new_disk_before_it_returns() {
     holds(async |stage| return_after_a_new_disk(&stage, true).await);
+}
+
+/// Where the last copy of [`KEPT`] lies. The saved maps have it in the partition already, so nothing
+/// says that it has taken the place of A.
+#[derive(Clone, Copy, PartialEq)]
+enum Survivor {
+    /// On D, which they have as joining.
+    Joiner,
+    /// On C, which has gone back to before the floor.
+    OldMember,
+}
+
+/// A has forgotten the partition under an earlier release: all of it, or all but one key.
+async fn outlive_a_member_with_no_note(
+    stage: &Stage,
+    survivor: Survivor,
+    is_halfway: bool,
+) -> Result<Value, Violation> {
+    let kept = prepare(stage, 1).await?;
+    stage.let_reports_pass().await;
+    let old = stage.snapshot(C);
+    stage.raise_the_floor().await?;
+    let finish = stage.hold_change(D, "FinishRound");
+    if survivor == Survivor::Joiner {
+        stage.order(Operation::Drain(vec![stage.disk(A).id])).await?;
+        stage.until_caught(&finish, 1).await?;
+    }
+    let folders = folders(stage).await;
+    finish.release();
+    drain(stage, &[A]).await?;
+    if is_halfway {
+        leave_one_key(stage, A).await;
+    }
+    erase_floor_notes(stage, &[A]).await;
+    go_back(stage, State::default(), &folders);
+    let images = match survivor {
+        Survivor::Joiner => vec![(B, Image::default()), (C, Image::default())],
+        Survivor::OldMember => vec![(B, Image::default()), (C, old), (D, Image::default())],
+    };
+    images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+    rebuild_from(stage, &folders).await.map(|()| kept)
+}
+
+/// Only the search for its keys shows that A has left.
+#[test]
+fn the_last_copy_is_served_though_a_member_with_no_note_and_no_key_lacks_it() {
+    for survivor in [Survivor::Joiner, Survivor::OldMember] {
+        holds(async move |stage| {
+            let kept = outlive_a_member_with_no_note(&stage, survivor, false).await?;
+            expect_kept(&stage, kept).await
+        });
+    }
+}
+
+/// Nothing shows that A has left, and the key could as well have been deleted.
+#[test]
+fn the_last_copy_is_not_erased_on_the_word_of_a_member_that_was_stopped_halfway() {
+    for survivor in [Survivor::Joiner, Survivor::OldMember] {
+        holds(async move |stage| {
+            let kept = outlive_a_member_with_no_note(&stage, survivor, true).await?;
+            until_nothing(async || {
+                stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+                stage.map().troubles().first().map(ToString::to_string)
+            })
+            .await?;
+            expect_disputed(&stage, KEPT).await?;
+            assert_eq!(stage.client(READER).get_salvaged(KEPT).await, Ok(Some(kept)));
+            put(&stage, KEY).await?;
+            until_served(&stage, KEPT, put(&stage, KEPT).await?).await
+        });
+    }
+}
+
+/// A has kept one half of the partition, and has dropped tombstones of it. So all that an earlier
+/// release has left on it would fit a disk that knows the other half to be deleted.
+#[test]
+fn a_floor_that_no_disk_has_noted_puts_no_live_object_in_dispute() {
+    holds(async |stage| {
+        prepare(&stage, 1).await?;
+        let mut values = Vec::new();
+        for name in (0..8).map(Workload::name) {
+            values.push((put(&stage, &name).await?, name));
+        }
+        let folders = folders(&stage).await;
+        stage.order(Operation::Split).await?;
+        let (partition, from, to) = (PARTITION, stage.disk(A).id, stage.disk(D).id);
+        let has_one_half = |node| stage.disk(node).partitions.len() == 1;
+        until_nothing(async || {
+            let (writer, change) =
+                (stage.machine(WRITER), Change::StartMove { partition, from, to });
+            writer.perform(async |host| host.node().propose(change).await.ok()).await;
+            (![A, B, C].into_iter().any(has_one_half)).then(|| "none has left a half".into())
+        })
+        .await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        raise_every_floor(&stage).await?;
+        erase_floor_notes(&stage, &[A, B, C, D]).await;
+        rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
+        for (value, name) in values {
+            until_served(&stage, &name, value).await?;
+        }
+        Ok(())
+    });
 }

@@ -87,3 +87,27 @@ fn a_disk_that_has_left_keeps_the_last_good_copy_though_all_three_members_list_t
         Ok(())
     });
 }
+
+/// A is the one disk that could take the seat of B, once it has forgotten its former keys.
+#[test]
+fn an_operator_is_not_told_that_no_disk_is_up_while_one_is_still_handing_over() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let (leaver, hand_over) = (vec![stage.disk(A).id], stage.hold(A, [B, C, D], "LookUp"));
+        stage.order(Operation::Drain(leaver.clone())).await?;
+        stage.until_caught(&hand_over, 1).await?;
+        stage.order(Operation::Undrain(leaver)).await?;
+        stage.machine(B).die();
+        stage.give_up(B).await?;
+        let advice = async || {
+            let troubles = stage.machine(READER).perform(async |host| host.troubles().await).await;
+            troubles.into_iter().flatten().find(|it| it.contains("need a disk"))
+        };
+        until_nothing(async || advice().await.is_none().then(|| "no disk is missed".into()))
+            .await?;
+        let told = advice().await.expect("nothing has changed");
+        assert!(told.contains("still handing") && !told.contains("none is up"), "{told}");
+        hand_over.release();
+        until("A has the seat", || !stage.holders(KEY).contains(&stage.disk(B).id)).await
+    });
+}

@@ -219,3 +219,18 @@ fn disks_that_swap_paths_keep_their_ids() {
     });
     campaign.expect_no_violation();
 }
+
+/// The crash falls at each point between the node's reports and the controller's looks at them.
+#[test]
+fn the_last_report_of_a_dead_node_does_not_undo_giving_it_up() {
+    for tenths in 0..10 {
+        holds(async move |stage| {
+            sleep(stage.layout.upkeep.report_every * (30 + tenths) / 10).await;
+            stage.machine(A).crash(Crash::Power);
+            stage.give_up(A).await?;
+            sleep(stage.layout.upkeep.report_every * 4).await;
+            assert_eq!(stage.disk(A).presence, Presence::GivenUp);
+            Ok(())
+        });
+    }
+}

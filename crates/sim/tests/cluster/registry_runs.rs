@@ -516,6 +516,20 @@ fn known_issue_a_restored_cluster_serves_without_a_disk_that_was_added_after_the
     });
 }
 
+/// But for A, all is as a power cut would have left it, after which the operator would be right.
+#[test]
+#[should_panic(expected = "went back on an acknowledged write")]
+fn known_issue_a_restored_registry_is_believed_if_an_operator_says_that_it_was_not_restored() {
+    holds_uncached(async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.put_without(C).await?;
+        backup.restore(&stage);
+        start(&stage, [B, C, WRITER, READER]);
+        stage.order(Operation::TrustRegistry).await?;
+        expect_not(&stage, old).await
+    });
+}
+
 /// It is as if only the nodes had lost power, after which they do not wait for A.
 #[test]
 #[should_panic(expected = "went back on an acknowledged write")]

@@ -7,6 +7,7 @@ use cairn_cluster::{Error, Operation};
 use cairn_disk::{Faults, Image};
 use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Presence};
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{executor::sleep, trace};
 use cairn_sim::cluster::{Crash, Files, Machine, ms, until, until_nothing};
 use futures::future::select;
@@ -86,6 +87,83 @@ fn a_node_that_joined_after_every_saved_map_is_waited_for() {
         stage.order(rebuild(&[], &[D])).await?;
         stage.probe().await;
         Ok(())
+    });
+}
+
+/// D and another newcomer take the seats of A and B, and a put that C misses. They are away when the
+/// registry is lost and the other folders go back. Gives the two, and leaves them down.
+async fn forget_two_nodes(stage: &Stage, drives_too: bool) -> Result<[NodeId; 2], Violation> {
+    let (mut backup, late) = (back_up(stage).await, [D, NodeId(7)]);
+    for _ in late {
+        stage.add_newcomer().await?;
+    }
+    stage.order(Operation::Drain([A, B].map(|node| stage.disk(node).id).into())).await?;
+    let has_left = |&node| stage.disk(node).partitions.is_empty();
+    until("they have left", || [A, B].iter().all(has_left)).await?;
+    stage.until_whole().await?;
+    let _rounds = stage.hold(C, late, "Compare");
+    stage.put_without(C).await?;
+    stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
+    if !drives_too {
+        backup.1 = [A, B, C].map(|node| stage.snapshot(node));
+    }
+    restore(stage, backup);
+    Ok(late)
+}
+
+/// An error is fine.
+async fn rebuild_untold_of_two_nodes(stage: &Stage, drives_too: bool) -> Played {
+    let old = stage.client(READER).get(KEY).await;
+    let late = forget_two_nodes(stage, drives_too).await?;
+    stage.order(REBUILD).await?;
+    sleep(ms(4000)).await;
+    let found = stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await;
+    assert_ne!(found, old, "the old value is served");
+    assert!(stage.map().unheard().eq(late.map(Machine::name).iter()));
+    late.into_iter().for_each(|node| stage.machine(node).start());
+    stage.until_whole().await?;
+    stage.probe().await;
+    Ok(())
+}
+
+#[test]
+fn a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not_name_it() {
+    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, false).await);
+}
+
+/// Nothing that is left knows of them. The oracle sees the members vote without the put.
+#[test]
+#[should_panic(expected = "has no mark, and lacks")]
+fn known_issue_a_rebuild_does_not_wait_for_a_node_that_neither_the_operator_nor_a_disk_names() {
+    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, true).await);
+}
+
+#[test]
+fn a_node_that_only_the_disks_know_of_can_be_given_up_at_once_or_later() {
+    for is_at_once in [true, false] {
+        holds(async move |stage| {
+            let late = forget_two_nodes(&stage, false).await?;
+            late.into_iter().for_each(|node| stage.machine(node).die());
+            if !is_at_once {
+                stage.order(REBUILD).await?;
+                until("they are awaited", || stage.map().is_unheard(&Machine::name(D))).await?;
+            }
+            stage.order(rebuild(&late, &[])).await?;
+            until("nobody is awaited", || stage.map().unheard().next().is_none()).await
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_forgotten_is_not_waited_for() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        stage.machine(WRITER).die();
+        stage.order(Operation::ForgetNode(WRITER)).await?;
+        stage.let_reports_pass().await;
+        stage.registry.restore(State::default());
+        stage.order(REBUILD).await?;
+        until("nobody is awaited", || stage.map().unheard().next().is_none()).await
     });
 }
 

@@ -153,6 +153,10 @@ impl Rounds<'_> {
     /// One round. Gives the number of partitions that it recorded, or `None` if it achieved nothing.
     async fn run(&mut self, map: &Map) -> Option<usize> {
         let (host, job, id) = (self.host, self.job, self.disk.id());
+        // It has served through a rebuild, and must not vote before it has said what that lost.
+        if self.lane == Lane::CatchUp && self.disk.opened_at < map.rebuilt_at() {
+            self.disk.replica.catalog.recall().await.ok()?;
+        }
         let present = self.probe(map).await?;
         let present = |disk| present.contains(&disk);
         let wanted = self.assignments(map, |_| true).into_iter().flat_map(|it| it.sources);
@@ -206,6 +210,7 @@ impl Rounds<'_> {
             return None;
         }
         synced.iter().for_each(|synced| trace(id, synced));
+        self.inherit_floors(map, &synced).await?;
         self.note_as_kept(map, &synced).await;
         let (stamp, opened_at) =
             (self.disk.raise_stamp(&host.node).await.ok()?, self.disk.opened_at);
@@ -213,6 +218,24 @@ impl Rounds<'_> {
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
         let verdicts = host.persist(|| host.follower().propose_each(record.clone()));
         job.wait(Blocker::Registry, verdicts).await.iter().any(Result::is_ok).then_some(count)
+    }
+
+    /// Notes the floors below which the disk has only now got everything.
+    async fn inherit_floors(&self, map: &Map, synced: &[Synced]) -> Option<()> {
+        let disk = map.disk(self.disk.id())?;
+        let is_new = |&&Synced { partition: id, .. }: &&Synced| {
+            map.partition(id).is_some_and(|it| it.floor > Epoch(0))
+                && !map.may_lack_members(id)
+                && (disk.rolled_back.contains(id)
+                    || map.settled_members(id).all(|it| it != disk.id))
+        };
+        let rounds = Vec::from_iter(synced.iter().filter(is_new));
+        if !rounds.is_empty() {
+            let refresh = self.host.persist(|| self.host.follower().refresh());
+            self.job.wait(Blocker::Registry, refresh).await;
+            self.disk.replica.floors.inherit(map, disk.id, &rounds).await.ok()?;
+        }
+        Some(())
     }
 
     /// Notes the partitions that have a floor, or may get one by this round. Getting a vote back does

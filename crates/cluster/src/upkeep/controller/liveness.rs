@@ -163,7 +163,11 @@ impl Liveness {
             self.up.insert(disk.id, self.listened);
         }
         // What was heard before an operator or its own node gave it up is no reason to undo that.
-        let returned = heard_at == Some(self.listened) && heard_at > self.up.get(&disk.id).copied();
+        // Nor is the next report to be read, as that may have been written before.
+        let is_given_up = disk.presence == Presence::GivenUp;
+        let delay = if is_given_up { upkeep.report_every * 2 } else { Duration::ZERO };
+        let news_after = self.up.get(&disk.id).map(|&up| up + delay);
+        let returned = heard_at == Some(self.listened) && heard_at > news_after;
         match disk.presence {
             _ if failed || silence >= upkeep.rebuild_after => Presence::GivenUp,
             _ if returned && disk.stopped.is_none() => Presence::Up,

@@ -13,7 +13,7 @@ use super::open::ReadyDisk;
 use super::stamp::Stamp;
 use super::watchdog::Watchdog;
 use crate::policy::{Budget, RateLimiter};
-use crate::restore::FloorNotes;
+use crate::restore::{FloorNotes, known_nodes};
 use crate::upkeep::Host;
 use crate::upkeep::anti_entropy::{Digests, Lane, PartialWrites};
 use crate::{DiskReport, Node, Replica};
@@ -194,6 +194,7 @@ impl Host {
             self.keep_recalling_leaving(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),
             disk.replica.catalog.keep_synced().boxed(),
+            self.keep_listing_nodes(disk).boxed(),
             disk.watchdog.watch(&*self.node.env.runtime, &self.upkeep).boxed(),
             ticks.boxed(),
         ];
@@ -203,6 +204,15 @@ impl Host {
         let turned_back = disk.turned_back.notified().map(|()| Ending::TurnedBack);
         let endings = [turned_back.boxed(), failure.boxed(), dismissal.boxed(), jobs.boxed()];
         futures::future::select_all(endings).await.0
+    }
+
+    /// Getting its vote back comes first.
+    async fn keep_listing_nodes(&self, disk: &ServingDisk) {
+        self.sleep(self.upkeep.report_every).await;
+        let votes = |map: &Map| map.disk(disk.id()).is_some_and(|it| it.unsynced.is_empty());
+        let patience = self.upkeep.work_timeout();
+        self.node.env.runtime.within(patience, self.follower().until(votes)).await;
+        known_nodes::keep_level(&self.node, &disk.replica.store).await.ok();
     }
 
     /// A disk serves on under a rebuilt map, if that has its opening.

@@ -44,6 +44,11 @@ impl Stamp {
         self.notes_since.get().is_none_or(|&since| since > Epoch(1) && since >= epoch)
     }
 
+    /// Whether the disk has yet to open under a release that keeps notes.
+    pub fn is_an_earlier_releases(&self) -> bool {
+        self.notes_since.get().is_none()
+    }
+
     pub fn count(&self) -> u64 {
         *self.count.lock()
     }
