@@ -67,7 +67,10 @@ impl Map {
         if before.as_ref() == Some(&left) {
             return Err(Refusal::AlreadySo);
         }
-        self.roll_call.insert(node.into(), Some(left));
+        match left.is_empty() && self.follows_format_7 {
+            true => self.roll_call.remove(node),
+            false => self.roll_call.insert(node.into(), Some(left)),
+        };
         self.end_roll_call_if_all_are_heard();
         Ok(())
     }
