@@ -18,7 +18,11 @@ a type that no browser runs, and no disposition but `attachment`; and no signed 
 A presigned upload must sign each stored header, but for the harmless values that browsers send unasked (`s3/src/guard/presigned.rs`). An empty `Content-Type` is not stored.
 
 **What remains**, by reasoning, if an application signs text of its user's with Version 2: the user can cut an override short and add harmless ones, and with a line feed in a header can add
-`x-amz-*` headers that sort after it. The forgery is the very request that an honest signer would make, so only refusing honest URLs stops it, as `presigned_v2 = false` does. See the [threat model](../../docs/threat-model.md#what-is-left-open).
+`x-amz-*` headers that sort after it. See the [threat model](../../docs/threat-model.md#what-is-left-open).
+
+No rule stops this and spares honest links. The forged URL is, byte for byte, the one that boto3 makes by default for a disposition and a type; the test compares the two.
+So a node must serve both or refuse both. Allowing one override and one `x-amz-*` header would refuse both, and with them that ordinary download link, and any put with two items of metadata.
+We judge that worse than a harmless override. `presigned_v2 = false` refuses them too.
 
 Attacked: staged four things, all mended. The first fix refused any second override, and so boto3's ordinary link with a disposition and a type. An empty `Content-Type` passed a Version 2 signature and was served, which lets a
 browser guess. And a chosen type with line feeds turned a put of one key into PutObjectTagging of any other, with a later expiry, as a chosen ACL turned it into a copy of any other. Attacks on forms were only read.
