@@ -41,9 +41,38 @@ The oracle has a new excuse for that drop, `was_vetoed` in `last_copy.rs`, and `
 **Cost.** One tombstone for each rotten claim. A disk that hands over a multipart object which the members lack makes up to two more reads and two more calls to each member.
 An earlier release keeps the tombstone, but does not obey it.
 
+Attacked: the veto spares a repeat that has the same version (`a_veto_does_not_drop_the_repeat_of_its_completion`). Three more faults were staged and mended.
+
+- A member could not read the commit during the abort, and later could. Members obey no veto, so the aborted upload became the object.
+  Such an upload is now disputed, as below (`an_aborted_upload_is_not_completed_by_a_member_that_could_not_read_its_commit`).
+- A restored member waited for its own word on the claim, and never came back into service. It now goes by the other members' copies.
+  Nor does it take an unreadable commit for the object; it disputes the upload (`a_restored_disk_does_not_end_an_upload_whose_claim_has_rotted_too`).
+- If the key's value had rotted too, the claim was not replaced, and a repeat ended one epoch after another until it got `SlowDown`
+  (`a_completion_can_be_repeated_at_once_though_its_claim_and_the_old_value_have_rotted`).
+
+## An earlier release's claim ended its upload
+
+**Cause.** Such a claim has no note. If the key had a value or a tombstone, the completion was taken to have happened: the parts were deleted, and the repeat got `NoSuchUpload`.
+
+**Fix.** The upload ends only if the key's write is of a later epoch than the claim. Otherwise its record is marked as *disputed*. It keeps its parts, and parts and completions get `503 PossiblyStale`.
+An abort frees it and gets 503 too, as does its expiry. Other writes of the key go on.
+
+**Test.** `an_upload_that_may_have_been_completed_keeps_its_parts_and_replaces_nothing` in `multipart.rs`, and the test after it.
+
+**Cost.** The repeat gets 503 even if the completion had happened. Until the upload is aborted or expires, so does a listing of uploads that reaches it. The log names it.
+
 ## What is left
 
+**A disputed upload cannot be completed**, so the client must send it again: `known_issue_an_upload_over_an_object_cannot_go_on_if_an_earlier_releases_claim_rots`.
 It needs the claim to rot on every member before the sweep finishes it, which is within ten minutes.
 
-**An earlier release's claim, on a key that has a value or a tombstone, still ends its upload.** The index is the same whether the completion never happened or was written and replaced.
-Keeping the upload would let a repeat bring back a replaced object. `known_issue_an_upload_over_an_object_is_lost_if_an_earlier_releases_claim_rots`.
+For an earlier release's claim no rule can do better. These two histories leave the same entries on every disk:
+
+1. A put is acknowledged. Then a completion fails before its commit.
+2. A completion is committed and read. Then the same put is acknowledged. The ballot is above the put's counter all the same, as it had to outbid a clock that is ahead.
+
+In the first a repeat can succeed only by writing the object. In the second it must not, as that would undo a later put. Only an error is right in both.
+Comparing the put with the ballot would make the answer depend on clocks. Adding the note when this release first reads the claim gains nothing: whoever can read a claim finishes it.
+
+An upload whose commit is unreadable could go on once that commit has been made void. That takes four damaged blocks, and was not built.
+An earlier release's completion of no bytes looks like an abort, and still ends its upload.

@@ -41,14 +41,22 @@ struct Search<'a> {
     needs_fence: bool,
 }
 
+/// How a search has ended.
+pub(super) struct Surfaced {
+    /// It holds for this epoch. A later one may begin with the restore of a disk that has such a write.
+    pub epoch: Epoch,
+    /// What members have and cannot read. A claim's commit among these is passed over, though the
+    /// fault may pass.
+    pub damaged: Vec<Stat>,
+}
+
 impl Coordinator {
-    /// Afterwards none of the `sought` writes can turn up above what a read finds. That holds for the
-    /// epoch that this gives: a later one may begin with the restore of a disk that has such a write.
+    /// Afterwards none of the `sought` writes can turn up above what a read finds.
     pub(super) async fn surface(
         self: &Arc<Self>,
         key: &Key,
         sought: Sought,
-    ) -> Result<Epoch, Error> {
+    ) -> Result<Surfaced, Error> {
         let (began, config) = (self.node.now(), &self.node.config);
         let mut attempts = Attempts::new(self, config.quorum_timeout);
         let mut backoff = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
@@ -58,7 +66,10 @@ impl Coordinator {
         loop {
             let route = attempts.route(key, Access::Write).await?;
             let alarm = attempts.retries.deadline.min(self.node.now() + backoff.next_delay());
-            let Err(refusal) = search.run(&route, alarm).await else { return Ok(route.epoch) };
+            let refusal = match search.run(&route, alarm).await {
+                Ok(damaged) => return Ok(Surfaced { epoch: route.epoch, damaged }),
+                Err(refusal) => refusal,
+            };
             // A write that is merely in progress ends sooner than this.
             if std::mem::take(&mut search.needs_fence)
                 && self.node.now() - began > config.behind_after
@@ -82,7 +93,7 @@ impl Coordinator {
 type Answers = [Option<Unfinished>; MAX_SEATS];
 
 impl Search<'_> {
-    async fn run(&mut self, route: &Route, alarm: Instant) -> Result<(), Refusal> {
+    async fn run(&mut self, route: &Route, alarm: Instant) -> Result<Vec<Stat>, Refusal> {
         let mut calls = Calls::new(&self.coordinator.node, route.clone());
         for seat in route.seats() {
             calls.send(seat, Purpose::Search, Op::Unfinished { key: self.key.clone() });
@@ -113,10 +124,10 @@ impl Search<'_> {
                 CallEvent::Late | CallEvent::Alarm => return Err(Refusal::Unreachable),
             }
         }
-        match self.newest(&answers) {
-            Some((holder, newest)) => self.spread(route, &answers, holder, newest).await,
-            None => Ok(()),
+        if let Some((holder, newest)) = self.newest(&answers) {
+            self.spread(route, &answers, holder, newest).await?;
         }
+        Ok(answers.iter().filter_map(|it| (*it)?.stat).filter(Stat::is_damaged).collect())
     }
 
     fn is_conclusive(&self, route: &Route, answers: &Answers) -> bool {

@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use cairn_map::Change;
 use cairn_store::{Attributes, Block, Header, Version};
 use tokio::time::sleep;
 
@@ -377,7 +378,7 @@ async fn an_upload_whose_claim_has_rotted_still_replaces_a_disputed_value() {
 }
 
 /// In the index, such a claim has nothing but its upload's id and its size.
-async fn complete_after_an_earlier_releases_claim_has_rotted(stage: &Stage) {
+async fn rot_an_earlier_releases_claim(stage: &Stage) -> UploadId {
     let (id, metadata) = (stage.begin("k").await, body(7, 100));
     let part = stage.put_part(id, 1, body(1, 10)).await.unwrap();
     stage.calls("").await;
@@ -386,9 +387,13 @@ async fn complete_after_an_earlier_releases_claim_has_rotted(stage: &Stage) {
     let attributes = Attributes { etag: id.0.to_be_bytes(), ..Attributes::default() };
     put_on_every_disk(stage, Header { key, version, attributes, metadata: metadata.clone() }).await;
     (1..=3).for_each(|disk| stage.rot(disk, &metadata));
-    let completed = stage.complete(id, &[1]).await;
+    id
+}
+
+async fn complete_after_an_earlier_releases_claim_has_rotted(stage: &Stage) {
+    let completed = stage.complete(rot_an_earlier_releases_claim(stage).await, &[1]).await;
     assert_ne!(completed, Err(Error::NoSuchUpload), "the upload has ended with no object");
-    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)), "the repeat gave {completed:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -397,9 +402,64 @@ async fn an_upload_of_a_new_key_is_kept_though_an_earlier_releases_claim_rots() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the upload has ended with no object")]
-async fn known_issue_an_upload_over_an_object_is_lost_if_an_earlier_releases_claim_rots() {
+#[should_panic(expected = "the repeat gave Err(PossiblyStale)")]
+async fn known_issue_an_upload_over_an_object_cannot_go_on_if_an_earlier_releases_claim_rots() {
     let stage = Stage::new().await;
     stage.put("k", &body(2, 10)).await.unwrap();
     complete_after_an_earlier_releases_claim_has_rotted(&stage).await;
+}
+
+/// Either the completion never happened, or the put has replaced its object and the ballot came from
+/// a clock that is a second ahead. The disks hold the same, so the answers must be right for both.
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_may_have_been_completed_keeps_its_parts_and_replaces_nothing() {
+    for is_put_later in [false, true] {
+        let (stage, value) = (Stage::new().await, body(2, 10));
+        if !is_put_later {
+            stage.put("k", &value).await.unwrap();
+        }
+        let id = rot_an_earlier_releases_claim(&stage).await;
+        if is_put_later {
+            stage.put("k", &value).await.unwrap();
+        }
+        for _ in 0..2 {
+            assert_eq!(stage.complete(id, &[1]).await, Err(Error::PossiblyStale));
+            assert_eq!(stage.put_part(id, 2, body(3, 10)).await, Err(Error::PossiblyStale));
+            sleep(2 * Stage::config().sweep_every).await;
+            assert_eq!(stage.objects_on(1).await, 3, "the object, the upload and its part");
+        }
+        assert_eq!(stage.get("k").await, Ok(value));
+        let other = stage.begin("k").await;
+        stage.put_part(other, 1, body(4, 10)).await.unwrap();
+        stage.complete(other, &[1]).await.unwrap();
+        assert_eq!(
+            stage.client.abort_upload(&stage.bucket, "k", id).await,
+            Err(Error::Unavailable)
+        );
+        stage.calls("").await;
+        assert_eq!((stage.objects_on(1).await, stage.get("k").await), (1, Ok(body(4, 10))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_rotten_claim_is_overtaken_by_a_put_of_a_later_epoch() {
+    let stage = Stage::new().await;
+    let id = rot_an_earlier_releases_claim(&stage).await;
+    let route = stage.client.node.route(&key::object(&stage.bucket, "k").unwrap()).unwrap();
+    stage.change(Change::Fence { partition: route.partition, epoch: route.epoch }).await;
+    stage.put("k", &body(2, 10)).await.unwrap();
+    assert_eq!(stage.complete(id, &[1]).await, Err(Error::NoSuchUpload));
+    assert_eq!(stage.get("k").await, Ok(body(2, 10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_can_be_repeated_at_once_though_its_claim_and_the_old_value_have_rotted() {
+    let (stage, old) = (Stage::new().await, body(2, 1000));
+    stage.put("k", &old).await.unwrap();
+    stage.calls("").await;
+    (1..=3).for_each(|disk| stage.rot(disk, &old[100..116]));
+    assert_eq!(stage.get("k").await, Err(Error::Damaged));
+    let id = rot_a_failed_completion(&stage, &[], false).await;
+    assert_eq!(stage.complete(id, &[1]).await.err(), None);
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
 }
