@@ -36,9 +36,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A removed bucket comes back public, or a recovered one is lost, if a client has taken the name `NAME-recovered-ID`](a-recovered-name-is-taken.md) | fixed |
 | [Restoring a backup erases the buckets that were removed since](a-restore-erases-removed-buckets.md) | fixed |
 | [A restored failed put that cannot be read for a while undoes a conditional write](a-restored-put-that-cannot-be-read-for-a-while.md) | fixed |
+| [A restored disk ends an upload whose only commit has rotted](a-rotten-commit-ends-an-upload.md) | fixed |
 | [A backup that is taken one node at a time, as the guide said, lacks objects](a-slow-backup-lacks-objects.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | fixed |
-| [A restored disk ends an upload whose only commit has rotted](a-rotten-commit-ends-an-upload.md) | fixed |
 | [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |
 | [A former member erases its copy on the word of a single member](erasing-on-one-members-word.md) | fixed |
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
