@@ -180,7 +180,7 @@ Three of the links are not among the README's [known issues](../README.md#known-
 [full disk]: bugs/too-full-to-catch-up.md
 [wrong advice]: #wrong-advice-during-a-rebuild
 [shedding lapses]: bugs/shedding-lapses-between-batches.md
-[recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md#what-is-left
+[recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md#when-nothing-knows-that-the-bucket-has-returned
 [rebuild after an upgrade]: bugs/an-empty-partition-seems-to-have-been-left.md#what-is-left
 [removed buckets]: bugs/removed-buckets-add-up.md
 [unread downloads]: bugs/a-flood-of-downloads-overshoots.md

@@ -24,6 +24,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
+| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
@@ -39,6 +40,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A restored disk ends an upload whose only commit has rotted](a-rotten-commit-ends-an-upload.md) | fixed |
 | [A backup that is taken one node at a time, as the guide said, lacks objects](a-slow-backup-lacks-objects.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | fixed |
+| [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | fixed |
 | [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |
 | [A former member erases its copy on the word of a single member](erasing-on-one-members-word.md) | fixed |
 | [With etcd and every `state_dir` lost, intact disks cannot be used again](etcd-and-every-state-dir-lost.md) | fixed |
@@ -61,6 +63,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A copy onto itself shows the tags of an earlier object](a-copy-shows-the-tags-of-an-earlier-object.md) | fixed |
 | [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
 | [A virtual host in another case, or with a final dot, acts on another bucket](a-host-in-another-spelling.md) | fixed |
+| [A bucket that was recovered and removed again comes back](a-late-revival-undoes-a-removal.md) | fixed |
 | [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
 | [Members go on serving old values after they have learned that their registry was restored](a-restored-registry-bears-members-out.md) | fixed |
 | [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
@@ -134,7 +137,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | **partly fixed** |
-| [A key that creates and removes buckets makes the map grow without end](removed-buckets-add-up.md) | **open** |
+| [A key that creates and removes buckets makes the map grow without end](removed-buckets-add-up.md) | **partly fixed** |
 | [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
 | [A right that was withdrawn returns when the registry and the nodes' folders are restored](a-withdrawn-right-returns.md) | fixed |
 | [A bucket's owner fills etcd in two minutes, and then no key can be revoked](an-owner-fills-etcd.md) | fixed |

@@ -1,6 +1,6 @@
 # An old disk removes a bucket that has come back, with what was written to it since
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: fixed.
 
 ## How it showed
 
@@ -30,10 +30,28 @@ The map's format and the catalog's have one more kind of count, which stays for 
 An earlier release did not count it, so a disk that was away for that removal brings the bucket back, private and in doubt.
 After any change to the catalog, writes to a bucket in doubt wait until that is ratified and flushed, and fail if it cannot be. Other buckets do not wait.
 
-## What is left
+## When nothing knows that the bucket has returned
 
-If every disk goes back to before the removal too, nothing knows that the bucket has returned, so there is nothing to note. If the map then goes back to before its creation, and an image with the removal opens first,
-the bucket is lost as above: `known_issue_a_later_backup_of_a_disk_removes_a_bucket_that_came_back_with_every_disk`.
+If every disk goes back to before the removal too, there is no return to note. Four scenes then lost an acknowledged put, each on 24 seeds of 24:
 
-No fix has been tried for that. A disk with such a write looks like one that missed the deletes before the removal. It could revive the bucket whenever the map has the removal only from another disk,
-but the map does not record where it has a removal from.
+| The removal comes back with | Test in `catalogs.rs` |
+|---|---|
+| An image of one disk | `a_later_backup_of_a_disk_does_not_remove_a_bucket_that_came_back_with_every_disk` |
+| The folders that the registry is rebuilt from | `nor_does_a_later_backup_of_the_registry` |
+| A restored registry, after the put had reopened the closed bucket | `a_registry_from_after_a_removal_does_not_erase_what_was_put_after_a_reopening` |
+| A restored registry and two images, while the third disk ran through the first restore | `a_registry_from_after_a_removal_does_not_erase_the_copy_on_a_disk_that_ran_through` |
+
+**Cause.** A removal shows that the bucket was empty in one history. It was taken to hold for the writes of all.
+
+**Fix.** The map marks a removal as *unsure* if it has it from a disk, or from before a rebuild (`Map::unsure_removals`). A disk that has not noted that removal, and has a value of the bucket, revives it.
+
+That is enough if a disk with a write from another history opens only after a rebuild. The last two scenes showed that it need not. A closing reaches two members of each partition. So where the bucket
+takes a write after all, it was reopened, or one of those has opened again, or is excused. A disk's vow covered only the last of these, and now covers all three (`DiskVow::raise`).
+
+**Cost.**
+
+- A disk that only missed the deletes and the removal looks the same. If it is away over a rebuild, the bucket comes back as `NAME-recovered-ID`, private and in doubt, and must be removed again.
+- A disk flushes its vow beside its first write after it or a peer has opened, or the bucket was reopened. That was not timed. A registry that is restored from before such a write must be rebuilt.
+- The map has one more set of ids, which after a rebuild doubles the room that removed buckets take. Older maps are read with that set empty.
+
+This rests on a disk telling that the registry is of another history. It cannot if it was [turned back with its memory](machines-turned-back-with-their-memory.md), or if the registry is more than 32,768 epochs ahead.

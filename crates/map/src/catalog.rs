@@ -173,6 +173,33 @@ mod tests {
     }
 
     #[test]
+    fn only_a_removal_that_this_history_made_is_sure() {
+        let (mut map, mut told) = (with_bucket("photos", 1), Map::new(ClusterId(1), (2, 3)));
+        let bucket = map.last_bucket;
+        let remove = |map: &mut Map| {
+            map.apply(&[Change::CloseBucket { bucket }]).unwrap();
+            map.apply(&[Change::RemoveBucket { bucket, closing: map.epoch() }]).unwrap();
+            assert!(map.unsure_removals().is_empty());
+        };
+        remove(&mut map);
+        told.apply(&map.catalog().map(Change::Recall).collect::<Vec<_>>()).unwrap();
+        for mut map in [told, map.rebuilt(Epoch(0))] {
+            assert!(map.unsure_removals().contains(&bucket));
+            let name = "photos".into();
+            map.apply(&[Change::ReviveBucket { bucket, name, created_ms: 1, grouping_depth: 0 }])
+                .unwrap();
+            remove(&mut map);
+        }
+    }
+
+    #[test]
+    fn a_map_from_before_unsure_removals_and_counts_of_creations_is_read() {
+        let map = with_bucket("photos", 1);
+        let encoded = map.encode();
+        assert_eq!(Map::decode(encoded.strip_suffix(&[0; 2]).unwrap()), Ok(map));
+    }
+
+    #[test]
     fn the_doubt_of_a_bucket_outlives_another_loss_of_the_map() {
         let mut map = with_bucket("photos", 1);
         let id = map.last_bucket;

@@ -38,7 +38,9 @@ impl Map {
     pub fn decode(snapshot: &[u8]) -> Result<Self, Undecodable> {
         match snapshot.first() {
             Some(&OLD_FORMAT) => decode::<OldMap>(OLD_FORMAT, snapshot).map(Self::from),
-            _ => decode(FORMAT, snapshot),
+            // The first maps of this format end before the last two collections, which are then empty.
+            _ => decode(FORMAT, snapshot)
+                .or_else(|error| decode(FORMAT, &[snapshot, &[0; 2]].concat()).or(Err(error))),
         }
     }
 

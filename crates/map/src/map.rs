@@ -66,6 +66,10 @@ pub struct Map {
     pub(crate) floor_rose_at: Epoch,
     /// For each rebuild, the epochs since the last rise of a floor that its copy knew of.
     pub(crate) without_floors: Vec<Range<Epoch>>,
+    /// Those of the removed buckets that another history may have written to.
+    pub(crate) unsure_removals: OrdSet<BucketId>,
+    /// How many buckets each access key has created since it was last allowed to.
+    pub(crate) creations: OrdMap<String, u64>,
 }
 
 impl Map {
@@ -102,6 +106,8 @@ impl Map {
             catalog_changed_at: Epoch(0),
             floor_rose_at: Epoch(0),
             without_floors: Vec::new(),
+            unsure_removals: OrdSet::new(),
+            creations: OrdMap::new(),
         }
     }
 
@@ -252,6 +258,22 @@ impl Map {
     /// reason to destroy them: the map may have been rebuilt from an older copy.
     pub fn removed_buckets(&self) -> &OrdSet<BucketId> {
         &self.removed_buckets
+    }
+
+    /// The removed buckets that this map has from a disk, or from before a rebuild. Disks open under
+    /// it that have lived through other histories, in which such a bucket may have taken writes.
+    pub fn unsure_removals(&self) -> &OrdSet<BucketId> {
+        &self.unsure_removals
+    }
+
+    /// How often a bucket has been removed after it had come back.
+    pub fn later_removals(&self, id: BucketId) -> u64 {
+        self.withdrawals.get(&Privilege::Recovered(id)).copied().unwrap_or(0)
+    }
+
+    /// How many buckets an access key has created since it was last allowed to, removed or not.
+    pub fn creations_by(&self, key: &str) -> u64 {
+        self.creations.get(key).copied().unwrap_or(0)
     }
 
     /// One access key.

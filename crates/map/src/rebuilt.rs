@@ -21,6 +21,7 @@ impl Map {
         map.last_node.0 += ID_MARGIN;
         map.last_disk.0 += ID_MARGIN;
         map.catalog_changed_at = now;
+        map.unsure_removals = self.removed_buckets.clone();
         map.without_floors.push(Epoch(self.floor_rose_at.0 + 1)..now);
         let renewed = self.partitions().map(|(_, mut partition)| {
             partition.reseated(now);

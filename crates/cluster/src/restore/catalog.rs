@@ -10,13 +10,16 @@
 //! A restored disk may have objects of a bucket that has been removed since. Where no member is left
 //! that remembers better, they are all there is, so the disk [revives](Catalog::revive) the bucket.
 //!
+//! A removal that the map has from a disk, or from before a rebuild, may be of another history than
+//! this disk's writes. Nothing tells those from writes whose deletes it missed, so they revive it too.
+//!
 //! All of this is kept in tombstones, as those can be written to a full disk.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_map::{BucketId, CatalogEntry, Change, Epoch, Map, Rule};
-use cairn_store::{Error, Handle, Key, Version};
+use cairn_store::{Error, Handle, Key, Stat, Version};
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 
@@ -89,15 +92,21 @@ impl Catalog {
         }
         self.insist(changes).await;
         // Afterwards, since another disk may have told the map of a removal meanwhile.
-        let revivals = self.node.map().revivals(&entries);
-        if !revivals.is_empty() {
-            tracing::warn!(
-                path = "revived",
-                "a removal that the map had is outdated: {revivals:?}"
-            );
-            self.insist(revivals).await;
+        loop {
+            let map = self.node.map();
+            let mut revivals = map.revivals(&entries);
+            // A disk that has noted a removal forgets that before it takes another write.
+            let is_unnoted = |&&id: &&_| !entries.contains(&CatalogEntry::Removed(id));
+            let unsure: Vec<_> = map.unsure_removals().iter().filter(is_unnoted).copied().collect();
+            for bucket in unsure {
+                let has_a_value = |_: &Key, stat: &Stat| stat.object.is_some();
+                revivals.extend(self.revival_if(&entries, bucket, has_a_value).await?);
+            }
+            if revivals.is_empty() {
+                return Ok(entries);
+            }
+            self.try_to_revive(map, revivals).await;
         }
-        Ok(entries)
     }
 
     /// Done when the disk and this node's map have the same catalog.
@@ -148,44 +157,73 @@ impl Catalog {
     /// Brings back each removed bucket of which the disk has an object that [is
     /// wanted](key::revives_its_bucket), and says whether there was any.
     pub async fn revive(&self) -> Result<bool, Error> {
-        let (map, mut changes) = (self.node.map(), Vec::new());
-        let is_any_doubted = || map.partitions().any(|(id, _)| map.is_bound_for_doubt(id));
-        if map.removed_buckets().is_empty() || !is_any_doubted() {
-            return Ok(false);
-        }
-        let entries = self.read().await?;
-        for &bucket in map.removed_buckets() {
-            let Some(grouping_depth) = self.depth_if_wanted(&map, bucket).await? else { continue };
-            let created = entries.iter().find_map(|entry| match entry {
-                CatalogEntry::Created { id, name, created_ms, .. } if *id == bucket => {
-                    Some((name.clone(), *created_ms))
+        let mut were_any = false;
+        loop {
+            let (map, mut revivals) = (self.node.map(), Vec::new());
+            let is_any_doubted = || map.partitions().any(|(id, _)| map.is_bound_for_doubt(id));
+            if !map.removed_buckets().is_empty() && is_any_doubted() {
+                let entries = self.read().await?;
+                let is_wanted = |key: &Key, stat: &Stat| key::revives_its_bucket(&map, key, stat);
+                for &bucket in map.removed_buckets() {
+                    revivals.extend(self.revival_if(&entries, bucket, is_wanted).await?);
                 }
-                _ => None,
-            });
-            let (name, created_ms) = created.unwrap_or(("bucket".into(), 0));
-            tracing::warn!(path = "revived", "{name} was removed, and its objects have come back");
-            changes.push(Change::ReviveBucket { bucket, name, created_ms, grouping_depth });
+            }
+            if revivals.is_empty() {
+                return Ok(were_any);
+            }
+            were_any = true;
+            self.try_to_revive(map, revivals).await;
         }
-        let are_any = !changes.is_empty();
-        self.insist(changes).await;
-        Ok(are_any)
     }
 
-    /// The grouping depth of a removed bucket, if the disk has an object that revives it.
-    async fn depth_if_wanted(&self, map: &Map, bucket: BucketId) -> Result<Option<u8>, Error> {
+    /// The change that brings back a removed bucket, if the disk has a key of it that `is_wanted`.
+    async fn revival_if(
+        &self,
+        entries: &BTreeSet<CatalogEntry>,
+        bucket: BucketId,
+        is_wanted: impl Fn(&Key, &Stat) -> bool,
+    ) -> Result<Option<Change>, Error> {
         let prefix = key::bucket_start(bucket);
         let mut next = Some(prefix.clone());
         while let Some(start) = next {
             let page =
                 self.store.scan_readable(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
-            let mut entries = page.entries.iter();
-            if let Some((key, _)) = entries.find(|(key, it)| key::revives_its_bucket(map, key, it))
-            {
-                return Ok(key::Parsed::of(key).map(|it| it.depth));
+            let wanted = page.entries.iter().find(|(key, stat)| is_wanted(key, stat));
+            if let Some(parsed) = wanted.and_then(|(key, _)| key::Parsed::of(key)) {
+                let created = entries.iter().find_map(|entry| match entry {
+                    CatalogEntry::Created { id, name, created_ms, .. } if *id == bucket => {
+                        Some((name.clone(), *created_ms))
+                    }
+                    _ => None,
+                });
+                let (name, created_ms) = created.unwrap_or(("bucket".into(), 0));
+                let grouping_depth = parsed.depth;
+                return Ok(Some(Change::ReviveBucket { bucket, name, created_ms, grouping_depth }));
             }
             next = page.next;
         }
         Ok(None)
+    }
+
+    /// Makes `revivals` only against the removals that `decided` had. Another disk may be quicker, and
+    /// a client then remove the bucket again. Whatever comes of it, the caller must decide anew.
+    async fn try_to_revive(&self, decided: Arc<Map>, revivals: Vec<Change>) {
+        tracing::warn!(path = "revived", "a disk has more than the removal knew of: {revivals:?}");
+        let changes = revivals.clone();
+        let condition = move |now: &Map| {
+            let is_overtaken = |change: &Change| {
+                matches!(*change, Change::ReviveBucket { bucket, .. }
+                    if now.later_removals(bucket) != decided.later_removals(bucket))
+            };
+            if revivals.iter().any(is_overtaken) {
+                Err(cairn_map::Refusal::Overtaken)
+            } else {
+                Ok(())
+            }
+        };
+        if self.node.follower.propose_together(changes, condition).await.is_err() {
+            self.node.env.runtime.sleep(self.node.config.quorum_timeout / 2).await;
+        }
     }
 
     async fn insist(&self, changes: Vec<Change>) {

@@ -4,6 +4,9 @@
 //! folders all go back, only the disks that have the write can tell that the record is missing. So
 //! a disk keeps the latest epoch on which it took such a write, and opens under no map that lacks it.
 //!
+//! So it does after a member has opened, or the bucket was reopened. Either may be all that sets this
+//! history apart from one that removed the bucket, and that would sweep the write away.
+//!
 //! It is the version of a tombstone, as those can be written to a full disk.
 
 use std::sync::Arc;
@@ -30,7 +33,7 @@ impl DiskVow {
     }
 
     /// Done when the disk will open under no map that lacks `basis`, unless a write of `written`
-    /// must reach every seat anyway.
+    /// must reach every seat anyway, and rests on no opening that the vow lacks.
     pub async fn raise(
         &self,
         store: &Handle,
@@ -44,7 +47,11 @@ impl DiskVow {
         }
         let flush = async {
             node.catch_up(basis.epoch).await;
-            if !node.route(written)?.disks.iter().any(|it| it.excused) {
+            let (route, map) = (node.route(written)?, node.map());
+            let openings = route.disks.iter().filter_map(|it| Some(map.disk(it.disk)?.opened_at));
+            let opened_at = openings.chain(crate::key::reopened_at(&map, written)).max();
+            let has_openings = opened_at <= Some(Epoch(self.flushed.load(SeqCst)));
+            if has_openings && !route.disks.iter().any(|it| it.excused) {
                 return Ok(());
             }
             let _turn = self.flushing.lock().await;

@@ -18,6 +18,7 @@ impl Map {
             }
             Grant::Creation(allowed) => {
                 Arc::make_mut(key).creates_buckets = allowed;
+                self.creations.remove(id);
                 (Privilege::Creation(id.into()), !allowed)
             }
             Grant::Bucket(bucket, right) => {
@@ -88,6 +89,7 @@ impl Map {
 
     pub(super) fn remove_access_key(&mut self, id: &str) -> Applied {
         self.access_keys.remove(id).ok_or(Refusal::NoSuchAccessKey)?;
+        self.creations.remove(id);
         *self.revocations.entry(id.into()).or_default() += 1;
         let granted = self.buckets().filter(|bucket| bucket.access.grants.contains_key(id));
         for bucket in granted.map(|bucket| bucket.id).collect::<Vec<_>>() {

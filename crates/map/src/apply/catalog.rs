@@ -10,6 +10,9 @@ impl Map {
             CatalogEntry::Removed(id) if self.bucket(id).is_none() => {
                 self.last_bucket = self.last_bucket.max(id);
                 self.removed_buckets.insert(id);
+                if !self.follows_format_7 {
+                    self.unsure_removals.insert(id);
+                }
                 Ok(())
             }
             CatalogEntry::Removed(id) | CatalogEntry::Doubted(id) => self.doubt_bucket(id),
@@ -46,6 +49,7 @@ impl Map {
         let bucket = Bucket::new(id, name, created_ms, grouping_depth, Epoch(0));
         self.add_bucket(Bucket { opened_at: self.epoch, in_doubt: true, ..bucket })?;
         self.removed_buckets.remove(&id);
+        self.unsure_removals.remove(&id);
         self.fenced_at = self.epoch;
         Ok(())
     }

@@ -49,7 +49,13 @@ impl Map {
         let count = (self.last_bucket.0 >> u32::BITS) + 1;
         let id = BucketId(count << u32::BITS | hasher.finish() >> u32::BITS);
         let bucket = Bucket::new(id, name.into(), created_ms, grouping_depth, self.epoch);
-        self.add_bucket(Bucket { access: access.clone(), ..bucket })
+        self.add_bucket(Bucket { access: access.clone(), ..bucket })?;
+        if !self.follows_format_7 {
+            for creator in access.grants.keys() {
+                *self.creations.entry(creator.clone()).or_default() += 1;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn add_bucket(&mut self, bucket: Bucket) -> Applied {

@@ -49,10 +49,18 @@ impl Operations {
             grants: [(key.id.clone(), Right::Owner)].into(),
         };
         // Some clients try to create their bucket before each upload, which changes nothing.
-        if self.coordinator.node().peek_map().bucket_named(&bucket).is_none() {
+        let exists = self.coordinator.node().peek_map().bucket_named(&bucket).is_some();
+        if !exists {
             self.admit_change(permit(&request.extensions), 0, BUCKET_BYTES).await?;
         }
-        let created = self.coordinator.create_bucket(&bucket, grouping_depth, access).await;
+        let created = match self.admit_creation(&key.id) {
+            Ok(()) => self.coordinator.create_bucket(&bucket, grouping_depth, access).await,
+            // It is not tried, as the bucket may be removed meanwhile.
+            Err(_) if exists && self.confirm_bucket(&bucket).await.is_ok() => {
+                Err(Error::BucketExists)
+            }
+            Err(refusal) => return Err(refusal),
+        };
         let map = self.coordinator.node().map();
         let is_anothers =
             map.bucket_named(&bucket).is_some_and(|it| !it.allows(Some(key), Right::Write));

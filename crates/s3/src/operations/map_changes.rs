@@ -37,6 +37,9 @@ const WITHDRAWN_BYTES: usize = 12;
 /// What a bucket takes of the map beside its rules, and what those of one key may take.
 pub const BUCKET_BYTES: usize = 256;
 const OWNED_BYTES: usize = 16 << 20;
+/// A removed bucket's id stays for good, so one key may create only so many until an operator allows
+/// it again. Their ids take about 2 MiB.
+const MAX_CREATIONS: u64 = 1 << 18;
 
 /// A leaky bucket for each key. Those that are not empty share this node's rate equally.
 pub struct Pacer {
@@ -105,6 +108,19 @@ impl Operations {
         }
         permit.confirm(&self.coordinator)
     }
+
+    /// Refuses a key that has created as many buckets as it may.
+    pub(super) fn admit_creation(&self, key: &str) -> S3Result<()> {
+        if may_create(&self.coordinator.node().peek_map(), key) {
+            return Ok(());
+        }
+        self.pacer.refusals.report(format_args!("the key {key}"));
+        Err(s3_error!(
+            TooManyBuckets,
+            "this key has created {MAX_CREATIONS} buckets; ask an operator to allow it more, with \
+             `cairn admin may-create-buckets`"
+        ))
+    }
 }
 
 fn bucket_bytes(bucket: &Arc<Bucket>) -> usize {
@@ -112,10 +128,14 @@ fn bucket_bytes(bucket: &Arc<Bucket>) -> usize {
 }
 
 fn change_bytes(map: &Map) -> usize {
-    let removed_bytes = map.removed_buckets().len() * REMOVED_BYTES;
+    let removed_bytes = (map.removed_buckets().len() + map.unsure_removals().len()) * REMOVED_BYTES;
     let past_bytes = removed_bytes + map.withdrawn_count() * WITHDRAWN_BYTES;
     let map_bytes = map.buckets().map(bucket_bytes).sum::<usize>() + past_bytes;
     CHANGE_BYTES + map_bytes / CHANGES_PER_SNAPSHOT
+}
+
+fn may_create(map: &Map, key: &str) -> bool {
+    map.creations_by(key) < MAX_CREATIONS
 }
 
 fn has_room(map: &Map, key: &str, added_bytes: usize) -> bool {
@@ -125,7 +145,7 @@ fn has_room(map: &Map, key: &str, added_bytes: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use cairn_map::{BucketAccess, Change, ClusterId};
+    use cairn_map::{AccessKey, BucketAccess, Change, ClusterId, Grant};
 
     use super::*;
 
@@ -151,6 +171,30 @@ mod tests {
         }
         assert!(has_room(&map, "greedy", 0) && has_room(&map, "honest", cors.len()));
         assert!(change_bytes(&map) > cors.len());
+    }
+
+    #[test]
+    fn a_key_that_creates_and_removes_buckets_is_stopped_until_it_is_allowed_again() {
+        let mut map = Map::new(ClusterId(1), (2, 3));
+        let (id, secret, name) = ("greedy".into(), "secret".into(), String::new());
+        let key = AccessKey { id, secret, name, all_buckets: None, creates_buckets: true };
+        map.apply(&[Change::PutAccessKey(key)]).unwrap();
+        let access =
+            BucketAccess { public_read: false, grants: [("greedy".into(), Right::Owner)].into() };
+        for created_ms in 0..2 * MAX_CREATIONS {
+            if may_create(&map, "greedy") {
+                let (name, access) = ("photos".into(), access.clone());
+                let create = Change::CreateBucket { name, created_ms, grouping_depth: 0, access };
+                map.amend(&create).unwrap();
+                let bucket = map.bucket_named("photos").unwrap().id;
+                map.amend(&Change::CloseBucket { bucket }).unwrap();
+                map.amend(&Change::RemoveBucket { bucket, closing: map.epoch() }).unwrap();
+            }
+        }
+        assert_eq!(map.removed_buckets().len() as u64, MAX_CREATIONS);
+        assert!(map.encode().len() <= 2 << 20 && may_create(&map, "honest"));
+        map.apply(&[Change::Grant { id: "greedy".into(), grant: Grant::Creation(true) }]).unwrap();
+        assert!(may_create(&map, "greedy"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,13 +3,13 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use cairn_cluster::{Error, key};
+use cairn_cluster::{Error, Operation, key};
 use cairn_map::registry::State;
-use cairn_map::{AccessKey, Bucket, Change, Grant, Map, NodeId, Right, Rule};
+use cairn_map::{AccessKey, Bucket, BucketId, Change, Grant, Map, NodeId, Right, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Files, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Files, Value, ms, until, until_nothing};
 use futures::future::select;
 
 use crate::stage::*;
@@ -31,7 +31,13 @@ impl Backup {
 
     /// Leaves every node down.
     fn restore(self, stage: &Stage) {
-        for (machine, files) in stage.machines().into_iter().zip(self.folders) {
+        self.restore_but_for(stage, &[]);
+    }
+
+    /// The same, while those that are `spared` run on.
+    fn restore_but_for(self, stage: &Stage, spared: &[NodeId]) {
+        let machines = stage.machines().into_iter().zip(self.folders);
+        for (machine, files) in machines.filter(|(it, _)| !spared.contains(&it.id)) {
             machine.crash(Crash::Power);
             machine.folder().replace(files);
         }
@@ -486,21 +492,25 @@ enum Twist {
     ReturnUnnoted,
     /// Every disk goes back to before the removal too, so nothing knows that it has returned.
     ReturnUnknown,
+    /// The same, and the registry then comes back from after the removal, so no disk need tell it.
+    RemovalRestored,
 }
 
-/// C's disk knows of the removal and not of the return, and is the first to tell the map.
-async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
+/// C's disk knows of the removal and not of the return, and is the first to tell the map. Gives the
+/// bucket, and what was put after its return.
+async fn outdate_a_removal(stage: &Stage, twist: Twist) -> Result<(BucketId, Value), Violation> {
     let without_it = Backup::of(stage).await;
     let bucket = create(stage).await;
     let with_it = Backup::of(stage).await;
-    let images =
-        (twist == Twist::ReturnUnknown).then(|| [A, B, C].map(|it| (it, stage.snapshot(it))));
+    let images = matches!(twist, Twist::ReturnUnknown | Twist::RemovalRestored)
+        .then(|| [A, B, C].map(|it| (it, stage.snapshot(it))));
     stage.client(WRITER).in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
     if twist == Twist::NameTaken {
         take_the_recovered_name(stage, &bucket).await;
     }
     stage.let_reports_pass().await;
     let old = stage.snapshot(C);
+    let last = if twist == Twist::RemovalRestored { Backup::of(stage).await } else { without_it };
     let back = || stage.map().bucket(bucket.id).cloned();
     let mut unratified = None;
     if twist == Twist::ReturnUnnoted {
@@ -529,11 +539,21 @@ async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
     stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
     drop(unratified);
     stage.roll_back(C, 0, old);
-    without_it.rebuild_again(stage).await?;
-    until("C has told it", || stage.map().removed_buckets().contains(&bucket.id)).await?;
+    last.rebuild_again(stage).await?;
+    let is_told = || stage.map().removed_buckets().contains(&bucket.id);
+    until("C has told it", || twist == Twist::RemovalRestored || is_told()).await?;
     drop(unheard);
+    Ok((bucket.id, value))
+}
+
+async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
+    let (bucket, value) = outdate_a_removal(stage, twist).await?;
     stage.until_whole().await?;
-    let back = back().ok_or(Violation("the bucket is gone".into()))?;
+    expect_salvaged(stage, bucket, value).await
+}
+
+async fn expect_salvaged(stage: &Stage, bucket: BucketId, value: Value) -> Played {
+    let back = stage.map().bucket(bucket).cloned().ok_or(Violation("the bucket is gone".into()))?;
     assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
     Ok(())
 }
@@ -554,9 +574,114 @@ fn a_bucket_that_has_come_back_takes_no_write_before_its_disks_have_noted_that()
 }
 
 #[test]
-#[should_panic(expected = "the bucket is gone")]
-fn known_issue_a_later_backup_of_a_disk_removes_a_bucket_that_came_back_with_every_disk() {
+fn a_later_backup_of_a_disk_does_not_remove_a_bucket_that_came_back_with_every_disk() {
     holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::ReturnUnknown).await);
+}
+
+#[test]
+fn nor_does_a_later_backup_of_the_registry() {
+    holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::RemovalRestored).await);
+}
+
+/// A misses a removal, and runs on into a history without it, of which its stamp says nothing. So
+/// does B if they `see_the_closing`. The others go back, and then forward again.
+async fn put_between_two_restores(stage: &Stage, see_the_closing: bool) -> Played {
+    let bucket = create(stage).await;
+    let propose = async |change| {
+        let writer = stage.machine(WRITER);
+        let made = writer.perform(async |host| host.node().propose(change).await).await;
+        made.expect("it runs").expect("the registry is well").epoch()
+    };
+    let close = async || propose(Change::CloseBucket { bucket: bucket.id }).await;
+    let (running, restored) = [A, B, C].as_slice().split_at(if see_the_closing { 2 } else { 1 });
+    let images = || restored.iter().map(|&it| (it, stage.snapshot(it))).collect::<Vec<_>>();
+    let closed = if see_the_closing { Some(close().await) } else { None };
+    let (earlier, before) = (Backup::of(stage).await, images());
+    let away: Vec<_> = running.iter().map(|&node| stage.isolate(node)).collect();
+    let closing = match closed {
+        Some(closing) => closing,
+        None => close().await,
+    };
+    propose(Change::RemoveBucket { bucket: bucket.id, closing }).await;
+    let (removed, after) = (Backup::of(stage).await, images());
+
+    earlier.restore_but_for(stage, running);
+    before.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+    drop(away);
+    stage.machines().iter().for_each(|machine| machine.start());
+    stage.until_whole().await?;
+    let put = stage.client(WRITER).in_bucket(bucket.clone()).put(KEY, 100).await;
+
+    removed.restore(stage);
+    after.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+    stage.machines().iter().for_each(|machine| machine.start());
+    sleep(ms(3000)).await;
+    stage.operate(READER, REBUILD).await.ok();
+    stage.until_whole().await?;
+    expect_salvaged(stage, bucket.id, put.expect("all was well")).await
+}
+
+#[test]
+fn a_registry_from_after_a_removal_does_not_erase_what_was_put_after_a_reopening() {
+    holds(async |stage| put_between_two_restores(&stage, true).await);
+}
+
+#[test]
+fn a_registry_from_after_a_removal_does_not_erase_the_copy_on_a_disk_that_ran_through() {
+    holds(async |stage| put_between_two_restores(&stage, false).await);
+}
+
+/// A has decided to revive the bucket, and is cut off while B does so and a client removes it again.
+#[test]
+fn a_late_revival_does_not_undo_a_later_removal() {
+    holds(async |stage| {
+        let revivals = [A, B].map(|node| stage.hold_change(node, "ReviveBucket"));
+        let (bucket, _) = outdate_a_removal(&stage, Twist::None).await?;
+        stage.until_caught(&revivals[0], 1).await?;
+        let away = stage.isolate(A);
+        drop(revivals);
+        until("B has revived it", || stage.map().bucket(bucket).is_some()).await?;
+        let without = vec![stage.map().node(A).expect("it has joined").name.clone()];
+        stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        let back = stage.map().bucket(bucket).expect("it is back").clone();
+        let client = stage.client(WRITER).in_bucket(back);
+        until_nothing(async || {
+            sleep(ms(1000)).await;
+            stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+            client.delete(KEY).await.ok();
+            client.remove_bucket().await.err().map(|error| error.to_string())
+        })
+        .await?;
+        let late = stage.hold_change(A, "ReviveBucket");
+        let deaf = stage.network.hold(|it| it.from == A && !(it.text)().contains("ReviveBucket"));
+        drop(away);
+        stage.until_caught(&late, 1).await?;
+        late.release();
+        deaf.release();
+        stage.until_whole().await?;
+        assert!(stage.map().bucket(bucket).is_none(), "its removal was undone");
+        Ok(())
+    });
+}
+
+/// In one history, a disk that has an object of a removed bucket has only missed its delete.
+#[test]
+fn a_disk_that_was_away_does_not_revive_a_bucket_that_was_removed_after_a_rebuild() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        Backup::of(&stage).await.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        stage.machine(C).crash(Crash::Power);
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.delete(KEY).await.expect("two members are well");
+        client.remove_bucket().await.expect("it is empty");
+        stage.machine(C).start();
+        stage.until_whole().await?;
+        assert_eq!(stage.map().bucket(bucket.id), None);
+        Ok(())
+    });
 }
 
 /// Neither is answered, as most nodes are away. Both are in force.
