@@ -51,7 +51,7 @@ takes a write after all, it was reopened, or one of those has opened again, or i
 **Cost.**
 
 - A disk that only missed the deletes and the removal looks the same. If it is away over a rebuild, the bucket comes back as `NAME-recovered-ID`, private and in doubt, and must be removed again.
-- A disk flushes its vow beside its first write after it or a peer has opened, or the bucket was reopened. That was not timed. A registry that is restored from before such a write must be rebuilt.
+- A disk flushes its vow beside its first write after it or a peer has opened, or the bucket was reopened. That write may wait for two flushes, which can put a slow disk on record as behind. It was not timed. A registry that is restored from before such a write must be rebuilt.
 - The map has one more set of ids, which after a rebuild doubles the room that removed buckets take. Older maps are read with that set empty.
 
 This rests on a disk telling that the registry is of another history. It cannot if it was [turned back with its memory](machines-turned-back-with-their-memory.md), or if the registry is more than 32,768 epochs ahead.

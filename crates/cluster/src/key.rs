@@ -247,12 +247,6 @@ pub(crate) fn is_in_closing_bucket(map: &Map, key: &[u8]) -> bool {
     bucket_of(key).and_then(|bucket| map.bucket(bucket)?.closing).is_some()
 }
 
-/// When the bucket of `key` was last opened, unless that was at its creation.
-pub(crate) fn reopened_at(map: &Map, key: &[u8]) -> Option<Epoch> {
-    let bucket = map.bucket(bucket_of(key)?)?;
-    (bucket.opened_at > bucket.created_at).then_some(bucket.opened_at)
-}
-
 /// The least key of a bucket.
 pub(crate) fn bucket_start(bucket: BucketId) -> Key {
     Bytes::copy_from_slice(&bucket.0.to_be_bytes())

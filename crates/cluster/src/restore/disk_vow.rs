@@ -48,9 +48,12 @@ impl DiskVow {
         let flush = async {
             node.catch_up(basis.epoch).await;
             let (route, map) = (node.route(written)?, node.map());
+            let bucket = crate::key::bucket_of(written).and_then(|id| map.bucket(id));
+            // Histories that both have the bucket agree up to its creation.
+            let created_at = bucket.map_or(Epoch(0), |it| it.created_at);
+            let known = created_at.max(Epoch(self.flushed.load(SeqCst)));
             let openings = route.disks.iter().filter_map(|it| Some(map.disk(it.disk)?.opened_at));
-            let opened_at = openings.chain(crate::key::reopened_at(&map, written)).max();
-            let has_openings = opened_at <= Some(Epoch(self.flushed.load(SeqCst)));
+            let has_openings = openings.chain(bucket.map(|it| it.opened_at)).all(|at| at <= known);
             if has_openings && !route.disks.iter().any(|it| it.excused) {
                 return Ok(());
             }
