@@ -23,8 +23,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
-| [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
-| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
