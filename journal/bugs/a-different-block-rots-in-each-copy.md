@@ -12,4 +12,14 @@ A get does so for its first window too, before it answers. A stream keeps its le
 **Test.** `crates/cluster/src/tests/damage.rs`.
 
 **Cost.** Nothing while some member has the window. Otherwise a call for each block, and a get of an object that is truly lost takes a few more calls to fail (reasoned).
-Only members are asked: the intact blocks of a damaged copy on a *former* member are not used.
+
+## A disk that had left erased the missing block
+
+**How it showed.** Staged, when the oracle began to [check damaged entries](oracle-excuses.md#what-is-erased-beside-damage). One block has rotted on every member that is left, and another on a former member or a lost disk.
+That disk found that it had no whole copy to give, and erased the only good copy of the block.
+
+**Fix.** If a member lists the same version as damaged, a hand-over fills the gaps in its own copy from the members, and gives the whole. It gives up only when every member has said that it lacks the block too.
+
+**Test.** The two tests in `crates/sim/tests/cluster/handing_over.rs` that have `mends` in their names.
+
+**Cost.** Such a hand-over waits for a member that is silent and not yet given up. Two disks that have both left do not pool their blocks.

@@ -18,7 +18,7 @@ That alone would hang three nodes with one wiped disk and one that is lost but r
 
 ## Test
 
-In `remains.rs`: `a_former_member_does_not_erase_its_copy_on_the_word_of_a_single_member` and the three tests after it. The simulator's check of erasures now demands two members in every run.
+In `remains.rs`: `a_former_member_does_not_erase_its_copy_on_the_word_of_a_single_member` and the three tests after it. The simulator's check of erasures now demands two members in every run. The model still lets a disk forget on one member's word, so it allows more than the code does and cannot miss this rule.
 
 ## Cost
 

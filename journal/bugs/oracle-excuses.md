@@ -18,11 +18,11 @@ Each was added to let a run pass in which Cairn seemed unable to do better.
 | 1 | Removed, with [the restored registry's](a-restored-registry-is-believed.md) fix. The third limit could still hide that fault where two machines went back. It is now withheld if they went back together with the registry, and a member has the write. |
 | 2 | Narrowed. Harmed drives may hide only a write that a client has sent. An answer is bound by every higher version that an earlier answer named, and no longer only by acknowledged ones. It still lapses with any seen write that explains it, as a scene in `excuses.rs` needs that; such a write is no lower than any that was named before. |
 | 3 | Removed. A damaged entry on a member is a record of the write, whether or not that member has been away. |
-| 4 | Narrowed. A disk that is reported as failed holds the write for as long as an autopsy finds it there. One that its node found blank is still excused. |
+| 4 | Narrowed. A disk that is reported as failed holds the write for as long as an autopsy finds it there. One that is reported as blank has lost it only if a fault really took that disk off its drive, after the write and before the report. What is put back later is a backup, and counts under the first limit. |
 | 5 | Narrowed. A disk that was declared lost is not given up if it has been in reach since just before two members last had the write. Any absence still counts if the disk was harmed or the registry was lost. |
 | 6 | Narrowed. A write binds again once it is read while two members have it, except during a move. Tags are versions of their object, so that covers them. |
-| 7 | Narrowed. An autopsy lists the keys beyond a lost leaf, so their erasure is checked. Damaged entries, salvaged values and drives that do not open are still not. |
-| 8 | Narrowed. Two members must have had the copy, so [no single loss takes the last](erasing-on-one-members-word.md). They need not have had it at the same time, and a member whose log is cut short by rot is still believed. |
+| 7 | Narrowed. An autopsy lists the keys beyond a lost leaf, so their erasure is checked. So is that of damaged entries, of salvaged values, and of what a store erases while its drive would not open; [see below](#what-is-erased-beside-damage). |
+| 8 | Narrowed. Two members must have had the copy, so [no single loss takes the last](erasing-on-one-members-word.md). They must have had it since the disk began the pass in which it asked them. They need not have had it at the same time, which is sound: no disk can know of a fault that follows an answer. A member whose log is cut short by rot is no longer believed; [its copy is read](#a-false-report-a-wrecked-drive-that-rotted-again). |
 | 9 | Narrowed. A harmed drive is believed to have flushed a later write only if an answer named that, or no autopsy can see the drive's last flush. The rest is sound: what is erased had been replaced on two drives. |
 | 10 | Narrowed. An upload's record counts as named once its creation is acknowledged, and two drives must have flushed it by then. Tags are named as versions of their object. What is left is sound: if a 404 or an unmet condition showed a write, the history holds later answers to that. |
 | 11 | Sound. A store cannot know what was put under it while it ran, and the excuse ends when it opens again. |
@@ -32,13 +32,14 @@ Each was added to let a run pass in which Cairn seemed unable to do better.
 The check of marks has also lost its excuse for a conditional write whose tombstone was dropped first.
 
 Three fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` and `was_vetoed` in `last_copy.rs`, and a rolled-back disk that shows nothing yet in `versions.rs`.
+`was_vetoed` took any veto of the key. It now asks what the code asks: that very completion's veto, on a member, and no doubt. It still wants two drives, where the code is content with one.
 
 Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgotten-floor.md). Now only the one that is cast for that does.
 
 ## Test
 
-Every random run and every scene is judged by the narrower oracle. `planted_faults.rs` plants a wrong answer or an erasure beside each of 1, 2, 5, 6, 9, 10 and 13, and demands that it is caught. In 24,306 runs that were thick with restores and harmed drives, the narrowings of these six found no fault of Cairn's.
-No test is expected to fail for what is left of 4, 7 and 8, as no run is known in which it hides a fault.
+Every random run and every scene is judged by the narrower oracle. `planted_faults.rs` plants a wrong answer or an erasure beside each of 1, 2, 4 to 10 and 13, and demands that it is caught. In 24,306 runs that were thick with restores and harmed drives, the narrowings of 2, 5, 6, 9, 10 and 13 found no fault of Cairn's.
+Narrowing 7 found [one](a-different-block-rots-in-each-copy.md#a-disk-that-had-left-erased-the-missing-block). `returning_disks.rs` plants two losses beside a veto; none tries a veto in a doubt.
 
 In the other direction, two of those runs were false alarms. A write had failed on its way to a second drive, and was rightly dropped below the floor, but a harmed drive passed for a second holder. A value that no answer has named now needs a second holder that is seen, as one that was passed over already did
 (`a_failed_put_on_one_drive_may_be_dropped_below_the_floor_though_the_others_were_harmed`).
@@ -46,7 +47,14 @@ A second reader planted two losses there, and both are caught: a value that a ge
 
 ## Cost
 
-A check of an erasure looks at a second member. Not timed.
+A check of an erasure looks at a second member, and a harmed drive is simulated twice. Not timed.
+
+## What is erased beside damage
+
+- **A damaged copy** counts as a good one if it and the members' copies make a whole, and theirs alone do not.
+- **Any other damaged entry** has no bytes to lose, but keeps an older value from being served. If an answer has named it, it may go only as a good copy might, with members that list it; or in a doubt; or if a limit applies and the map says that the others have every write. It then looks like a put that failed.
+- **A salvaged value** may be deleted only once some drive has had a later value intact. It may be forgotten if the members have it.
+- **A drive that would not open** is searched through the eyes of its running store. With no such store, nothing of Cairn's can read it, and formatting it destroys nothing more.
 
 ## A false report: a put that still awaited its third member
 
@@ -65,8 +73,7 @@ A write that was acknowledged or read is named, so it is held to the same rule a
 `cluster` seed 254397402932912. After a rebuild of the registry, disk 6 dropped its copy of an upload's record at 21.69 s, once both members, disks 1 and 4, had verified theirs.
 Rot had left disk 1's drive impossible to open at 5.29 s, while its store ran on, and struck it again at 7.0 and 14.4 s. The oracle saw a copy on such a drive only if exactly one fault had struck.
 
-`before_wreck` now looks back past any number of faults. A second reader found that this alone would count a copy that a later fault had destroyed.
-So after more than one fault, a store that is opened on the drive as it was before the wreck must read the whole entry from the drive as those faults left it.
-The rule for one fault is unchanged, and does not look at what that fault did to the entry. Nor can the bytes be checked if earlier rot already hid the store's last flushes, after one fault or several.
+The first cure looked back to the state before the wreck, and believed any member whose last flushes were hidden. Both guesses are gone.
+When a fault strikes under a running store, the simulator keeps a twin of the drive that gets the same writes and no fault. The store's index is read from the twin, and each value from the real drive (`Contents::in_use`).
 
-The seed passes now, but no scripted scene plays this case yet. No test shows either that a copy which a later fault destroyed is refused.
+`a_disk_may_hand_over_to_members_whose_drives_would_not_open_and_have_rotted_again` plays the case, and demands that the twin was needed. `nor_are_they_if_no_autopsy_can_see_what_the_members_flush` shows that a copy which a later fault destroyed is refused.

@@ -45,7 +45,7 @@ mod upkeep_settings;
 pub use api::*;
 pub use body::Body;
 pub use config::Config;
-pub use coordinator::{Coordinator, Description, Object, Put};
+pub use coordinator::{Coordinator, Description, Object, Put, Veto};
 pub use env::{Env, Frame, Instant, Lane, Runtime, Transport, Unreachable};
 pub use follower::{IdentityLost, ProposeError};
 pub use jobs::{JobState, JobStatus};

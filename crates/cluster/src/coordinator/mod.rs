@@ -33,7 +33,8 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 
-pub(crate) use self::claim::{Veto, ends_upload_before};
+pub use self::claim::Veto;
+pub(crate) use self::claim::ends_upload_before;
 pub use self::get::Object;
 pub use self::put::Put;
 pub use self::tags::Description;

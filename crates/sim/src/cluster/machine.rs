@@ -35,7 +35,6 @@ pub struct Machine {
 #[derive(Clone)]
 pub(super) struct Start {
     pub at: Duration,
-    pub ended_at: Option<Duration>,
     pub in_folder: FlushCounts,
     pub in_registry: FlushCounts,
 }
@@ -148,24 +147,6 @@ impl Machine {
         }
     }
 
-    /// What `drive` held before a fault made it impossible to open, if at some time between two its
-    /// node was running on with that in memory.
-    pub(super) fn before_wreck(
-        &self,
-        drive: &Drive,
-        since: Duration,
-        until: Duration,
-    ) -> Option<Arc<Contents>> {
-        let end = self.starts.borrow().iter().rfind(|it| it.at <= until)?.ended_at;
-        let opens = |it: &Arc<Contents>| it.autopsy().opened.is_ok();
-        let states = self.states_in_life(drive, until);
-        // Further faults may have struck the wreck.
-        let wrecks = states.iter().rev().take_while(|it| it.by_fault && !opens(it)).count();
-        let before = states.iter().nth_back(wrecks)?;
-        let is_wrecked = wrecks > 0 && opens(before);
-        (is_wrecked && end.is_none_or(|end| end >= since)).then(|| before.clone())
-    }
-
     /// Whether it will never start again.
     pub fn is_dead(&self) -> bool {
         self.is_dead.get()
@@ -228,12 +209,7 @@ impl Machine {
             return;
         }
         let (in_folder, in_registry) = (self.folder.flush_counts(), self.registry.flush_counts());
-        self.starts.borrow_mut().push(Start {
-            at: executor::now(),
-            ended_at: None,
-            in_folder,
-            in_registry,
-        });
+        self.starts.borrow_mut().push(Start { at: executor::now(), in_folder, in_registry });
         let (id, network, config) = (self.id, self.network.clone(), self.layout.config.clone());
         let [name, zone, address] = Self::identity(id, &self.layout);
         tracing::info!("{name} starts");
@@ -306,11 +282,11 @@ impl Machine {
 
     pub(super) fn end(&self, crash: Crash) {
         if let Some(life) = self.life.take() {
-            self.starts.borrow_mut().last_mut().expect("it lives").ended_at = Some(executor::now());
             self.network.hang_up(self.id);
             life.process.kill();
         }
         for drive in self.drives() {
+            drive.unplug();
             match crash {
                 Crash::Process => drive.disk().kill_process(),
                 Crash::Power => drive.lose_power(),

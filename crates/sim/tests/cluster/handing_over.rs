@@ -1,15 +1,18 @@
 //! A disk that is leaving gets rid of its keys in the end, and brings back nothing on the way.
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Error, Operation};
+use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
-use cairn_sim::cluster::{Layout, Workload, ms, until, until_nothing};
+use cairn_sim::cluster::{Cut, Layout, Workload, ms, until, until_nothing};
 use cairn_store::Version;
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::old_copies::delete_without_trace;
 use crate::regressions::rot_at;
+use crate::returning_disks::{replace_a, rot_metadata_at};
 use crate::stage::*;
+use cairn_sim::Violation;
 
 #[test]
 fn a_hand_over_that_stalls_while_the_floor_rises_does_not_bring_back_a_deleted_value() {
@@ -68,15 +71,20 @@ fn a_disk_hands_over_and_forgets_the_keys_of_a_partition_that_the_map_never_gave
     });
 }
 
+/// A put is on all members. A is then cut off, for as long as the result is kept, and
+/// D takes its seat.
+pub async fn leave_with_a_put(stage: &Stage, size_bytes: u64) -> Result<Cut, Violation> {
+    stage.add_newcomer().await?;
+    stage.client(WRITER).put(KEY, size_bytes).await.expect("all are well");
+    stage.until_whole().await?;
+    let away = stage.isolate(A);
+    replace_a(stage).await.map(|()| away)
+}
+
 #[test]
 fn a_disk_that_has_left_keeps_the_last_good_copy_though_all_three_members_list_the_object() {
     holds_uncached(async |stage| {
-        stage.add_newcomer().await?;
-        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
-        stage.until_whole().await?;
-        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
-        stage.give_up(A).await?;
-        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        let away = leave_with_a_put(&stage, 200).await?;
         for member in [B, C, D] {
             rot_at(&stage, member).await;
         }
@@ -110,4 +118,60 @@ fn an_operator_is_not_told_that_no_disk_is_up_while_one_is_still_handing_over() 
         hand_over.release();
         until("A has the seat", || !stage.holders(KEY).contains(&stage.disk(B).id)).await
     });
+}
+
+/// Flips a bit at `offset` in the body of [`KEY`], on each of `nodes`.
+pub async fn rot_byte(stage: &Stage, nodes: &[NodeId], offset: usize) {
+    // Until a later commit vouches for it, rot would look like a torn write.
+    sleep(ms(1500)).await;
+    for drive in nodes.iter().map(|&node| stage.machine(node).drives().remove(0)) {
+        let (_, body) = drive.contents().autopsy().read(&stage.store_key(KEY)).expect("it is good");
+        let image = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
+        let places = image.windows(32).enumerate().filter(|(_, it)| *it == &body[offset..][..32]);
+        places.for_each(|(place, _)| drive.disk().flip_bit(place as u64));
+        assert!(drive.contents().autopsy().read(&stage.store_key(KEY)).is_none());
+    }
+}
+
+/// A's gap lies in the same window as the members', before or after it, or in another, or in the metadata.
+#[test]
+fn a_disk_that_has_left_mends_the_members_though_another_block_of_its_own_copy_has_rotted() {
+    for (ours, theirs) in [(Some(100), 900), (Some(900), 100), (Some(2900), 1100), (None, 100)] {
+        holds_uncached(async move |stage| {
+            let away = leave_with_a_put(&stage, 3000).await?;
+            match ours {
+                Some(offset) => rot_byte(&stage, &[A], offset).await,
+                None => rot_metadata_at(&stage, &[A], &stage.store_key(KEY)),
+            }
+            rot_byte(&stage, &[B, C, D], theirs).await;
+            drop(away);
+            until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+            let found = stage.client(READER).get(KEY).await;
+            assert_eq!(found.map(|it| it.map(|it| it.size_bytes)), Ok(Some(3000)));
+            Ok(())
+        });
+    }
+}
+
+/// B is destroyed. Whoever takes a seat beside C gets only the record of a loss, and no block.
+#[test]
+fn a_lost_disk_mends_the_last_member_or_gives_up_a_block_that_both_lack() {
+    for ours in [100, 900] {
+        holds_uncached(async move |stage| {
+            stage.add_newcomer().await?;
+            stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+            sleep(ms(100)).await;
+            let away = stage.isolate(A);
+            rot_byte(&stage, &[A], ours).await;
+            rot_byte(&stage, &[C], 900).await;
+            stage.wipe(B);
+            stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+            until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
+            drop(away);
+            until("it is handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+            let outcome = if ours == 900 { Err(Error::Damaged) } else { Ok(true) };
+            assert_eq!(stage.client(READER).get(KEY).await.map(|it| it.is_some()), outcome);
+            Ok(())
+        });
+    }
 }

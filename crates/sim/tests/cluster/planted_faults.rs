@@ -4,8 +4,8 @@ use cairn_bench::history::Condition;
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Operation};
 use cairn_disk::Image;
-use cairn_map::NodeId;
 use cairn_map::registry::State;
+use cairn_map::{Change, Loss, NodeId};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
@@ -14,8 +14,10 @@ use cairn_store::{Key, Version};
 
 use crate::excuses::{
     drop_a_failed_put_beside_harmed_drives, pass_over_a_put_that_awaited_a_harmed_member, undo,
-    undo_a_put,
+    undo_a_put, wreck,
 };
+use crate::handing_over::{leave_with_a_put, rot_byte};
+use crate::regressions::{lose_a_put_that_may_have_been_acknowledged, rot_at};
 use crate::stage::*;
 
 fn as_in_production(layout: &mut Layout) {
@@ -45,11 +47,32 @@ fn make_up_an_answer(stage: &Stage, found: Option<ObjectInfo>) {
 }
 
 /// Has the store of `node` drop `key` for no reason.
-async fn erase(stage: &Stage, node: NodeId, key: &Key) {
+pub async fn erase(stage: &Stage, node: NodeId, key: &Key) {
     let store = stage.machine(node).replicas()[0].store.clone();
     let stat = store.stat(key.clone()).await.expect("it is well").expect("it has the key");
     store.forget(key.clone(), stat.version).await.expect("it is well");
     store.flush().await.expect("it is well");
+}
+
+/// Has the store of `node` delete `key`, which nobody has asked for.
+pub async fn plant_a_tombstone(stage: &Stage, node: NodeId, key: &Key) {
+    let (store, epoch) = (stage.machine(node).replicas()[0].store.clone(), stage.map().epoch().0);
+    let later = Version { epoch, born: epoch, counter: u64::MAX, ..Version::default() };
+    store.delete(key.clone(), later).await.expect("it has room");
+    store.flush().await.expect("it is well");
+}
+
+/// Has the oracle count the drive of `node` as harmed, and changes none of its bytes.
+fn touch(stage: &Stage, node: NodeId) {
+    let same = stage.snapshot(node);
+    stage.machine(node).drives()[0].disk().swap_medium(same);
+}
+
+/// A put that `rot_at` can find on every member.
+async fn put_on_all(stage: &Stage) -> Played {
+    stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+    sleep(ms(100)).await;
+    Ok(())
 }
 
 /// Gives the key of its record.
@@ -160,10 +183,7 @@ fn drives_that_were_harmed_and_hide_nothing_have_not_flushed_a_delete() {
     is_caught("which the members lack", async |stage, plants| {
         let record = begin_an_upload(&stage).await;
         let _apart = [stage.cut(A, [B, C]), stage.cut(B, [C])];
-        let (store, epoch) = (stage.machine(A).replicas()[0].store.clone(), stage.map().epoch().0);
-        let later = Version { epoch, born: epoch, counter: u64::MAX, ..Version::default() };
-        store.delete(record.clone(), later).await.expect("it has room");
-        store.flush().await.expect("it is well");
+        plant_a_tombstone(&stage, A, &record).await;
         stage.roll_back(A, 0, Image::default());
         for node in [B, C] {
             let drive = stage.machine(node).drives().remove(0);
@@ -252,4 +272,121 @@ fn a_put_that_the_third_member_lacks_may_not_be_passed_over_once_it_has_been_rea
         };
         pass_over_a_put_that_awaited_a_harmed_member(&stage, "failed", read_it).await
     });
+}
+
+/// C is wiped, and restored while its node is down. What is planted is that it was never wiped.
+#[test]
+fn a_disk_that_is_wrongly_reported_as_blank_still_has_the_write() {
+    is_caught("has no mark, and lacks", async |stage, plants| {
+        let put_and_report = async {
+            put_on_all(&stage).await?;
+            let with_the_put = stage.snapshot(C);
+            stage.roll_back(C, 0, if plants { with_the_put.clone() } else { Image::default() });
+            let report = Change::LoseDisk { disk: stage.disk(C).id, loss: Loss::Blank };
+            stage.machine(WRITER).perform(async |it| it.node().propose(report).await.is_ok()).await;
+            until("it is lost", || stage.disk(C).is_lost()).await?;
+            stage.roll_back(C, 0, with_the_put);
+            Ok(())
+        };
+        undo(&stage, &[A], false, put_and_report).await?;
+        stage.wipe(B);
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+/// A has lost the put unnoticed and B on record, so only C's entry keeps the old value from being served.
+#[test]
+fn the_only_record_of_a_lost_put_may_not_be_erased() {
+    is_caught("which the members lack", async |stage, plants| {
+        let (before, _no_rounds) = (stage.snapshot(B), stage.cut(C, [A, B]));
+        undo(&stage, &[A], false, put_on_all(&stage)).await?;
+        stage.bring_back(B, before);
+        until("B is on record", || !stage.disk(B).rolled_back.is_empty()).await?;
+        rot_at(&stage, C).await;
+        if plants {
+            erase(&stage, C, &stage.store_key(KEY)).await;
+            // Or the check of versions would notice first.
+            stage.restart(C);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_value_before_a_lost_put_may_be_neither_erased_nor_deleted() {
+    for deletes in [false, true] {
+        is_caught("which the members lack", async move |stage, plants| {
+            lose_a_put_that_may_have_been_acknowledged(&stage).await?;
+            sleep(ms(100)).await;
+            // With two harmed drives the finale does not ask for that value.
+            touch(&stage, B);
+            let salvage = key::as_kind(&stage.store_key(KEY), Kind::Salvage);
+            for node in [A, B, C].into_iter().filter(|_| plants) {
+                match deletes {
+                    true => plant_a_tombstone(&stage, node, &salvage).await,
+                    false => erase(&stage, node, &salvage).await,
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_store_may_not_erase_the_last_good_copy_though_its_drive_would_not_open() {
+    is_caught("which the members lack", async |stage, plants| {
+        let _away = leave_with_a_put(&stage, 200).await?;
+        wreck(&stage, A);
+        for member in [B, C, D] {
+            rot_at(&stage, member).await;
+        }
+        if plants {
+            erase(&stage, A, &stage.store_key(KEY)).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_damaged_copy_may_not_be_erased_while_it_has_a_block_that_the_members_lack() {
+    is_caught("which the members lack", async |stage, plants| {
+        let _away = leave_with_a_put(&stage, 1000).await?;
+        rot_byte(&stage, &[A], 100).await;
+        rot_byte(&stage, &[B, C, D], 900).await;
+        if plants {
+            erase(&stage, A, &stage.store_key(KEY)).await;
+        }
+        Ok(())
+    });
+}
+
+/// A has left, and `harm` strikes the members before their copies rot. A then asks them.
+fn is_caught_erasing_after(harm: fn(&Stage, NodeId)) {
+    is_caught("which the members lack", async move |stage, plants| {
+        let away = leave_with_a_put(&stage, 200).await?;
+        for member in [B, C, D] {
+            harm(&stage, member);
+            rot_at(&stage, member).await;
+        }
+        stage.client(WRITER).put("another", 100).await.expect("all are there");
+        let gifts = stage.hold(A, [B, C, D], "Append");
+        drop(away);
+        stage.until_caught(&gifts, 1).await?;
+        if plants {
+            erase(&stage, A, &stage.store_key(KEY)).await;
+        }
+        gifts.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn copies_that_had_rotted_when_a_disk_asked_are_no_reason_to_erase() {
+    is_caught_erasing_after(|_, _| ());
+}
+
+#[test]
+fn nor_are_they_if_no_autopsy_can_see_what_the_members_flush() {
+    is_caught_erasing_after(wreck);
 }

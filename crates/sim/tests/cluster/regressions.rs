@@ -137,16 +137,20 @@ fn a_failed_put_that_rots_while_the_other_members_have_crashed_does_not_cost_the
 }
 
 /// C is behind, and B is not believed on its own. So the put may have been acknowledged.
+pub async fn lose_a_put_that_may_have_been_acknowledged(stage: &Stage) -> Played {
+    stage.machine(C).crash(Crash::Power);
+    stage.client(WRITER).put("another", 100).await.expect("two members are there");
+    strand_a_put(stage).await;
+    stage.machine(B).crash(Crash::Power);
+    rot_at_a(stage).await;
+    start_and_sync_b_and_c(stage).await
+}
+
 #[test]
 fn a_put_that_rots_while_one_member_has_crashed_and_one_is_behind_leaves_the_value_before_salvaged()
 {
     holds_uncached(async |stage| {
-        stage.machine(C).crash(Crash::Power);
-        stage.client(WRITER).put("another", 100).await.expect("two members are there");
-        strand_a_put(&stage).await;
-        stage.machine(B).crash(Crash::Power);
-        rot_at_a(&stage).await;
-        start_and_sync_b_and_c(&stage).await?;
+        lose_a_put_that_may_have_been_acknowledged(&stage).await?;
         assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
         let _cut = stage.cut(READER, [A]);
         assert_eq!(size_of(stage.client(READER).get_salvaged(KEY).await), Ok(Some(100)));

@@ -99,6 +99,24 @@ impl Autopsy {
         self.stat(key).is_some_and(|stat| stat.version >= version && is_intact(stat))
     }
 
+    /// Whether `stores` have every byte of `entry` of `key` between them.
+    pub fn make_whole(stores: &[Arc<Self>], key: &Key, entry: Stat) -> bool {
+        let read = |store: &Arc<Self>, range, metadata| {
+            let reader = store.bench.finish(store.store.as_ref()?.open(key.clone())).ok()??;
+            let reader = Some(reader).filter(|it| it.stat().version == entry.version)?;
+            let span = Span { range, metadata, priority: Priority::Foreground };
+            store.bench.finish(reader.read(span)).ok()
+        };
+        let mut offset = 0;
+        while offset < entry.size_bytes() {
+            let piece = stores.iter().find_map(|it| read(it, offset..offset + 1, false));
+            let Some(piece) = piece else { return false };
+            offset =
+                piece.offset + piece.blocks.iter().map(|it| it.bytes().len() as u64).sum::<u64>();
+        }
+        stores.iter().any(|it| read(it, 0..0, true).is_some())
+    }
+
     /// The metadata and the body under `key`, if there is an object and all of it can be read.
     pub fn read(&self, key: &Key) -> Option<(Bytes, Vec<u8>)> {
         let reader = self.bench.finish(self.store.as_ref()?.open(key.clone())).ok()??;

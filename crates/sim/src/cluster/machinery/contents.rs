@@ -34,6 +34,9 @@ pub struct Contents {
     /// How many requests had gone wrong by then without saying so.
     pub lies: u64,
     disk: SimDisk,
+    /// If a fault may have struck under a running store: which store, and what that took it to hold.
+    twin: Option<(usize, SimDisk)>,
+    in_use: Mutex<Option<Weak<Autopsy>>>,
     autopsy: Mutex<Option<Weak<Autopsy>>>,
     outline: OnceLock<Outline>,
 }
@@ -55,13 +58,15 @@ impl Outline {
 }
 
 impl Contents {
-    pub(super) fn of(disk: &SimDisk, by_fault: bool) -> Self {
+    pub(super) fn of(disk: &SimDisk, by_fault: bool, twin: Option<(usize, &SimDisk)>) -> Self {
         let lies = disk.counters().flips + disk.counters().misdirected_writes;
         Self {
             since: executor::now(),
             by_fault,
             lies,
             disk: disk.durable(),
+            twin: twin.map(|(store, disk)| (store, disk.durable())),
+            in_use: None.into(),
             autopsy: None.into(),
             outline: OnceLock::new(),
         }
@@ -74,23 +79,19 @@ impl Contents {
 
     /// What a store makes of it.
     pub fn autopsy(&self) -> Arc<Autopsy> {
-        let mut known = self.autopsy.lock();
-        known.as_ref().and_then(Weak::upgrade).unwrap_or_else(|| {
-            executor::spend(STEPS_AN_AUTOPSY);
-            let autopsy = Arc::new(Autopsy::of(self.disk.clone()));
-            *known = Some(Arc::downgrade(&autopsy));
-            RECENT.with_borrow_mut(|recent| {
-                recent.push_front(autopsy.clone());
-                recent.truncate(KEPT_AUTOPSIES);
-            });
-            autopsy
-        })
+        recall(&mut self.autopsy.lock(), || Autopsy::of(self.disk.clone()))
     }
 
-    /// What a store that was opened on it can still read once the medium has become `later`.
-    pub fn autopsy_on(&self, later: &Self) -> Autopsy {
-        executor::spend(STEPS_AN_AUTOPSY);
-        Autopsy::of(self.disk.clone()).running_on(later.disk.clone())
+    /// What the store that was running made of it. That has its index in memory, whatever rot has
+    /// done to the log, but must read each value from the medium as it is.
+    pub fn in_use(&self) -> Arc<Autopsy> {
+        let Some((_, twin)) = &self.twin else { return self.autopsy() };
+        recall(&mut self.in_use.lock(), || Autopsy::of(twin.clone()).running_on(self.disk.clone()))
+    }
+
+    /// Tells that store from the drive's others, if it may know more than an autopsy.
+    pub fn store(&self) -> Option<usize> {
+        self.twin.as_ref().map(|(store, _)| *store)
     }
 
     /// Takes one autopsy at most, however often it is asked.
@@ -114,6 +115,19 @@ impl Contents {
     pub fn was_examined(&self) -> bool {
         self.autopsy.lock().is_some()
     }
+}
+
+fn recall(known: &mut Option<Weak<Autopsy>>, take: impl FnOnce() -> Autopsy) -> Arc<Autopsy> {
+    known.as_ref().and_then(Weak::upgrade).unwrap_or_else(|| {
+        executor::spend(STEPS_AN_AUTOPSY);
+        let autopsy = Arc::new(take());
+        *known = Some(Arc::downgrade(&autopsy));
+        RECENT.with_borrow_mut(|recent| {
+            recent.push_front(autopsy.clone());
+            recent.truncate(KEPT_AUTOPSIES);
+        });
+        autopsy
+    })
 }
 
 /// Lets go of a run's autopsies.

@@ -51,6 +51,11 @@ struct State {
     /// Every state of the medium, in order, and the revision of the last.
     past: (Vec<Arc<Contents>>, u64),
     is_harmed: bool,
+    /// When each store began to open it, and when the last of a process ended.
+    turns: Vec<Duration>,
+    has_store: bool,
+    /// What it would be if no fault had struck since its store began to open. Made when one may.
+    twin: Option<SimDisk>,
     timing: Timing,
     slowdown: u32,
     hang: Option<Hang>,
@@ -67,13 +72,28 @@ impl State {
     fn record(&mut self, by_fault: bool) {
         let Self { disk, past: (past, revision), is_harmed, .. } = self;
         let has_changed = std::mem::replace(revision, disk.revision()) != disk.revision();
-        if has_changed && disk.size_bytes() <= LARGEST_CHECKED_BYTES {
-            past.push(Contents::of(disk, by_fault).into());
-        }
         // Failed writes and flushes say so, and undo nothing that was durable.
         let Faults { read_error, read_flip, write_flip, misdirected_write, .. } = disk.faults();
         let rots = read_error + read_flip + write_flip + misdirected_write > 0.0;
         *is_harmed |= rots || (has_changed && by_fault);
+        if has_changed && disk.size_bytes() <= LARGEST_CHECKED_BYTES {
+            let twin = self.twin.as_ref().filter(|_| *is_harmed);
+            past.push(Contents::of(disk, by_fault, twin.map(|it| (self.turns.len(), it))).into());
+        }
+    }
+
+    fn change_store(&mut self, has_store: bool) {
+        self.turns.push(executor::now());
+        (self.has_store, self.twin) = (has_store, None);
+        if self.disk.faults() != Faults::default() {
+            self.expect_harm();
+        }
+    }
+
+    fn expect_harm(&mut self) {
+        if self.has_store && self.disk.size_bytes() <= LARGEST_CHECKED_BYTES {
+            self.twin.get_or_insert_with(|| self.disk.clone()).set_faults(Faults::default());
+        }
     }
 }
 
@@ -90,6 +110,7 @@ impl Deref for Tampering<'_> {
 
 impl DerefMut for Tampering<'_> {
     fn deref_mut(&mut self) -> &mut SimDisk {
+        self.0.expect_harm();
         &mut self.0.disk
     }
 }
@@ -123,11 +144,14 @@ impl Drive {
         let disk = SimDisk::new(size_bytes, sector_bytes, dice::bits());
         let flushes_stuck_until = Duration::ZERO;
         let usage = Usage::default();
-        let past = (vec![Contents::of(&disk, false).into()], 0);
+        let past = (vec![Contents::of(&disk, false, None).into()], 0);
         let state = State {
             disk,
             past,
             is_harmed: false,
+            turns: Vec::new(),
+            has_store: false,
+            twin: None,
             timing,
             slowdown: 1,
             hang: None,
@@ -153,6 +177,16 @@ impl Drive {
     /// The disk itself, to do harm to.
     pub fn disk(&self) -> impl DerefMut<Target = SimDisk> {
         Tampering(self.0.lock())
+    }
+
+    /// Notes that its node's process has ended.
+    pub fn unplug(&self) {
+        self.0.lock().change_store(false);
+    }
+
+    /// Whether the store under which `state` came about had been neither ended nor replaced at `time`.
+    pub fn is_still_open(&self, state: &Contents, time: Duration) -> bool {
+        state.store().is_some_and(|turn| self.0.lock().turns.get(turn).is_none_or(|&it| it >= time))
     }
 
     /// Keeps, drops or tears each write that is not durable.
@@ -248,6 +282,7 @@ impl Cable {
         let mut completion = {
             let mut state = self.drive.0.lock();
             let completion = state.disk.complete(io.id);
+            state.twin.iter_mut().for_each(|twin| drop(twin.complete(io.id)));
             state.record(false);
             completion
         };
@@ -298,9 +333,14 @@ impl Device for Cable {
         }
         let back = (io.id, sink.clone());
         let mut state = self.drive.0.lock();
+        // That is how every store begins.
+        if io.id == IoId(1) && matches!(io.command, Command::Read { offset: 0, .. }) {
+            state.change_store(true);
+        }
         state.last_id += 1;
         io.id = IoId(state.last_id);
         state.disk.submit(io.clone());
+        state.twin.iter_mut().for_each(|twin| twin.submit(io.clone()));
         let cable = self.clone();
         let price = match (&io.command, state.timing) {
             (Command::Yield(rest), _) => Duration::from_micros(1) + *rest,

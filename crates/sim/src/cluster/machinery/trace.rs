@@ -23,12 +23,15 @@ use crate::Counters;
 const PATH_FIELD: &str = "path";
 /// Names a disk that is about to read the map, and destroy what that allows.
 const ERASING_FIELD: &str = "erasing";
+/// Names a disk that is about to ask the members what they have, for that purpose.
+const ASKING_FIELD: &str = "asking";
 
 thread_local! {
     static PRINTING: Cell<bool> = const { Cell::new(false) };
     static HASH: Cell<u64> = const { Cell::new(0) };
     static WATCHERS: RefCell<Vec<oneshot::Sender<String>>> = RefCell::default();
     static RECHECKS: RefCell<Vec<(u64, Duration)>> = RefCell::default();
+    static PASSES: RefCell<Vec<(u64, Duration)>> = RefCell::default();
     static COUNTERS: RefCell<Counters> = RefCell::default();
     /// Each thread has its own, as all runs would queue for a lock on a shared one.
     static PATH_NAMES: RefCell<BTreeSet<&'static str>> = RefCell::default();
@@ -44,6 +47,7 @@ pub(super) fn begin(printing: bool) {
     COUNTERS.take();
     WATCHERS.take();
     RECHECKS.take();
+    PASSES.take();
 }
 
 pub(super) fn end() -> Passed {
@@ -79,8 +83,16 @@ pub fn counted(name: &str) -> u64 {
 
 /// When `disk` last asked for the map in order to destroy something, at or before `time`.
 pub fn last_recheck(disk: DiskId, time: Duration) -> Option<Duration> {
-    let is_it = |&&(it, at): &&(u64, Duration)| it == u64::from(disk.0) && at <= time;
-    RECHECKS.with_borrow(|all| all.iter().rfind(is_it).map(|it| it.1))
+    RECHECKS.with_borrow(|all| last(all, disk, time))
+}
+
+/// When it began to ask the members, before that.
+pub fn last_pass(disk: DiskId, time: Duration) -> Option<Duration> {
+    PASSES.with_borrow(|all| last(all, disk, last_recheck(disk, time)?))
+}
+
+fn last(all: &[(u64, Duration)], disk: DiskId, time: Duration) -> Option<Duration> {
+    all.iter().rfind(|&&(it, at)| it == u64::from(disk.0) && at <= time).map(|it| it.1)
 }
 
 /// Done as some process takes a path, and gives its name. The rarer a path has been in this run, the
@@ -100,8 +112,8 @@ fn take_path(name: &'static str) {
 
 struct Tracer;
 
-fn names_a_path(metadata: &Metadata<'_>) -> bool {
-    metadata.fields().field(PATH_FIELD).is_some()
+fn is_noted(metadata: &Metadata<'_>) -> bool {
+    [PATH_FIELD, ASKING_FIELD].iter().any(|name| metadata.fields().field(name).is_some())
 }
 
 impl Subscriber for Tracer {
@@ -110,7 +122,7 @@ impl Subscriber for Tracer {
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        PRINTING.get() || names_a_path(metadata)
+        PRINTING.get() || is_noted(metadata)
     }
 
     fn event(&self, event: &Event<'_>) {
@@ -149,6 +161,8 @@ impl Visit for Line {
     fn record_u64(&mut self, field: &Field, value: u64) {
         if field.name() == ERASING_FIELD {
             RECHECKS.with_borrow_mut(|all| all.push((value, executor::now())));
+        } else if field.name() == ASKING_FIELD {
+            PASSES.with_borrow_mut(|all| all.push((value, executor::now())));
         }
         self.record_debug(field, &value);
     }

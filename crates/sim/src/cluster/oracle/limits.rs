@@ -92,7 +92,7 @@ impl<'a> Limits<'a> {
     }
 
     fn excuse(&self, write: Write, now: Duration) -> Option<Excuse> {
-        let holders = self.holders(write, now).filter(|it| !self.was_found_blank(it, now));
+        let holders = self.holders(write, now).filter(|it| !self.was_found_blank(it, write, now));
         let holders: Vec<_> = holders.collect();
         let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now));
         let silent: BTreeSet<_> = silent.map(|it| it.machine.id).collect();
@@ -146,15 +146,18 @@ impl<'a> Limits<'a> {
         self.copies.0.iter().filter(holds)
     }
 
-    /// Whether a fault had made its node find the disk blank. What an autopsy still finds there, the
-    /// disk has lost.
-    fn was_found_blank(&self, timeline: &Timeline, now: Duration) -> bool {
+    /// Whether the disk is on record as blank, and a fault really had taken it off its drive after
+    /// it had flushed `write`. It has then lost the write. What an autopsy finds there now is a backup.
+    fn was_found_blank(&self, timeline: &Timeline, write: Write, now: Duration) -> bool {
         timeline.at(now).disk.is_some_and(|(disk, _)| {
             let says_so =
                 |it: &Revision| it.changes.contains(&Change::LoseDisk { disk, loss: Loss::Blank });
-            let had_cause =
-                |at| timeline.drive.between(Duration::ZERO, at).iter().any(|it| it.is_spoilt());
-            self.revisions.iter().any(|it| it.at <= now && says_so(it) && had_cause(it.at))
+            let was_gone = |at| {
+                let mut states =
+                    timeline.until(at).iter().skip_while(|it| !it.shows(write.version));
+                states.any(|it| it.by_fault && it.disk.is_none_or(|it| it.0 != disk))
+            };
+            self.revisions.iter().any(|it| it.at <= now && says_so(it) && was_gone(it.at))
         })
     }
 
