@@ -37,13 +37,18 @@ impl Stage {
     }
 
     async fn raise_floor_once(&self) -> Played {
+        self.raise_floor_to(self.fence().await).await
+    }
+
+    /// Ends the partition's epoch, and gives the map's.
+    pub async fn fence(&self) -> Epoch {
         let (partition, epoch) = (PARTITION, self.map().epoch());
         let reader = self.machine(READER);
         let fenced = reader.perform(async move |host| {
             host.node().propose(Change::Fence { partition, epoch }).await.ok();
             host.node().map().epoch()
         });
-        self.raise_floor_to(fenced.await.expect("the reader runs")).await
+        fenced.await.expect("the reader runs")
     }
 
     pub async fn raise_floor_to(&self, seal: Epoch) -> Played {

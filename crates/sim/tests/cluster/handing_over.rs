@@ -2,6 +2,7 @@
 
 use cairn_cluster::{Error, Operation};
 use cairn_map::NodeId;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Cut, Layout, Workload, ms, until, until_nothing};
@@ -12,7 +13,6 @@ use crate::old_copies::delete_without_trace;
 use crate::regressions::rot_at;
 use crate::returning_disks::{replace_a, rot_metadata_at};
 use crate::stage::*;
-use cairn_sim::Violation;
 
 #[test]
 fn a_hand_over_that_stalls_while_the_floor_rises_does_not_bring_back_a_deleted_value() {
@@ -51,6 +51,45 @@ fn a_hand_over_ends_though_its_own_calls_are_more_than_a_member_takes_at_once() 
         }
         stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
         until("it is handed over", || trace::counted("lost-disk-redundant") > 0).await
+    });
+}
+
+/// A is lost, and `meanwhile` happens while its first calls of that `kind` are on their way.
+async fn hand_over_in_one_pass(
+    stage: &Stage,
+    kind: &'static str,
+    meanwhile: impl Future,
+) -> Played {
+    stage.put().await?;
+    stage.until_whole().await?;
+    let first_pass = stage.hold(A, [B, C], kind);
+    stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+    stage.until_caught(&first_pass, 1).await?;
+    meanwhile.await;
+    let second_pass = stage.hold(A, [B, C], "LookUp");
+    first_pass.release();
+    let is_done = || trace::counted("lost-disk-redundant") > 0;
+    until("the pass has ended", || is_done() || second_pass.caught() > 0).await?;
+    is_done().then_some(()).ok_or(Violation("the hand-over has begun again".into()))
+}
+
+/// A real disk's pass is longer than an epoch, so it would never end.
+#[test]
+fn a_hand_over_does_not_begin_again_because_an_epoch_has_ended() {
+    holds(async |stage| {
+        let fence = async {
+            stage.fence().await;
+            sleep(ms(50)).await;
+        };
+        hand_over_in_one_pass(&stage, "Stat {", fence).await
+    });
+}
+
+#[test]
+fn a_hand_over_does_not_begin_again_because_a_client_has_deleted_a_key() {
+    holds(async |stage| {
+        let delete = async { stage.client(WRITER).delete(KEY).await.expect("B and C are well") };
+        hand_over_in_one_pass(&stage, "Verify", delete).await
     });
 }
 
