@@ -52,6 +52,37 @@ async fn a_put_and_the_removal_of_its_bucket_never_both_succeed() {
     assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }
 
+/// The bucket can go only because the delete has taken effect, at two members of three.
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_has_emptied_its_bucket_is_not_told_that_there_was_none() {
+    for is_conditional in [false, true] {
+        let mut overtaken = 0;
+        for delay in (0..100).step_by(3) {
+            let stage = Stage::new().await;
+            stage.put("k", &body(1, 10)).await.unwrap();
+            stage.obstruct(&[(3, "Commit", Fate::Delayed(HOP * delay))]);
+            let delete = async {
+                match is_conditional {
+                    true => stage.client.delete_if(&stage.bucket, "k", &|_| true).await.map(drop),
+                    false => stage.client.delete(&stage.bucket, "k").await.map(drop),
+                }
+            };
+            let removal = async {
+                while stage.stat(1, "k").await.is_some_and(|it| it.object.is_some()) {
+                    sleep(HOP).await;
+                }
+                stage.nodes[3].delete_bucket(stage.bucket.id).await
+            };
+            let (delete, removal) = tokio::join!(delete, removal);
+            if removal.is_ok() && delete.is_err() {
+                assert_eq!(delete, Err(Error::Unavailable), "{delay}");
+                overtaken += 1;
+            }
+        }
+        assert!(overtaken > 0, "conditional: {is_conditional}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_put_that_waits_for_room_on_its_second_disk_keeps_its_bucket_from_looking_empty() {
     let stage = Stage::new().await;
