@@ -1,3 +1,5 @@
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use cairn_map::Change;
 use cairn_store::{Attributes, Block, Header, Version};
@@ -163,8 +165,51 @@ async fn a_listing_of_parts_never_shows_an_upload_that_has_ended_as_open() {
     }
 }
 
-/// All nodes are out of reach for a while, from each moment of a completion in turn. The part that
-/// follows begins after it, or has been on its way since before it.
+/// Begins a completion, and has all nodes out of reach for a while from `hops` on. True if that has
+/// left no object.
+async fn fails_unseen(stage: &Stage, id: UploadId, hops: u32) -> bool {
+    let (completion, ()) = futures::join!(stage.complete(id, &[1]), async {
+        sleep(hops * HOP).await;
+        stage.down(&[1, 2, 3]);
+    });
+    stage.down(&[]);
+    sleep(1000 * HOP).await;
+    completion.is_err() && stage.get("k").await == Err(Error::NoSuchKey)
+}
+
+/// The part fails too, so it has not settled the claim.
+#[tokio::test(start_paused = true)]
+async fn a_completion_that_has_failed_does_not_undo_a_part_that_has_been_listed() {
+    let (mut kept, mut ended) = (0, 0);
+    for hops in 0..40 {
+        let stage = Stage::new().await;
+        let id = stage.begin("k").await;
+        stage.put_part(id, 1, body(1, 200)).await.unwrap();
+        if !fails_unseen(&stage, id, hops).await {
+            continue;
+        }
+        // Two disks flush it, but the third cannot be recorded as behind.
+        stage.obstruct(&[(3, "Commit", Fate::Refused)]);
+        stage.world.registry_down.store(true, Relaxed);
+        stage.put_part(id, 1, body(2, 300)).await.unwrap_err();
+        stage.world.registry_down.store(false, Relaxed);
+        stage.obstruct(&[]);
+        let listed = stage.client.list_parts(&stage.bucket, "k", id, 0, 10).await;
+        let listed = listed.map(|parts| parts[0].1.size_bytes);
+        let (second, object) = (stage.complete(id, &[1]).await, stage.get("k").await);
+        if listed == Ok(300) {
+            kept += 1;
+            assert!(second.is_ok() && object == Ok(body(2, 300)), "undone at hop {hops}");
+        } else {
+            ended += 1;
+            assert_eq!((listed, object), (Err(Error::NoSuchUpload), Ok(body(1, 200))));
+        }
+    }
+    assert!(kept > 0 && ended > 0, "{kept} were kept and {ended} had ended");
+}
+
+/// The completion fails at each of its moments in turn. The part that follows begins after it, or has
+/// been on its way since before it.
 #[tokio::test(start_paused = true)]
 async fn a_completion_that_has_failed_does_not_undo_a_later_part() {
     for begins_first in [false, true] {
@@ -175,13 +220,7 @@ async fn a_completion_that_has_failed_does_not_undo_a_later_part() {
             stage.put_part(id, 1, body(1, 200)).await.unwrap();
             let begin = || stage.client.put_part(&stage.bucket, "k", id, 1, 200);
             let early = if begins_first { Some(begin().await) } else { None };
-            let (first, ()) = futures::join!(stage.complete(id, &[1]), async {
-                sleep(hops * HOP).await;
-                stage.down(&[1, 2, 3]);
-            });
-            stage.down(&[]);
-            sleep(1000 * HOP).await;
-            if first.is_ok() || stage.get("k").await != Err(Error::NoSuchKey) {
+            if !fails_unseen(&stage, id, hops).await {
                 continue;
             }
             let replace = async {
