@@ -63,6 +63,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A virtual host in another case, or with a final dot, acts on another bucket](a-host-in-another-spelling.md) | fixed |
 | [A bucket that was recovered and removed again comes back](a-late-revival-undoes-a-removal.md) | fixed |
 | [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
+| [A listing shows a new part, and the object is then made of the old one](a-listed-part-is-undone.md) | fixed |
+| [A delete is told that its bucket does not exist, though it has deleted the object](a-refused-delete-has-happened.md) | fixed |
 | [Members go on serving old values after they have learned that their registry was restored](a-restored-registry-bears-members-out.md) | fixed |
 | [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
 | [A failed put that a second restore brings back undoes an acknowledged conditional write](a-second-restore-brings-a-failed-put-back.md) | fixed |
@@ -91,6 +93,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
 | [A flood of downloads or copies takes a node over its memory for clients](a-flood-of-downloads-overshoots.md) | fixed |
+| [Under load, a lost disk's hand-over begins again and again](a-hand-over-begins-again-and-again.md) | fixed |
 | [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
 | [A hung disk stalls the hand-over of leftovers, and with it its own rebuild](a-hung-disk-stalls-the-hand-over.md) | fixed |
 | [The last report of a dead node undoes `give-up`](a-last-report-undoes-give-up.md) | fixed |
