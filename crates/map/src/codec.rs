@@ -5,10 +5,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::format_7::OldMap;
-use crate::{Change, Map};
+use crate::{Change, Epoch, Map};
 
 /// The first byte of every encoding.
-const FORMAT: u8 = 8;
+const FORMAT: u8 = 9;
+/// Still read. Its changes are the same, and its maps end before the last two collections.
+const SHORTER_FORMAT: u8 = 8;
 /// Still read, by [`crate::format_7`].
 const OLD_FORMAT: u8 = 7;
 
@@ -38,9 +40,15 @@ impl Map {
     pub fn decode(snapshot: &[u8]) -> Result<Self, Undecodable> {
         match snapshot.first() {
             Some(&OLD_FORMAT) => decode::<OldMap>(OLD_FORMAT, snapshot).map(Self::from),
-            // The first maps of this format end before the last two collections, which are then empty.
-            _ => decode(FORMAT, snapshot)
-                .or_else(|error| decode(FORMAT, &[snapshot, &[0; 2]].concat()).or(Err(error))),
+            Some(&SHORTER_FORMAT) => {
+                let mut map: Self = decode(SHORTER_FORMAT, &[snapshot, &[0; 2]].concat())?;
+                // It does not say which removals came after its rebuild.
+                if map.rebuilt_at > Epoch(0) {
+                    map.unsure_removals = map.removed_buckets.clone();
+                }
+                Ok(map)
+            }
+            _ => decode(FORMAT, snapshot),
         }
     }
 
@@ -49,7 +57,10 @@ impl Map {
     #[must_use]
     pub fn follow(&mut self, delta: &[u8]) -> bool {
         self.follows_format_7 = delta.first() == Some(&OLD_FORMAT);
-        let format = if self.follows_format_7 { OLD_FORMAT } else { FORMAT };
+        let format = match delta.first() {
+            Some(&earlier @ (OLD_FORMAT | SHORTER_FORMAT)) => earlier,
+            _ => FORMAT,
+        };
         let applied = decode::<Vec<Change>>(format, delta).is_ok_and(|it| self.apply(&it).is_ok());
         self.follows_format_7 = false;
         applied
