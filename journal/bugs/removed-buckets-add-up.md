@@ -21,6 +21,8 @@ Creations are counted, and not removals, so that a key can always remove what it
 
 `a_key_that_creates_and_removes_buckets_is_stopped_until_it_is_allowed_again` in `map_changes.rs`.
 
+Attacked: it had no test over HTTP. `a_key_that_has_created_too_many_buckets_is_refused_until_it_is_allowed_again` starts real nodes on a map in which the count is nearly used up.
+
 ## Cost
 
 An honest key that creates 100 buckets a day needs an operator after seven years. The map has one more count for each key, which starts at the upgrade, and goes back with a restored registry.

@@ -1,6 +1,7 @@
 //! A cluster under load, while its etcd suffers.
 
 use cairn::{Done, WHOLE_PATH};
+use cairn_map::registry::{Etcd, Position, Registry, Snapshot};
 
 use crate::NO_FAILURES;
 use crate::harness::{Cluster, EtcdCluster, Load, MEMBERS, Signal, eventually};
@@ -141,4 +142,35 @@ fn nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator() {
         }
         assert_eq!(eventually("a get", || photos.get("key")), Some(b"value".into()));
     }
+}
+
+#[test]
+fn a_key_that_has_created_too_many_buckets_is_refused_until_it_is_allowed_again() {
+    const MAX_CREATIONS: u64 = 262_144;
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up(&etcd, 3);
+    let key = cluster.manifest.access_key.clone();
+    // The counts of creations end a map, so its empty list is swapped for one that is nearly used up.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let registry = Etcd::new(&etcd.config("/cairn")).unwrap();
+        let Snapshot { position, map } = registry.read(None).await.unwrap().snapshot.unwrap();
+        let start = map.strip_suffix(&[0]).unwrap().to_vec();
+        let map = postcard::to_extend(&vec![(&key, MAX_CREATIONS - 1)], start).unwrap().into();
+        let forged = Position::founding(!position.lineage, position.epoch);
+        registry.found(Some(position), Snapshot { position: forged, map }).await.unwrap();
+    });
+    (0..3).for_each(|node| cluster.spawn(node, &["--format"]));
+    (0..3).for_each(|node| cluster.wait_until_ready(node));
+    cluster.wait_until_whole();
+
+    create_bucket(&cluster, 0, "last");
+    let refusal = cluster.s3(0, "one-more").create_bucket().unwrap_err();
+    assert!(refusal.starts_with("400") && refusal.contains("TooManyBuckets"), "{refusal}");
+    // Some clients try to create their bucket before each upload.
+    let refusal = cluster.s3(0, "last").create_bucket().unwrap_err();
+    assert!(refusal.contains("BucketAlreadyOwnedByYou"), "{refusal}");
+    cluster.s3(0, "last").put("key", b"value").unwrap();
+
+    cluster.admin(&["may-create-buckets", &key, "true"]).unwrap();
+    create_bucket(&cluster, 0, "one-more");
 }
