@@ -19,6 +19,8 @@ A disk proposes it on the condition that the bucket has not been removed again s
 
 `a_late_revival_does_not_undo_a_later_removal` in `catalogs.rs`. It fails on every seed without the condition.
 
+Attacked: by reading only, and nothing was found.
+
 ## Cost
 
 None.

@@ -1,6 +1,6 @@
 # An old disk removes a bucket that has come back, with what was written to it since
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: partly fixed.
 
 ## How it showed
 
@@ -52,6 +52,22 @@ takes a write after all, it was reopened, or one of those has opened again, or i
 
 - A disk that only missed the deletes and the removal looks the same. If it is away over a rebuild, the bucket comes back as `NAME-recovered-ID`, private and in doubt, and must be removed again.
 - A disk flushes its vow beside its first write after it or a peer has opened, or the bucket was reopened. That write may wait for two flushes, which can put a slow disk on record as behind. It was not timed. A registry that is restored from before such a write must be rebuilt.
-- The map has one more set of ids, which after a rebuild doubles the room that removed buckets take. Older maps are read with that set empty.
+- The map has one more set of ids, which after a rebuild doubles the room that removed buckets take. So it has [a new format](an-earlier-build-misreads-the-map.md).
 
-This rests on a disk telling that the registry is of another history. It cannot if it was [turned back with its memory](machines-turned-back-with-their-memory.md), or if the registry is more than 32,768 epochs ahead.
+Attacked: two more scenes lost an acknowledged put.
+
+| What happened | Seeds | Fix | Test in `catalogs.rs` |
+|---|---|---|---|
+| A former member ran through the rebuild, and revived the bucket. A hand-over that had begun before still took the object for garbage, and erased it | 7 of 24 | The pass starts again | `a_former_member_does_not_erase_the_object_that_it_has_just_revived_a_bucket_for` |
+| The history with the removal had been rebuilt before it, so its map had no digest to hold a vow against. All three disks had counted further than it knew, and passed for current | 24 of 24 | After a rebuild a stamp leaps to its epoch, so such a disk is old. Stamps then take three more bytes | `a_registry_from_after_a_rebuild_and_a_removal_does_not_erase_what_another_history_put` |
+
+## What is left
+
+The fix rests on a disk telling that the registry is of another history. In two cases it cannot, and a put is lost. In both, the bucket had been removed before the put was sent.
+
+**The registry is more than 32,768 epochs beyond the disk's vow**, and so no longer has its digest.
+`known_issue_a_registry_from_long_after_a_removal_erases_the_copy_on_a_disk_that_ran_through` shows it. Two rules fell to reasoning, and were not built. To ask for a rebuild whenever a vow is too old to
+check would stop healthy disks, whose vows may be months old. To take every removal for unsure then would bring a bucket back whenever such a disk had missed its deletes.
+
+**The members are [turned back with their memory](machines-turned-back-with-their-memory.md)** to before the removal, and take the put before they reach the registry.
+`known_issue_machines_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket` shows it. They cannot tell that from an outage of the registry, through which puts are promised to work.

@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use cairn_cluster::{Error, Operation, key};
-use cairn_map::registry::State;
-use cairn_map::{AccessKey, Bucket, BucketId, Change, Grant, Map, NodeId, Right, Rule};
+use cairn_map::registry::{Call, State};
+use cairn_map::{AccessKey, Bucket, BucketId, Change, Epoch, Grant, Map, NodeId, Right, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -84,6 +84,12 @@ async fn expect(stage: &Stage, bucket: &Bucket) -> Played {
         found if found == Ok(bucket.id) => Ok(()),
         found => Err(Violation(format!("the cluster went back on creating {NAME}: {found:?}"))),
     }
+}
+
+async fn propose(stage: &Stage, change: Change) -> Epoch {
+    let writer = stage.machine(WRITER);
+    let made = writer.perform(async |host| host.node().propose(change).await).await;
+    made.expect("it runs").expect("the registry is well").epoch()
 }
 
 async fn reshape(stage: &Stage, change: Change) {
@@ -584,15 +590,15 @@ fn nor_does_a_later_backup_of_the_registry() {
 }
 
 /// A misses a removal, and runs on into a history without it, of which its stamp says nothing. So
-/// does B if they `see_the_closing`. The others go back, and then forward again.
-async fn put_between_two_restores(stage: &Stage, see_the_closing: bool) -> Played {
+/// does B if they `see_the_closing`. The others go back, and then forward again, to a registry that
+/// has gone on for `later_epochs`.
+async fn put_between_two_restores(
+    stage: &Stage,
+    see_the_closing: bool,
+    later_epochs: usize,
+) -> Played {
     let bucket = create(stage).await;
-    let propose = async |change| {
-        let writer = stage.machine(WRITER);
-        let made = writer.perform(async |host| host.node().propose(change).await).await;
-        made.expect("it runs").expect("the registry is well").epoch()
-    };
-    let close = async || propose(Change::CloseBucket { bucket: bucket.id }).await;
+    let close = async || propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
     let (running, restored) = [A, B, C].as_slice().split_at(if see_the_closing { 2 } else { 1 });
     let images = || restored.iter().map(|&it| (it, stage.snapshot(it))).collect::<Vec<_>>();
     let closed = if see_the_closing { Some(close().await) } else { None };
@@ -602,8 +608,15 @@ async fn put_between_two_restores(stage: &Stage, see_the_closing: bool) -> Playe
         Some(closing) => closing,
         None => close().await,
     };
-    propose(Change::RemoveBucket { bucket: bucket.id, closing }).await;
-    let (removed, after) = (Backup::of(stage).await, images());
+    propose(stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+    let (mut removed, after) = (Backup::of(stage).await, images());
+    let (mut head, delta) = (removed.registry.head().expect("it has a log"), Change::encode(&[]));
+    for _ in 0..later_epochs {
+        let append = Call::Append { after: head, delta: delta.clone() };
+        stage.registry.execute(append).expect("that is its head");
+        head = head.after(&delta);
+    }
+    removed.registry = stage.registry.backup();
 
     earlier.restore_but_for(stage, running);
     before.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
@@ -623,12 +636,110 @@ async fn put_between_two_restores(stage: &Stage, see_the_closing: bool) -> Playe
 
 #[test]
 fn a_registry_from_after_a_removal_does_not_erase_what_was_put_after_a_reopening() {
-    holds(async |stage| put_between_two_restores(&stage, true).await);
+    holds(async |stage| put_between_two_restores(&stage, true, 0).await);
 }
 
 #[test]
 fn a_registry_from_after_a_removal_does_not_erase_the_copy_on_a_disk_that_ran_through() {
-    holds(async |stage| put_between_two_restores(&stage, false).await);
+    holds(async |stage| put_between_two_restores(&stage, false, 0).await);
+}
+
+/// The map no longer has the digest of the epoch that A has vowed.
+#[test]
+#[should_panic(expected = "the bucket is gone")]
+fn known_issue_a_registry_from_long_after_a_removal_erases_the_copy_on_a_disk_that_ran_through() {
+    holds(async |stage| put_between_two_restores(&stage, false, 1 << 15).await);
+}
+
+/// The simulator cannot copy a process. Machines that hear nothing of a removal are in the state that
+/// they would be turned back to, so they stand in for those.
+#[test]
+#[should_panic(expected = "the bucket is gone")]
+fn known_issue_machines_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        let client = stage.client(READER).in_bucket(bucket.clone());
+        client.delete(KEY).await.expect("all is well");
+        let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER]));
+        let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
+        propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+        let Ok(value) = client.put(KEY, 100).await else { return Ok(()) };
+        drop(apart);
+        stage.until_whole().await?;
+        expect_salvaged(&stage, bucket.id, value).await
+    });
+}
+
+/// A rebuilt map has no digest from before, and every count on the disks has passed the map's.
+#[test]
+fn a_registry_from_after_a_rebuild_and_a_removal_does_not_erase_what_another_history_put() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        let (earlier, images) = (Backup::of(&stage).await, [A, B, C].map(|it| stage.snapshot(it)));
+        Backup::of(&stage).await.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.remove_bucket().await.expect("it is empty");
+        let removed = Backup::of(&stage).await;
+
+        earlier.restore(&stage);
+        [A, B, C].into_iter().zip(images).for_each(|(node, it)| stage.roll_back(node, 0, it));
+        for _ in 0..4 {
+            stage.machines().iter().for_each(|machine| stage.restart(machine.id));
+            stage.until_whole().await?;
+            for _ in 0..10 {
+                put_into(&stage, &bucket).await;
+            }
+        }
+        let value = client.put(KEY, 100).await.expect("all is well");
+
+        removed.restore(&stage);
+        stage.machines().iter().for_each(|machine| machine.start());
+        sleep(ms(10_000)).await;
+        stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+        stage.until_whole().await?;
+        expect_salvaged(&stage, bucket.id, value).await
+    });
+}
+
+/// A runs through two restores and a rebuild, and is no member in the history that removed the bucket.
+/// It has begun to hand over when its revival is made.
+#[test]
+fn a_former_member_does_not_erase_the_object_that_it_has_just_revived_a_bucket_for() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        let seated = stage.holders(KEY);
+        let (kept, restored): (Vec<_>, Vec<_>) =
+            [A, B, C, D].into_iter().partition(|&it| stage.disk(it).id == seated[0]);
+        let images = || restored.iter().map(|&it| (it, stage.snapshot(it))).collect::<Vec<_>>();
+        let (earlier, before) = (Backup::of(&stage).await, images());
+        let away = stage.isolate(kept[0]);
+        stage.give_up(kept[0]).await?;
+        until("it has left", || !stage.holders(KEY).contains(&seated[0])).await?;
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.remove_bucket().await.expect("it is empty");
+        let (removed, after) = (Backup::of(&stage).await, images());
+
+        earlier.restore_but_for(&stage, &kept);
+        before.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        drop(away);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.until_whole().await?;
+        let value = client.put(KEY, 100).await.expect("all is well");
+
+        let revival = stage.hold_change(kept[0], "ReviveBucket");
+        Backup { registry: State::default(), ..removed }.restore_but_for(&stage, &kept);
+        after.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        stage.until_caught(&revival, 1).await?;
+        sleep(ms(3000)).await;
+        revival.release();
+        stage.until_whole().await?;
+        expect_salvaged(&stage, bucket.id, value).await
+    });
 }
 
 /// A has decided to revive the bucket, and is cut off while B does so and a client removes it again.

@@ -85,8 +85,8 @@ fn the_last_copy_of_an_object_on_an_old_disk_is_given_to_the_survivor() {
             let put = stage.client(WRITER).put(name, size_bytes).await;
             last_copies.push((name, put.expect("two members answer")));
         }
-        // Those versions could no longer be committed. A real seal is minutes old, so the writer
-        // must know of this one before its next put.
+        // Those versions could no longer be committed. Nor could the writer's next put, if it
+        // began before the writer knew of the seal.
         let seal = Change::Seal { partition: PARTITION, seal: stage.map().epoch() };
         stage.machine(WRITER).perform(async |host| host.node().propose(seal).await).await;
         let disks = disk_ids(&stage);

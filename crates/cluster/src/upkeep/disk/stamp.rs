@@ -5,6 +5,9 @@
 //! them shows a lower count than the map's. Such a disk does not raise it until that is on
 //! record, however often it is restarted, which is not true of the store's own counts.
 //!
+//! After a rebuild it leaps to that epoch. A rebuilt map cannot tell the histories before it apart,
+//! and a disk that was put back into one of those must not get as far by counting.
+//!
 //! It is the version of a tombstone, as those can be written to a full disk.
 
 use std::sync::OnceLock;
@@ -65,8 +68,8 @@ impl Stamp {
         // Both under the lock: versions sort by epoch first, and the higher count must win.
         let version = {
             let mut count = self.count.lock();
-            *count += 1;
             let map = node.map();
+            *count = map.rebuilt_at().0.max(*count + 1);
             let writer = map.landmark(map.epoch()).digest_bits();
             let born = self.notes_since.get_or_init(|| map.epoch()).0;
             Version { epoch: map.epoch().0, counter: *count, writer, step: 0, born }
