@@ -61,6 +61,11 @@ An abort frees it and gets 503 too, as does its expiry. Other writes of the key 
 
 **Cost.** The repeat gets 503 even if the completion had happened. Until the upload is aborted or expires, so does a listing of uploads that reaches it. The log names it.
 
+Attacked: a disputed upload shows in a possibly stale listing, expires, and does not keep its bucket (`a_disputed_upload_can_be_found_and_keeps_no_bucket`, `a_disputed_upload_expires`). The error's text now speaks of it.
+But a client repeats an abort that got 503, and was told `NoSuchUpload` while a member's unreadable commit could still become the object.
+The abort now fails until that commit has taken effect or been made void, and so needs all three members.
+By reading, and not mended: a disputed upload has no veto, so its commit may still come back with a former member after the abort.
+
 ## What is left
 
 **A disputed upload cannot be completed**, so the client must send it again: `known_issue_an_upload_over_an_object_cannot_go_on_if_an_earlier_releases_claim_rots`.

@@ -14,4 +14,4 @@ The repair then made that commit void.
 
 **Cost.** One more read and one more commit in that case.
 
-Attacked: not yet.
+Attacked, by reading: the commit that is made again has a later birth than the damaged one, so a void that was begun for that one gives up. Nothing broke.

@@ -187,11 +187,12 @@ pub enum Error {
     /// No replica that can be reached has the bytes intact.
     #[error("every reachable copy of the object is damaged; put it again")]
     Damaged,
-    /// Two replicas were lost and the third may have missed writes, or the object is disputed.
+    /// Two replicas were lost and the third may have missed writes, or the object or upload is disputed.
     #[error(
         "two of this key's three disks were lost, and the third may have missed writes; read it \
          as possibly stale, or have an operator accept the survivor's state; if no partition is in \
-         doubt, a restore has brought back an object that was probably deleted, so delete or put it again"
+         doubt, a restore has brought back an object that was probably deleted, so delete or put it again; \
+         or an upload may have been completed, so abort it (a possibly stale listing of uploads shows it)"
     )]
     PossiblyStale,
 }

@@ -99,6 +99,11 @@ impl Stat {
     pub fn is_damaged(&self) -> bool {
         self.object.is_some_and(|object| object.damaged)
     }
+
+    /// Whether it is damaged, and the disk keeps none of its bytes. Otherwise the fault may pass.
+    pub fn is_lost(&self) -> bool {
+        self.object.is_some_and(|object| object.damaged && object.position == 0)
+    }
 }
 
 /// What the index knows of an object.
@@ -110,7 +115,7 @@ pub struct ObjectStat {
     pub attributes: Attributes,
     /// Some of its bytes are known to be lost. A put of the same version mends it.
     pub damaged: bool,
-    /// Where on the disk it starts for now. Sort by this to read many objects in disk order.
+    /// Where on the disk it starts for now, or 0 if nowhere. Sort by this to read many objects in disk order.
     pub position: u64,
 }
 

@@ -127,6 +127,12 @@ pub fn body_bytes(chunks: &[Chunk]) -> u64 {
 }
 
 impl Entry {
+    /// An object of which no byte is kept.
+    pub fn lost(version: Version, attributes: Attributes, size_bytes: u64) -> Self {
+        let (damage, chunks) = (Some(size_bytes), Chunks::new());
+        Self { version, object: Some(Object { attributes, damage, chunks, metadata: None }) }
+    }
+
     pub fn chunks(&self) -> &[Chunk] {
         self.object.as_ref().map_or(&[], |object| &object.chunks)
     }

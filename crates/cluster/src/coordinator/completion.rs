@@ -9,9 +9,11 @@ use bytes::Bytes;
 use cairn_map::Bucket;
 use cairn_store::{Key, Version};
 
-use super::claim::{Claim, Ending, Proposer, Replaced, Write};
+use super::claim::{Claim, Ending, Proposer, Replaced, Write, is_multipart};
+use super::failed_writes::Sought;
 use super::quorum_read::Goal;
 use super::reserve::Author;
+use super::tally::version;
 use crate::message::Source;
 use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, key};
 
@@ -63,6 +65,13 @@ impl Coordinator {
         let upload = key::upload_for(&key, id);
         let finding = self.read_quorum(&upload, Goal::Stat).await?;
         if finding.holding.is_some_and(|it| it.version.is_disputed()) {
+            // A repeat will get `NoSuchUpload`, so a commit that lies on a member must first have
+            // taken effect, or been made void.
+            let damaged = self.surface(&key, Sought::Claim { hidden: None }).await?.damaged;
+            let held = version(&proposer.read_key().await?.holding);
+            if damaged.iter().any(|&it| is_multipart(it) && Some(it.version) > held) {
+                return Err(Error::Unavailable);
+            }
             // It ends now, but nobody can say whether it had been completed.
             return self.remove_upload(upload).await.and(Err(Error::Unavailable));
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cairn_map::Epoch;
 use cairn_store::Key;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -16,6 +17,8 @@ const MAX_KEYS: usize = 100_000;
 pub(crate) struct Damage {
     pub keys: Mutex<BTreeSet<Key>>,
     pub reported: Notify,
+    /// No bytes of a partial write have been discarded after this epoch. `None` until it is needed.
+    pub discarded_in: Mutex<Option<Epoch>>,
 }
 
 impl Replica {

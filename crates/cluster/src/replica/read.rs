@@ -198,7 +198,9 @@ impl Handler<'_> {
     /// The blocks that cover `range`, if the cache has them at this version.
     fn cached(&self, opened: &Opened, range: &Range<u64>, with_metadata: bool) -> Option<Contents> {
         let entry = self.node.cache.get(&opened.key, range.start)?;
-        let current = entry.stat.version == opened.reader.stat().version;
+        // What has been discarded may be about to be made void, and must not spread from here.
+        let stat = opened.reader.stat();
+        let current = entry.stat.version == stat.version && !stat.is_lost();
         let contents = current.then(|| entry.contents(range, with_metadata))??;
         Some(Contents { hot: entry.hit(), ..contents })
     }

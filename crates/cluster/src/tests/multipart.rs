@@ -480,6 +480,37 @@ async fn an_upload_that_may_have_been_completed_keeps_its_parts_and_replaces_not
     }
 }
 
+async fn dispute_an_upload(stage: &Stage) -> UploadId {
+    stage.put("k", &body(2, 10)).await.unwrap();
+    let id = rot_an_earlier_releases_claim(stage).await;
+    assert_eq!(stage.complete(id, &[1]).await, Err(Error::PossiblyStale));
+    id
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disputed_upload_can_be_found_and_keeps_no_bucket() {
+    let stage = Stage::new().await;
+    let id = dispute_an_upload(&stage).await;
+    let list = async |possibly_stale| {
+        let query = ListQuery { limit: 10, possibly_stale, ..Default::default() };
+        stage.client.list_uploads(&stage.bucket, &query, None).await.map(|it| it.entries)
+    };
+    assert_eq!(list(false).await, Err(Error::PossiblyStale));
+    assert_eq!(list(true).await, Ok(vec![("k".to_owned(), id)]));
+    stage.client.delete(&stage.bucket, "k").await.unwrap();
+    assert_eq!(stage.client.delete_bucket(stage.bucket.id).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disputed_upload_expires() {
+    let lifetime = 4 * Stage::config().sweep_every;
+    let config = Config { upload_lifetime: lifetime, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    dispute_an_upload(&stage).await;
+    sleep(2 * lifetime).await;
+    assert_eq!((stage.objects_on(1).await, stage.get("k").await), (1, Ok(body(2, 10))));
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_earlier_releases_rotten_claim_is_overtaken_by_a_put_of_a_later_epoch() {
     let stage = Stage::new().await;

@@ -50,6 +50,26 @@ fn a_version_can_be_on_record_without_its_bytes() {
 }
 
 #[test]
+fn only_a_damaged_version_is_discarded_and_a_put_still_mends_it() {
+    let (mut disk, bytes) = (Fixture::new(32), body(0, 3_000));
+    let discard = |number| {
+        disk.wait(disk.store.discard_damaged(key("k"), version(number))).unwrap();
+        disk.stat("k").unwrap().unwrap()
+    };
+    disk.put("k", 5, &bytes).unwrap();
+    disk.tick();
+    assert!(!discard(5).is_lost());
+    disk.flip(only(disk.find(&bytes[2_000..2_020])));
+    assert_eq!(disk.get("k"), Err(Error::Damaged(version(5))));
+    assert!(!discard(4).is_lost());
+    let lost = discard(5);
+    assert_eq!((lost.is_lost(), lost.version, lost.size_bytes()), (true, version(5), 3_000));
+    disk.restart(Crash::Power).unwrap();
+    assert_eq!(disk.stat("k"), Ok(Some(lost)));
+    assert_eq!(disk.put("k", 5, &bytes), Ok(Written::Applied));
+}
+
+#[test]
 fn a_part_that_has_rotted_or_has_no_bytes_is_not_linked_into_an_object() {
     let (disk, bytes) = (Fixture::new(32), body(0, 3_000));
     disk.put("intact", 1, &body(1, 10)).unwrap();

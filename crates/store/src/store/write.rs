@@ -15,7 +15,7 @@ use crate::log::Record;
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
 use crate::tuning::{INDEXED_METADATA_BYTES, UPLOAD_BUFFER_BYTES};
-use crate::{Block, Edge, Error, Header, Key, MAX_KEY_BYTES, Version, Written, codec};
+use crate::{Block, Edge, Error, Header, Key, MAX_KEY_BYTES, ObjectStat, Version, Written, codec};
 
 /// Whether an entry for a new key is refused by a disk that is beyond its capacity.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -153,6 +153,20 @@ impl Store {
             }
             store.need(Need::Record)?;
             Ok(store.write(&key, &found, None, true))
+        })
+    }
+
+    pub fn discard_damaged(&mut self, key: Key, version: Version) -> Outcome<()> {
+        self.request(Kind::Write, move |store, pinned| {
+            let found = store.look_up(&key, pinned)?;
+            let stat = found.entry.as_ref().map(|entry| entry.stat(&store.medium.geometry));
+            let damaged = stat.filter(|it| it.version == version && it.is_damaged());
+            let Some(ObjectStat { attributes, size_bytes, .. }) = damaged.and_then(|it| it.object)
+            else {
+                return Ok(store.acknowledge((), found.dependency));
+            };
+            store.need(Need::Record)?;
+            Ok(store.write(&key, &found, Some(Entry::lost(version, attributes, size_bytes)), ()))
         })
     }
 

@@ -1,0 +1,18 @@
+# A failed put is shown, and then the old value comes back
+
+Kind: wrong answer. Status: fixed.
+
+**How it showed.** Found by reading, and then staged. A put fails when it has reached one disk, which cannot read it for a while and begins to [make it void](../a-failed-put-that-rots.md).
+The fault passes before the void is committed. A get copies the put to the other members and shows it. Then the void brings back the value before it.
+
+**Cause.** Damage was taken to be for good. But a damaged entry keeps its bytes, and is read again whenever somebody asks.
+
+**Fix.** The disk first discards the put's bytes, and its cache no longer answers for them. It then ends the epoch, so that no copy is still on its way, and asks the members again.
+Only if they still lack the put is it made void (`void_partial_write` in `replica/loss.rs`).
+
+**Test.** `a_failed_put_is_not_shown_while_it_is_made_void` and `a_failed_put_that_is_being_copied_is_not_shown_while_it_is_made_void`, in `crates/sim/tests/cluster/returning_disks.rs`.
+The second fails if the epoch is not ended. The rule for the cache has no test.
+
+**Cost.** One more flush for each void, and sometimes one more seal. A version that a disk has on record without its bytes is no longer mended from that node's cache. No format changes.
+
+Attacked: not yet.
