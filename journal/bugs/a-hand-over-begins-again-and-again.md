@@ -22,3 +22,5 @@ Such a key is settled again from the start, with the newer map, and the pass goe
 ## Cost
 
 A member that keeps calling the epoch stale holds up 32 keys for ten seconds. A pass that fails for another reason, such as a member's restart, still begins with the first key.
+
+Attacked, by reading: a second try asks everything again, as the next pass would, and erasing still waits for the last look at the map. The tries of a key end at one deadline. Nothing broke.

@@ -21,3 +21,6 @@ The rule is now for whatever tells a client of a part. A listing that has found 
 ## Cost
 
 `ListParts` takes two more round trips. The first in an epoch, or after a claim, also waits its turn and writes a tombstone, so it fails where writes do.
+
+Attacked: a completion that states checksums or a size is checked against the parts before it takes its turn. So a repeat of the failed completion was told `InvalidPart`, and that completion took effect all the same.
+Such a refusal now settles the claim first. `a_failed_completion_does_not_undo_a_part_for_which_its_repeat_was_refused`, on real processes.

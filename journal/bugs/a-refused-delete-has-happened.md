@@ -22,3 +22,5 @@ One function, `once_sent`, says what a write that may have taken effect is told:
 ## Cost
 
 A write that loses a race with the removal of its bucket may get a 503, and the 404 only when it is repeated.
+
+Attacked, by reading: claims, tags, copies, batches of deletes and changes of buckets held. One case is neither staged nor mended. If one member flushes a write that another finds too large, the answer can be `400 EntityTooLarge`.

@@ -1,8 +1,9 @@
 //! The least of an S3 client. It never retries.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cairn::Manifest;
+use md5::{Digest, Md5};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use ureq::http::{Method, Request, Response};
 use ureq::{Agent, Body};
@@ -90,6 +91,54 @@ impl S3 {
         let request = Request::builder().method(method).uri(url);
         let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
         self.agent.run(request.body(bytes).unwrap())
+    }
+
+    /// Gives the body of a success.
+    fn post(
+        &self,
+        key: &str,
+        query: (&str, &str),
+        headers: &[(&str, &str)],
+        text: &str,
+    ) -> Result<String, String> {
+        let url = rusty_s3::signing::sign(
+            &SystemTime::now().try_into().unwrap(),
+            rusty_s3::Method::Post,
+            self.bucket.object_url(key),
+            self.credentials.key(),
+            self.credentials.secret(),
+            None,
+            self.bucket.region(),
+            SIGNED_FOR.as_secs(),
+            std::iter::once(query),
+            headers.iter().copied(),
+        );
+        let request = self.agent.post(url.as_str());
+        let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
+        let answer = String::from_utf8_lossy(&body(request.send(text))?).into_owned();
+        // An answer that is slow begins with 200, whatever follows.
+        if answer.contains("<Error>") { Err(answer) } else { Ok(answer) }
+    }
+
+    /// Gives the upload's id.
+    pub fn create_upload(&self, key: &str) -> Result<String, String> {
+        let answer = self.post(key, ("uploads", ""), &[], "")?;
+        Ok(answer.split("UploadId>").nth(1).unwrap().trim_end_matches("</").to_owned())
+    }
+
+    pub fn put_only_part(&self, key: &str, id: &str, bytes: &[u8]) -> Result<(), String> {
+        let url = self.bucket.upload_part(Some(&self.credentials), key, 1, id).sign(SIGNED_FOR);
+        body(self.agent.put(url.as_str()).send(bytes)).map(drop)
+    }
+
+    /// Names the only part by the ETag of `bytes`, and states their length.
+    pub fn complete(&self, key: &str, id: &str, bytes: &[u8]) -> Result<(), String> {
+        let (etag, size) = (hex::encode(Md5::digest(bytes)), bytes.len().to_string());
+        let list = format!(
+            "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>\"{etag}\"</ETag></Part>\
+             </CompleteMultipartUpload>"
+        );
+        self.post(key, ("uploadId", id), &[("x-amz-mp-object-size", &size)], &list).map(drop)
     }
 
     pub fn delete(&self, key: &str) -> Result<(), String> {

@@ -46,6 +46,47 @@ fn no_request_fails_while_each_member_and_then_all_of_etcd_is_down() {
     load.finish(&cluster, 2);
 }
 
+/// With a node and etcd away, a write reaches two disks and fails. So do a completion, and then a part.
+#[test]
+fn a_failed_completion_does_not_undo_a_part_for_which_its_repeat_was_refused() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up(&etcd, 3);
+    for node in 0..3 {
+        let path = cluster.config_path(node);
+        let config = std::fs::read_to_string(&path).unwrap();
+        let config = config.replace("[cluster]", "[cluster]\nmemory_snapshots = false");
+        std::fs::write(path, config).unwrap();
+        cluster.spawn(node, &["--format"]);
+    }
+    (0..3).for_each(|node| cluster.wait_until_ready(node));
+    cluster.wait_until_whole();
+    create_bucket(&cluster, 0, "uploads");
+    let (s3, old, new) = (cluster.s3(0, "uploads"), &b"old"[..], &b"new"[..]);
+    let id = eventually("an upload", || s3.create_upload("k"));
+    eventually("its part", || s3.put_only_part("k", &id, old));
+    cluster.wait_until_whole();
+
+    etcd.kill_all();
+    cluster.signal(2, Signal::STOP);
+    s3.complete("k", &id, old).ok();
+    s3.put_only_part("k", &id, new).ok();
+    etcd.start_all();
+    cluster.signal(2, Signal::CONT);
+    cluster.wait_until_whole();
+
+    let is_completed = |bytes| {
+        eventually("an answer", || match s3.complete("k", &id, bytes) {
+            Err(error) if error.contains("InvalidPart") || error.contains("NoSuchUpload") => {
+                Ok(false)
+            }
+            completed => completed.map(|()| true),
+        })
+    };
+    let made = [old, new].into_iter().find(|bytes| is_completed(bytes));
+    let object = eventually("the object", || s3.get("k"));
+    assert_eq!(object.as_deref(), Some(made.expect("both completions were refused")));
+}
+
 #[test]
 fn lost_data_is_rebuilt_from_the_nodes_while_they_serve() {
     let mut etcd = EtcdCluster::start();

@@ -81,7 +81,13 @@ impl Operations {
         if scheme.is_some() || manifest.says_more_than_etags() {
             let numbers = manifest.parts.iter().map(|part| part.number).collect();
             let stored = upload.part_records(numbers).await?;
-            checksum = manifest.check(&stored, scheme)?;
+            let checked = manifest.check(&stored, scheme);
+            if checked.is_err() {
+                // That tells of a part, which an earlier completion may yet undo.
+                let Upload { bucket, key, id, .. } = upload;
+                self.coordinator.confirm_parts(bucket, key, *id).await.or_s3_error()?;
+            }
+            checksum = checked?;
             checksums.extend(stored.into_iter().filter_map(|part| scheme.and(part.checksum)));
         }
         let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(upload.id.0) };
