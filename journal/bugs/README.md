@@ -65,6 +65,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A bucket that was recovered and removed again comes back](a-late-revival-undoes-a-removal.md) | fixed |
 | [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
 | [A listing shows a new part, and the object is then made of the old one](a-listed-part-is-undone.md) | fixed |
+| [A failed put is shown, and then the old value comes back](a-put-is-shown-and-then-made-void.md) | fixed |
 | [A delete is told that its bucket does not exist, though it has deleted the object](a-refused-delete-has-happened.md) | fixed |
 | [Members go on serving old values after they have learned that their registry was restored](a-restored-registry-bears-members-out.md) | fixed |
 | [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
