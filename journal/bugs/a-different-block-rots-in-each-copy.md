@@ -18,8 +18,16 @@ A get does so for its first window too, before it answers. A stream keeps its le
 **How it showed.** Staged, when the oracle began to [check damaged entries](oracle-excuses.md#what-is-erased-beside-damage). One block has rotted on every member that is left, and another on a former member or a lost disk.
 That disk found that it had no whole copy to give, and erased the only good copy of the block.
 
-**Fix.** If a member lists the same version as damaged, a hand-over fills the gaps in its own copy from the members, and gives the whole. It gives up only when every member has said that it lacks the block too.
+**Fix.** A hand-over fills each gap in its own copy from any other disk that may have the key, and gives the members the whole (`gaps.rs`). It gives up only when all of them have said that they lack some piece too.
+Pieces must agree in version, size and attributes, and travel with a checksum. One block is held at a time.
 
-**Test.** The two tests in `crates/sim/tests/cluster/handing_over.rs` that have `mends` in their names.
+Attacked: the first fix asked only the members, and passed over one that was given up. So a disk still erased its blocks if the rest was on a second former member, on a lost disk, or on a member that was away.
+All of those are now asked. The map forgets a lost disk, so as a last resort every node is asked, and such a disk answers during its own passes.
 
-**Cost.** Such a hand-over waits for a member that is silent and not yet given up. Two disks that have both left do not pool their blocks.
+**Test.** The tests in `crates/sim/tests/cluster/handing_over.rs` that have `mends` or `pool` in their names, and `the_wait_for_a_block_ends_…`.
+
+**Cost.** One more question between nodes. Giving up an object takes two calls to every node, and a second if one is silent (reasoned). A disk with a rotten copy that nobody at hand can complete waits for every absent disk that has had the partition, even one that is given up, and its log names that disk.
+Meanwhile it keeps its keys of that partition, and does not hand over the later ones. So it cannot be removed, and `accept-survivors` may wait for it. That ends when the absent disk returns or is declared lost, or the key is deleted or put again.
+
+**What is not pooled.** A lost disk whose node does not answer is not waited for, as nothing waits for those. Nor are copies pooled that differ in the epoch in which a conditional write was finished,
+or those of a write that no member lists while there is no doubt, which counts as a put that failed. These were read in the code, and not staged.

@@ -36,6 +36,24 @@ Three fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` a
 
 Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgotten-floor.md). Now only the one that is cast for that does.
 
+## What is left
+
+A second reader, who wrote none of it, found each changed rule at least as strict as the one before. Two excuses are removed (1, 3), one is sound (11), and ten are narrowed.
+What remains of 4, 5, 7, 8, 10 and 13 was judged sound. What remains of the other four **could still hide a fault**, though none is known, so this bug is only partly fixed:
+
+| | What would pass |
+|---|---|
+| 2 | A wrong answer that names no version, if a write that explains it has lapsed, or may lie unseen on two harmed drives. |
+| 6 | A wrong answer: a lapsed write that is read during a move, and then missed again. |
+| 9 | Lost data: an erasure for a later write that is only supposed, on a drive whose last flush no autopsy can see. The check of acknowledgements believes such a drive too, unless its running store denies it. The twin could settle both, and is not yet used there. |
+| 12 | Lost data: the value before a spoiled put is not served, where any two of the key's drives were harmed in any way. Its erasure is caught. |
+
+Under 7, the intact blocks of a salvaged value that has itself rotted are not checked, nor are blocks that make a whole only with a lost disk's.
+
+Attacked: two rules knew nothing of blocks that are spread over several disks. A damaged copy could be erased though it made a whole with another former member's,
+and [Cairn did that](a-different-block-rots-in-each-copy.md#a-disk-that-had-left-erased-the-missing-block). And the finale gave up any object that no single drive had intact. Both now try to put the blocks together.
+A planted erasure tests the first. Nothing is planted for the second.
+
 ## Test
 
 Every random run and every scene is judged by the narrower oracle. `planted_faults.rs` plants a wrong answer or an erasure beside each of 1, 2, 4 to 10 and 13, and demands that it is caught. In 24,306 runs that were thick with restores and harmed drives, the narrowings of 2, 5, 6, 9, 10 and 13 found no fault of Cairn's.
@@ -76,4 +94,4 @@ Rot had left disk 1's drive impossible to open at 5.29 s, while its store ran on
 The first cure looked back to the state before the wreck, and believed any member whose last flushes were hidden. Both guesses are gone.
 When a fault strikes under a running store, the simulator keeps a twin of the drive that gets the same writes and no fault. The store's index is read from the twin, and each value from the real drive (`Contents::in_use`).
 
-`a_disk_may_hand_over_to_members_whose_drives_would_not_open_and_have_rotted_again` plays the case, and demands that the twin was needed. `nor_are_they_if_no_autopsy_can_see_what_the_members_flush` shows that a copy which a later fault destroyed is refused.
+`a_disk_may_hand_over_to_members_whose_drives_would_not_open_and_have_rotted_again` plays the case, and demands that the twin was needed. With the twin switched off, it fails with that false report. `nor_are_they_if_no_autopsy_can_see_what_the_members_flush` shows that a copy which a later fault destroyed is refused.

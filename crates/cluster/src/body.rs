@@ -213,15 +213,6 @@ impl Body {
         Ok((!self.ready.is_empty()).then(|| std::mem::take(&mut self.ready).into()))
     }
 
-    /// The first blocks, from `own` or else from the members. A later one may be lost to them all.
-    pub(crate) async fn first_blocks(mut self, own: Option<Window>) -> Result<Vec<Block>, Refusal> {
-        own.into_iter().for_each(|window| self.append(window));
-        match self.fill().await {
-            Err(refusal) if self.ready.is_empty() => Err(refusal),
-            _ => Ok(std::mem::take(&mut self.ready).into()),
-        }
-    }
-
     /// Done when some bytes are in hand, or none are left.
     pub(crate) async fn fill(&mut self) -> Result<(), Refusal> {
         if let Some(source) = &mut self.source {

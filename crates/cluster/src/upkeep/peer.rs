@@ -48,6 +48,9 @@ impl Host {
             Question::Verify { disk, key, offset } => {
                 serving(disk)?.verify(key, offset).await.map(Answer::Verified)
             }
+            Question::Piece { disk, key, value, offset } => {
+                Ok(Answer::Piece(self.read_piece(disk, key, value, offset).await))
+            }
             Question::Gather { disk, from } => {
                 serving(disk)?.partial_writes.expect_at(from);
                 Ok(Answer::Done)

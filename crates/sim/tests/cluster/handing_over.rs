@@ -161,12 +161,17 @@ fn an_operator_is_not_told_that_no_disk_is_up_while_one_is_still_handing_over() 
 
 /// Flips a bit at `offset` in the body of [`KEY`], on each of `nodes`.
 pub async fn rot_byte(stage: &Stage, nodes: &[NodeId], offset: usize) {
+    rot_bytes(stage, nodes, &[offset]).await;
+}
+
+async fn rot_bytes(stage: &Stage, nodes: &[NodeId], offsets: &[usize]) {
     // Until a later commit vouches for it, rot would look like a torn write.
     sleep(ms(1500)).await;
     for drive in nodes.iter().map(|&node| stage.machine(node).drives().remove(0)) {
         let (_, body) = drive.contents().autopsy().read(&stage.store_key(KEY)).expect("it is good");
         let image = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
-        let places = image.windows(32).enumerate().filter(|(_, it)| *it == &body[offset..][..32]);
+        let is_hit = |it: &[u8]| offsets.iter().any(|&offset| it == &body[offset..][..32]);
+        let places = image.windows(32).enumerate().filter(|(_, it)| is_hit(it));
         places.for_each(|(place, _)| drive.disk().flip_bit(place as u64));
         assert!(drive.contents().autopsy().read(&stage.store_key(KEY)).is_none());
     }
@@ -211,6 +216,93 @@ fn a_lost_disk_mends_the_last_member_or_gives_up_a_block_that_both_lack() {
             let outcome = if ours == 900 { Err(Error::Damaged) } else { Ok(true) };
             assert_eq!(stage.client(READER).get(KEY).await.map(|it| it.is_some()), outcome);
             Ok(())
+        });
+    }
+}
+
+/// A second newcomer.
+const E: NodeId = NodeId(7);
+
+/// A and B have left, and each has one of two blocks that no member has. Gives what keeps them away.
+pub async fn leave_with_a_block_each(stage: &Stage) -> Result<[Cut; 2], Violation> {
+    stage.add_newcomer().await?;
+    let a_is_away = leave_with_a_put(stage, 1000).await?;
+    let (leaver, b_is_away) = (stage.disk(B).id, stage.isolate(B));
+    stage.give_up(B).await?;
+    until("B has left", || !stage.holders(KEY).contains(&leaver)).await?;
+    rot_byte(stage, &[A], 100).await;
+    rot_byte(stage, &[B], 900).await;
+    rot_bytes(stage, &[C, D, E], &[100, 900]).await;
+    Ok([a_is_away, b_is_away])
+}
+
+async fn until_a_has_done_what_it_can(stage: &Stage) -> Played {
+    let waits = || trace::counted("block-awaits-absentee") > 0;
+    until("A has tried", || waits() || stage.disk(A).leftover.is_empty()).await
+}
+
+async fn until_it_is_mended(stage: &Stage) -> Played {
+    until_nothing(async || {
+        let found = stage.client(READER).get(KEY).await.map(|it| it.map(|it| it.size_bytes));
+        (found != Ok(Some(1000))).then(|| format!("a get gives {found:?}"))
+    })
+    .await
+}
+
+#[test]
+fn two_disks_that_have_left_pool_their_blocks_though_they_return_one_by_one() {
+    holds_uncached(async |stage| {
+        let [a_is_away, b_is_away] = leave_with_a_block_each(&stage).await?;
+        drop(a_is_away);
+        until_a_has_done_what_it_can(&stage).await?;
+        drop(b_is_away);
+        until_it_is_mended(&stage).await
+    });
+}
+
+#[test]
+fn lost_disks_that_can_be_read_pool_their_blocks_too() {
+    for lost in [&[B][..], &[A, B]] {
+        holds_uncached(async move |stage| {
+            let away = leave_with_a_block_each(&stage).await?;
+            let disks = lost.iter().map(|&node| stage.disk(node).id).collect();
+            stage.order(Operation::DeclareLost(disks)).await?;
+            drop(away);
+            until_it_is_mended(&stage).await
+        });
+    }
+}
+
+/// No disk can take the seat of D, since A has yet to hand over.
+#[test]
+fn a_disk_that_has_left_pools_its_blocks_with_a_member_that_was_given_up() {
+    holds_uncached(async |stage| {
+        let a_is_away = leave_with_a_put(&stage, 1000).await?;
+        let d_is_away = stage.isolate(D);
+        stage.give_up(D).await?;
+        rot_byte(&stage, &[A], 100).await;
+        rot_byte(&stage, &[D], 900).await;
+        rot_bytes(&stage, &[B, C], &[100, 900]).await;
+        drop(a_is_away);
+        until_a_has_done_what_it_can(&stage).await?;
+        drop(d_is_away);
+        until_it_is_mended(&stage).await
+    });
+}
+
+#[test]
+fn the_wait_for_a_block_ends_if_its_disk_is_declared_lost_or_the_object_is_deleted() {
+    for deletes in [false, true] {
+        holds_uncached(async move |stage| {
+            let [a_is_away, _b_is_away] = leave_with_a_block_each(&stage).await?;
+            drop(a_is_away);
+            until_a_has_done_what_it_can(&stage).await?;
+            assert!(!stage.disk(A).leftover.is_empty());
+            match deletes {
+                true => stage.client(WRITER).delete(KEY).await.expect("all are there"),
+                false => stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?,
+            }
+            until("A has handed over", || stage.disk(A).leftover.is_empty()).await
         });
     }
 }

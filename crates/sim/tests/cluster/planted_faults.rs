@@ -16,7 +16,7 @@ use crate::excuses::{
     drop_a_failed_put_beside_harmed_drives, pass_over_a_put_that_awaited_a_harmed_member, undo,
     undo_a_put, wreck,
 };
-use crate::handing_over::{leave_with_a_put, rot_byte};
+use crate::handing_over::{leave_with_a_block_each, leave_with_a_put, rot_byte};
 use crate::regressions::{lose_a_put_that_may_have_been_acknowledged, rot_at};
 use crate::stage::*;
 
@@ -354,6 +354,17 @@ fn a_damaged_copy_may_not_be_erased_while_it_has_a_block_that_the_members_lack()
         let _away = leave_with_a_put(&stage, 1000).await?;
         rot_byte(&stage, &[A], 100).await;
         rot_byte(&stage, &[B, C, D], 900).await;
+        if plants {
+            erase(&stage, A, &stage.store_key(KEY)).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_while_it_would_make_a_whole_with_that_of_another_former_member() {
+    is_caught("which the members lack", async |stage, plants| {
+        let _away = leave_with_a_block_each(&stage).await?;
         if plants {
             erase(&stage, A, &stage.store_key(KEY)).await;
         }

@@ -13,6 +13,7 @@
 
 mod compare;
 mod digests;
+mod gaps;
 mod gc;
 mod hand_over;
 mod listing;

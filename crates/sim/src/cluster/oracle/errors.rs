@@ -12,9 +12,10 @@ use cairn_store::Key;
 use super::Excuse;
 use super::copies::{Copies, Timeline};
 use crate::cluster::World;
-use crate::cluster::machinery::{Drive, Revision, executor};
+use crate::cluster::machinery::{Autopsy, Drive, Revision, executor};
 
-/// Whether the newest version that a member has of `key` is intact on no drive within reach.
+/// Whether the newest version that a member has of `key` is intact on no drive within reach, and cannot
+/// be put together from the disks that the map has it on.
 ///
 /// A write that failed on its way to a second drive must not cost the value before it, so there
 /// that is not enough: the other members must have been in no state to say that they never had it.
@@ -34,6 +35,19 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
     // A running store goes by the index in its memory, and cannot find what another medium has.
     let mut alive = world.drives().filter(|(machine, _)| !machine.is_dead());
     if alive.any(|(machine, drive)| holds(&drive) && !world.is_swapped(&machine, &drive)) {
+        return false;
+    }
+    let id = key::partition(&map, key);
+    let has_it =
+        |it: &&Disk| id.is_some_and(|id| it.partitions.contains(id) || it.leftover.contains(id));
+    let is_at_hand = |it: &&Disk| {
+        let machine = world.machine_of(it);
+        !it.is_lost() && !machine.is_dead() && !world.is_swapped(&machine, &world.drive(it))
+    };
+    let disks = map.disks().filter(has_it).filter(is_at_hand);
+    let stores = Vec::from_iter(disks.map(|it| world.drive(it).contents().autopsy()));
+    let entry = stores.iter().filter_map(|it| it.stat(key)).find(|it| it.version == newest);
+    if entry.is_some_and(|it| Autopsy::make_whole(&stores, key, it)) {
         return false;
     }
 
