@@ -97,12 +97,15 @@ async fn serve(config: Config, args: NodeArgs) -> Result<()> {
         if archive.load().await.is_none() {
             archive.unsaved_map = map_copy::find_if_last(&*registry, &disks).await;
         }
+        let paths = config.disks.iter().map(|path| path.to_string_lossy().into_owned());
+        let absent = paths.filter(|path| disks.iter().all(|it| it.path != *path)).collect();
         let setup = Setup {
             name: config.name.clone(),
             zone: config.zone.clone(),
             address: listen.advertised().to_string(),
             holds_address,
             disks,
+            absent,
             upkeep: config.upkeep(),
             archive: Arc::new(archive),
         };

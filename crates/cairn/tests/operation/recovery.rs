@@ -125,6 +125,39 @@ fn a_rebuild_waits_for_a_node_that_only_the_operators_list_has() {
     cluster.wait_until_whole();
 }
 
+/// For all that the nodes can tell, it was added after a backup and has the latest writes.
+#[test]
+fn a_configured_drive_that_is_missing_is_waited_for_though_the_map_lacks_it() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    let (path, s3) = (cluster.config_path(2), cluster.s3(0, "photos"));
+    let config = fs::read_to_string(&path).unwrap();
+    let longer = format!("disk1\", {:?}", cluster.folder().join("unplugged"));
+    fs::write(&path, config.replace("disk1\"", &longer)).unwrap();
+    let expect_waiting = |cluster: &Cluster| {
+        cluster.wait_for_complaint(0, WHOLE_PATH, "unplugged has not been read");
+        assert!(s3.get("key").is_err());
+    };
+
+    etcd.kill_all();
+    etcd.start_all();
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    expect_waiting(&cluster);
+    cluster.admin(&["trust-registry", "--yes"]).unwrap();
+    assert_eq!(eventually("a get", || s3.get("key")), Some(b"value".into()));
+
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    etcd.wipe();
+    start_without_a_registry(&mut cluster);
+    cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
+    expect_waiting(&cluster);
+    fs::write(&path, config).unwrap();
+    cluster.end(2, Signal::TERM);
+    cluster.spawn(2, &[]);
+    cluster.wait_until_whole();
+    assert_eq!(eventually("a get", || s3.get("key")), Some(b"value".into()));
+}
+
 #[test]
 fn a_registry_that_holds_another_cluster_is_neither_rebuilt_nor_reported_to() {
     let mut etcd = EtcdCluster::start();

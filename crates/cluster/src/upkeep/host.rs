@@ -20,6 +20,7 @@ use super::latch::Latch;
 use super::reach::Reach;
 use super::report::LastReport;
 use super::twin::TwinWatch;
+use super::unread_drives::UnreadDrives;
 use crate::follower::{Follower, IdentityLost, ProposeError};
 use crate::jobs::Blocker;
 use crate::message::ProcessId;
@@ -46,6 +47,8 @@ pub struct Setup {
     pub holds_address: bool,
     /// Leave out a device that did not open: the cluster will miss it and act.
     pub disks: Vec<DiskSpec>,
+    /// The paths of those that were left out.
+    pub absent: Vec<String>,
     /// How quickly it heals.
     pub upkeep: Upkeep,
     /// Where it keeps its own copy of the map.
@@ -82,6 +85,7 @@ pub struct Host {
     pub(super) trust: Latch<Trust>,
     /// By path.
     pub(super) slots: Latch<BTreeMap<String, Slot>>,
+    pub(super) unread_drives: UnreadDrives,
     pub(super) serving: Mutex<BTreeMap<DiskId, Arc<ServingDisk>>>,
     /// The last that is known of each of this node's disks, earlier runs included.
     pub(super) ledger: Mutex<BTreeMap<DiskId, DiskReport>>,
@@ -110,7 +114,7 @@ impl Host {
     /// With no map in the archive this waits for the registry, however long. With one it does not,
     /// so that a lost registry can be rebuilt from nodes that have restarted since.
     pub async fn start(env: Env, config: Config, setup: Setup) -> Result<Arc<Self>, StartError> {
-        let Setup { name, zone, address, holds_address, disks, upkeep, archive } = setup;
+        let Setup { name, zone, address, holds_address, disks, absent, upkeep, archive } = setup;
         let saved = archive.load().await;
         let snapshot = match saved {
             Some(snapshot) => snapshot,
@@ -149,6 +153,7 @@ impl Host {
             phase: Latch::default(),
             trust: Latch::default(),
             slots: Latch::default(),
+            unread_drives: UnreadDrives::new(absent),
             serving: Mutex::default(),
             ledger: Mutex::default(),
             shortfall: Mutex::default(),

@@ -19,6 +19,7 @@ mod readiness;
 mod report;
 mod roll_call;
 mod twin;
+mod unread_drives;
 mod vouching;
 
 pub use disk::{DiskSpec, DiskState, Format, read_label};

@@ -127,6 +127,7 @@ impl Host {
 
         let map = self.node.map();
         problems.extend(self.vouching_problems(&map));
+        problems.extend(self.unread_drive_problems(&map));
         let severed = self.severed();
         let names = severed.iter().filter_map(|&peer| Some(&map.node(peer)?.name));
         problems.extend(names.map(|name| format!("cannot reach {name}; check the network")));

@@ -4,10 +4,10 @@
 //! really hold. Whatever the map does not place there is handed over in the usual ways. This only
 //! tells the map how far that has got.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cairn_map::{Change, Disk, Epoch, Loss, Map, PartitionSet, Presence};
-use cairn_store::Handle;
+use cairn_map::{Change, Disk, Epoch, Map, PartitionSet};
 
 use super::Host;
 use super::disk::Slot;
@@ -24,6 +24,7 @@ impl Host {
             job.set_left(0);
             self.follower().until(is_called).await;
             job.set_left(1);
+            self.begin_to_wait_for_drives(&self.node.map());
             self.retry_disks();
             let mut backoff = self.upkeep.backoff();
             while let Some(map) = Some(self.node.map()).filter(|map| is_called(map)) {
@@ -41,20 +42,14 @@ impl Host {
     }
 
     /// The partitions of which this node's devices may have something that the members lack. `None`
-    /// if it cannot tell, as one of its disks is away or one of its devices fails.
+    /// if it cannot tell, as one of its disks is away or one of its drives is missing or fails.
     async fn not_handed_over(self: &Arc<Self>, map: &Map) -> Option<PartitionSet> {
         let serving = self.serving.lock().clone();
         let is_away = |disk: &Disk| {
             !disk.is_lost() && disk.opened_at > Epoch(0) && !serving.contains_key(&disk.id)
         };
-        let is_written_off = |path: &str| {
-            let mut disks = map.disks_of(self.id());
-            disks.any(|it| it.path == path && it.presence == Presence::Lost(Loss::Declared))
-        };
-        let is_known = |(path, slot): (&String, &Slot)| {
-            slot.is_known(&serving) && (!slot.is_failing() || is_written_off(path))
-        };
-        let are_known = self.slots.read(|slots| slots.iter().all(is_known));
+        let are_known = self.slots.read(|slots| slots.values().all(|it| it.is_known(&serving)))
+            && self.unread_drives(map).is_empty();
         if !are_known || map.disks_of(self.id()).any(is_away) {
             return None;
         }
@@ -64,15 +59,14 @@ impl Host {
         });
         self.resume_hand_overs(map, &left);
         for disk in serving.values() {
-            self.call_nodes_known_to(&disk.replica.store, map).await?;
+            self.call_nodes(known_nodes::read(&disk.replica.store).await.ok()?, map).await?;
             left.extend(self.strays(disk, map).await?);
         }
         Some(left.into_iter().collect())
     }
 
-    /// Done when the roll call has every node that a disk knows of.
-    async fn call_nodes_known_to(&self, store: &Handle, map: &Map) -> Option<()> {
-        let mut nodes = known_nodes::read(store).await.ok()?;
+    /// Done when the roll call has all the `nodes` that a disk knows of.
+    pub(super) async fn call_nodes(&self, mut nodes: BTreeSet<String>, map: &Map) -> Option<()> {
         nodes.retain(|node| !self.node.peek_map().has_called(node));
         if nodes.is_empty() {
             return Some(());

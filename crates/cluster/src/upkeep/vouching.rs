@@ -48,6 +48,7 @@ impl Host {
         let waits = !is_believed && !run.is_vouched && map.obeys(Rule::RegistryRuns);
         if waits {
             tracing::info!(path = "awaits-vouching", "this node went down with the registry");
+            self.begin_to_wait_for_drives(&map);
         }
         self.set_trust(if waits { Trust::Waiting } else { Trust::Believed(run.id) });
         Ok(())
@@ -81,7 +82,8 @@ impl Host {
             Trust::Believed(run.id)
         } else if before.waits() {
             let are_read = self.slots.read(|slots| slots.values().all(Slot::has_had_its_say));
-            let agrees = are_read && self.unread(&map).is_empty();
+            let agrees =
+                are_read && self.unread(&map).is_empty() && self.unread_drives(&map).is_empty();
             match agrees && !self.disks_have_seen_more_than(&map) {
                 true => Trust::Agrees(run.id),
                 false => Trust::Waiting,

@@ -222,7 +222,16 @@ impl Machine {
         };
         let disks = self.disk_specs(process);
         let (upkeep, archive) = (self.layout.upkeep.clone(), self.folder.clone());
-        let setup = Setup { name, zone, address, holds_address: true, disks, upkeep, archive };
+        let setup = Setup {
+            name,
+            zone,
+            address,
+            holds_address: true,
+            disks,
+            absent: Vec::new(),
+            upkeep,
+            archive,
+        };
         let started = life.host.clone();
         self.life.replace(Some(life));
         let machine = self.clone();

@@ -12,6 +12,7 @@ use cairn_sim::cluster::{
 };
 use cairn_store::{Handle, Version};
 
+use crate::full_disks::fill;
 use crate::old_copies::delete_without_trace;
 use crate::stage::*;
 
@@ -401,6 +402,22 @@ fn a_disk_notes_its_floors_before_it_serves_under_this_release() {
         accept(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
         expect_disputed(&stage, KEY).await
+    });
+}
+
+#[test]
+fn full_disks_note_their_floors_and_serve_after_an_upgrade_and_a_rebuild() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 0).await?;
+        delete_without_trace(&stage).await?;
+        for node in [A, B, C] {
+            fill(&stage, node, 0).await;
+        }
+        upgrade(&stage, &[A, B, C]).await?;
+        until_served(&stage, KEPT, kept).await?;
+        rebuild_from(&stage, &folders(&stage).await).await?;
+        expect_no_doubt(&stage).await?;
+        until_served(&stage, KEPT, kept).await
     });
 }
 

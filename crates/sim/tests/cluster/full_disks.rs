@@ -14,7 +14,7 @@ use cairn_store::{Attributes, Block, Geometry, Header, Version};
 use crate::stage::*;
 
 /// Fills the disk of `node` as other partitions would, until about `spare_bytes` are left.
-async fn fill(world: &World, node: NodeId, spare_bytes: u64) {
+pub async fn fill(world: &World, node: NodeId, spare_bytes: u64) {
     let store = world.machine(node).replicas().remove(0).store.clone();
     let filling = async move {
         for number in 0_u32.. {

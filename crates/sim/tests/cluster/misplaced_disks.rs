@@ -128,7 +128,16 @@ fn launch_clone(
     let disks = vec![DiskSpec { path, device, geometry, store, format: Format::Never }];
     let cairn_map::Node { name, zone, address, .. } = map.node(A).expect("it joined").clone();
     let archive = Arc::new(Folder::default());
-    let setup = Setup { name, zone, address, holds_address: true, disks, upkeep, archive };
+    let setup = Setup {
+        name,
+        zone,
+        address,
+        holds_address: true,
+        disks,
+        absent: Vec::new(),
+        upkeep,
+        archive,
+    };
     let env = Env {
         runtime: Arc::new(SimRuntime::new(process)),
         transport: stage.network.transport(WRITER),

@@ -495,10 +495,9 @@ fn known_issue_a_restored_cluster_serves_without_a_node_that_joined_after_the_ba
     });
 }
 
-/// Nothing that is left knows of A's second drive.
+/// Only A's configuration knows of its second drive.
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
-fn known_issue_a_restored_cluster_serves_without_a_disk_that_was_added_after_the_backup() {
+fn a_restored_cluster_does_not_serve_without_a_disk_that_was_added_after_the_backup() {
     holds_uncached(async |stage| {
         let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[A, B, C]).await);
         let leaver = stage.disk(A).id;
@@ -514,6 +513,53 @@ fn known_issue_a_restored_cluster_serves_without_a_disk_that_was_added_after_the
         start(&stage, FOUNDERS);
         expect_not(&stage, old).await
     });
+}
+
+/// The map has the path of the new disk as that of one which was declared lost.
+#[test]
+fn nor_without_one_that_has_since_replaced_a_lost_disk() {
+    holds_uncached(async |stage| {
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.wipe(A);
+        stage.until_whole().await?;
+        stage.put().await?;
+        backup.restore(&stage);
+        set_failed(&stage, 0, true);
+        start(&stage, [A]);
+        until("A answers", || stage.machine(A).host().is_some()).await?;
+        start(&stage, [B, C, WRITER, READER]);
+        expect_not(&stage, old).await?;
+        assert!(troubles(&stage).await.contains("take it out of the configuration"));
+        set_failed(&stage, 0, false);
+        Ok(())
+    });
+}
+
+fn set_failed(stage: &Stage, slot_of_a: usize, failed: bool) {
+    stage.machine(A).drives()[slot_of_a].disk().set_faults(Faults { failed, ..Faults::default() });
+}
+
+#[test]
+fn an_operator_can_end_the_wait_for_a_drive_that_fails() {
+    for is_in_the_map in [true, false] {
+        holds(async move |stage| {
+            let (value, slot) = (value(&stage).await, usize::from(!is_in_the_map));
+            cut_all_power(&stage);
+            if !is_in_the_map {
+                stage.machine(A).add_drive();
+            }
+            set_failed(&stage, slot, true);
+            start(&stage, FOUNDERS);
+            sleep(ms(4000)).await;
+            assert!(!serves(&stage, B));
+            let declare = Operation::DeclareLost(vec![stage.disk(A).id]);
+            stage.order(if is_in_the_map { declare } else { Operation::TrustRegistry }).await?;
+            expect_service(&stage, value).await?;
+            set_failed(&stage, slot, false);
+            Ok(())
+        });
+    }
 }
 
 /// But for A, all is as a power cut would have left it, after which the operator would be right.

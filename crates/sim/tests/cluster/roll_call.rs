@@ -90,9 +90,18 @@ fn a_node_that_joined_after_every_saved_map_is_waited_for() {
     });
 }
 
+/// Who has heard of the nodes that the map forgets.
+#[derive(Clone, Copy, PartialEq)]
+enum Knows {
+    TheMembers,
+    /// One that the map forgets too.
+    ALateDisk,
+    NoDisk,
+}
+
 /// D and another newcomer take the seats of A and B, and a put that C misses. They are away when the
 /// registry is lost and the other folders go back. Gives the two, and leaves them down.
-async fn forget_two_nodes(stage: &Stage, drives_too: bool) -> Result<[NodeId; 2], Violation> {
+async fn forget_two_nodes(stage: &Stage, knows: Knows) -> Result<[NodeId; 2], Violation> {
     let (mut backup, late) = (back_up(stage).await, [D, NodeId(7)]);
     for _ in late {
         stage.add_newcomer().await?;
@@ -101,10 +110,16 @@ async fn forget_two_nodes(stage: &Stage, drives_too: bool) -> Result<[NodeId; 2]
     let has_left = |&node| stage.disk(node).partitions.is_empty();
     until("they have left", || [A, B].iter().all(has_left)).await?;
     stage.until_whole().await?;
+    if knows == Knows::ALateDisk {
+        stage.machine(WRITER).add_drive();
+        until("it serves", || !stage.machine(WRITER).replicas().is_empty()).await?;
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+    }
     let _rounds = stage.hold(C, late, "Compare");
     stage.put_without(C).await?;
     stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
-    if !drives_too {
+    if knows == Knows::TheMembers {
         backup.1 = [A, B, C].map(|node| stage.snapshot(node));
     }
     restore(stage, backup);
@@ -112,9 +127,9 @@ async fn forget_two_nodes(stage: &Stage, drives_too: bool) -> Result<[NodeId; 2]
 }
 
 /// An error is fine.
-async fn rebuild_untold_of_two_nodes(stage: &Stage, drives_too: bool) -> Played {
+async fn rebuild_untold_of_two_nodes(stage: &Stage, knows: Knows) -> Played {
     let old = stage.client(READER).get(KEY).await;
-    let late = forget_two_nodes(stage, drives_too).await?;
+    let late = forget_two_nodes(stage, knows).await?;
     stage.order(REBUILD).await?;
     sleep(ms(4000)).await;
     let found = stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await;
@@ -128,21 +143,26 @@ async fn rebuild_untold_of_two_nodes(stage: &Stage, drives_too: bool) -> Played 
 
 #[test]
 fn a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not_name_it() {
-    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, false).await);
+    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::TheMembers).await);
+}
+
+#[test]
+fn so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks() {
+    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::ALateDisk).await);
 }
 
 /// Nothing that is left knows of them. The oracle sees the members vote without the put.
 #[test]
 #[should_panic(expected = "has no mark, and lacks")]
 fn known_issue_a_rebuild_does_not_wait_for_a_node_that_neither_the_operator_nor_a_disk_names() {
-    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, true).await);
+    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::NoDisk).await);
 }
 
 #[test]
 fn a_node_that_only_the_disks_know_of_can_be_given_up_at_once_or_later() {
     for is_at_once in [true, false] {
         holds(async move |stage| {
-            let late = forget_two_nodes(&stage, false).await?;
+            let late = forget_two_nodes(&stage, Knows::TheMembers).await?;
             late.into_iter().for_each(|node| stage.machine(node).die());
             if !is_at_once {
                 stage.order(REBUILD).await?;
@@ -201,6 +221,27 @@ fn a_disk_that_no_saved_map_knows_is_waited_for_while_it_cannot_be_read() {
         drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
         stage.order(REBUILD).await?;
         stage.probe().await;
+        drive.disk().set_faults(Faults::default());
+        Ok(())
+    });
+}
+
+#[test]
+fn so_it_is_if_the_saved_maps_have_a_lost_disk_at_its_path() {
+    holds(async |stage| {
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        let mut backup = back_up(&stage).await;
+        stage.wipe(A);
+        stage.until_whole().await?;
+        stage.put().await?;
+        stage.machine(A).crash(Crash::Power);
+        backup.1[0] = stage.snapshot(A);
+        restore(&stage, backup);
+        let drive = &stage.machine(A).drives()[0];
+        drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+        stage.order(REBUILD).await?;
+        sleep(ms(4000)).await;
+        assert!(stage.map().is_unheard(&Machine::name(A)));
         drive.disk().set_faults(Faults::default());
         Ok(())
     });

@@ -159,6 +159,12 @@ impl Slot {
         self.has_task && self.is_failing
     }
 
+    /// Whether it may hold any disk. A node that `waits` for the registry to be
+    /// vouched for holds each device that it has read.
+    pub fn is_unread(&self, waits: bool) -> bool {
+        if waits { !self.awaits_vouching } else { self.is_failing() }
+    }
+
     /// Whether it counts as out of reach, whatever it had yet to hand over.
     fn is_given_up(&self) -> bool {
         self.is_failing() && self.has_long_failed
