@@ -5,7 +5,7 @@ Kind: wrong answer. Status: open.
 ## How it showed
 
 By reasoning, and then in a staged scene. The registry and all machines are backed up. A node joins, takes a seat and flushes a put. Everything else is
-restored, and starts without that node. The value before the put is served. The same goes for a disk that was added after the backup and is away.
+restored, and starts without that node. The value before the put is served.
 
 ## Cause
 
@@ -20,9 +20,5 @@ the promise that the cluster heals by itself. So never restore the registry with
 ## Test
 
 `known_issue_a_restored_cluster_serves_without_a_node_that_joined_after_the_backup`, in `crates/sim/tests/cluster/registry_runs.rs`.
-For a disk, `known_issue_a_restored_cluster_serves_without_a_disk_that_was_added_after_the_backup`.
 
-Attacked: the case of a disk was staged, and serves the old value too.
-
-The argument covers a disk only if its node's configuration goes back too. In that scene it does not: the node has a drive that fails and that the map does not know. A node that waits could refuse to agree while it has one,
-as it does in a roll call. That has not been tried. It would make every power cut with a dead drive in some node wait for `trust-registry`.
+A disk that was added after the backup is [waited for](a-drive-that-the-map-lacks.md), as long as its node's configuration lists it. If that goes back too, the argument above covers it.

@@ -22,6 +22,9 @@ it adds to it every name on its disks that is not there yet.
 `a_rebuild_waits_for_a_node_that_only_the_operators_list_has` failed before. That a node on the list is waited for was tested already, in `sim/tests/cluster/roll_call.rs`.
 There, `a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not_name_it` fails without the disks' lists. Two scenes beside it give such a node up, and forget one.
 
+Attacked: only disks that serve were asked for their lists. One that the rebuilt map lacks too was handed over and formatted, and the nodes that it knew were not waited for. It now adds them first:
+`so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks`.
+
 ## Cost
 
 A node that was forgotten stays in the file, and is waited for until it is named in `--without`.

@@ -66,6 +66,8 @@ A disk noted its floors only when it next collected garbage, up to five minutes 
 
 Such a round costs one more read of the registry. The note takes the place of one that was written anyway.
 
+Attacked: full disks write these notes, and serve after an upgrade and a rebuild (`full_disks_note_their_floors_and_serve_after_an_upgrade_and_a_rebuild`).
+
 ## What is left
 
 The value still returns if an earlier release dropped the tombstone, and the registry and all folders were lost before any member had opened under this one.
