@@ -507,11 +507,11 @@ fn a_restored_cluster_does_not_serve_without_a_disk_that_was_added_after_the_bac
         until("it has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
         stage.put().await?;
         backup.restore(&stage);
-        stage.machine(A).drives()[1]
-            .disk()
-            .set_faults(Faults { failed: true, ..Faults::default() });
+        set_failed(&stage, 1, true);
         start(&stage, FOUNDERS);
-        expect_not(&stage, old).await
+        expect_not(&stage, old).await?;
+        set_failed(&stage, 1, false);
+        Ok(())
     });
 }
 
