@@ -25,6 +25,9 @@ There, `a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_doe
 Attacked: only disks that serve were asked for their lists. One that the rebuilt map lacks too was handed over and formatted, and the nodes that it knew were not waited for. It now adds them first:
 `so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks`.
 
+A roll call that commit c8219df had begun was replayed by the new rule, which keeps those that have answered on the list. A node that read that build's snapshot lacked them, and could call one again. The others could not have followed that change.
+Changes in an earlier format are now replayed as they were meant: `an_answer_in_an_earlier_format_leaves_the_list_as_its_snapshot_has_it`.
+
 ## Cost
 
 A node that was forgotten stays in the file, and is waited for until it is named in `--without`.

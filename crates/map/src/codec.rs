@@ -63,6 +63,9 @@ impl Map {
         };
         let applied = decode::<Vec<Change>>(format, delta).is_ok_and(|it| self.apply(&it).is_ok());
         self.follows_format_7 = false;
+        if applied && format != FORMAT {
+            self.drop_those_heard_from_roll_call();
+        }
         applied
     }
 }
