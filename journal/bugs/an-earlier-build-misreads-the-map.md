@@ -19,6 +19,8 @@ The map's format is 9, and the wire's is `cairn/3`. The earlier build refuses bo
 
 `a_map_from_before_unsure_removals_and_counts_of_creations_is_read` and `a_peer_with_no_wire_format_in_common_is_refused`.
 
+Attacked, on real processes: a cluster that c8219df wrote starts with all its data after a clean stop, after a kill, and in the middle of a roll call. That build then refuses the folders. With one node upgraded, all answer errors until the rest are.
+
 ## Cost
 
 An [upgrade](../../docs/operation.md) from c8219df stops every node, and cannot be undone.
