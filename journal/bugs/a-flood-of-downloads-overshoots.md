@@ -19,15 +19,18 @@ Reading found three things that were held and not charged. The first two can exp
 ## Fix
 
 Nothing beyond 64 KiB is read before it is charged (`Charge::for_reading`), for gets and copies alike. While half of the memory is free, a request is charged a window before it knows its size.
-Otherwise it asks for 64 KiB, and if there is more, it waits for the room and opens the object again. A download is charged 4 MiB, and a copy 6. The two attacks then grew the node by 126 and 153 MiB,
+Otherwise it asks for 64 KiB, or for nothing while less than an eighth is free, and if there is more, it waits for the room and opens the object again. A download is charged 4 MiB, and a copy 6. The two attacks then grew the node by 126 and 153 MiB,
 of which up to 96 are its disks' and its allocator's.
 
 ## Test
 
 `gets_that_are_opened_together_read_no_window_that_is_not_charged` counts the bytes. On real processes, `test_downloads_are_opened_while_peers_are_silent` and `test_copies_are_opened_while_peers_are_silent`
-in `cairn/tests/s3/attacks.py`. The fourth window was found by reading, and has no test.
+in `cairn/tests/s3/attacks.py`. The fourth window was found by reading. `test_a_download_is_charged_for_the_window_that_its_connection_keeps` holds the charge against the coordinator's own, plus one window.
 
 ## Cost
 
 By arithmetic, a node with default settings serves 150 long downloads at once, and not 200, or 100 long copies, and not 200. Once half of its memory for bodies is charged, which 320 gets that are being opened
 also bring about, a get of over 64 KiB costs one more round of calls and one more short read. Every get now writes to one shared counter. None of that was measured.
+
+Attacked: a get that was refused for want of memory had read 64 KiB, where [it used to read nothing](overload-with-large-objects.md), and `an_answer_for_which_there_is_no_room_is_not_made` had been loosened to allow that.
+Both are as they were. By reading, no request waits while it holds a charge, and every header and byte of an answer comes from one opening of the object.

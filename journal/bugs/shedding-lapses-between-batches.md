@@ -46,3 +46,5 @@ In `crates/cluster/src/tests/admission.rs`: `a_crowd_on_very_slow_disks_is_refus
 ## Cost
 
 After an overload of its disks, a node refuses writes beyond the limit for up to 10 s. On disks that pause for over 0.2 s, a `SlowDown` may come up to 2 s late.
+
+Attacked: by reading only, and it held. The limit is kept only after a refusal, so a dead or hung disk cannot begin any shedding through this rule.

@@ -12,3 +12,5 @@ Kind: security. Status: fixed.
 was such a stopped upload. It is now a put that waits for slow members, and then a get that does.
 
 **Cost.** An overloaded node may begin more long bodies for slow clients than it did. Each window writes to one more shared counter.
+
+Attacked: the changed test had no body under way when it put a long one after the overload, so it would have passed a node that kept the limit for ever. Now it has one. The rule held, by reading.

@@ -230,11 +230,27 @@ class Attacks(BucketTest):
     def test_downloads_are_never_read(self):
         self.outlast(self.long_get())
 
+    def test_a_download_is_charged_for_the_window_that_its_connection_keeps(self):
+        """The last piece of a window keeps all of it, while the coordinator has gone on to the next."""
+        self.hold(S3, 1, self.long_get())
+        await_answers(self.crowd)
+        self.wait_for("the download to stall", is_at_a_standstill)
+        page = ask_admin("/metrics").body.decode()
+        in_coordinator = float(re.search(r"^cairn_\w*transfer_bytes (\S+)$", page, re.MULTILINE)[1])
+        self.assertGreater(in_coordinator, 0)
+        self.assertGreaterEqual(metric("s3_body_bytes"), in_coordinator + MIB)
+
     def test_reads_that_first_find_out_their_size_give_all_their_bytes(self):
-        self.hold(S3, 12, self.long_get())
-        self.wait_for("half of the memory", lambda: metric("s3_body_bytes") > BODY_BYTES / 2)
+        self.read_while_held(12, BODY_BYTES / 2)
+
+    def test_reads_that_first_ask_for_no_bytes_give_all_their_bytes(self):
+        self.read_while_held(18, BODY_BYTES * 7 / 8, sizes=[0, 10, 64 * KIB, 64 * KIB + 1, 200 * KIB])
+
+    def read_while_held(self, downloads, held_bytes, sizes=(0, 10, 64 * KIB, 64 * KIB + 1, 200 * KIB, 3 * MIB)):
+        self.hold(S3, downloads, self.long_get())
+        self.wait_for("the memory to be held", lambda: metric("s3_body_bytes") > held_bytes)
         read = lambda key, **options: self.s3.get_object(**self.at(key), **options)["Body"].read()
-        for size in 0, 10, 64 * KIB, 64 * KIB + 1, 200 * KIB, 3 * MIB:
+        for size in sizes:
             body = os.urandom(size)
             self.put("key", body)
             self.s3.copy_object(**self.at("copy"), CopySource=self.at("key"))
@@ -242,7 +258,7 @@ class Attacks(BucketTest):
             spans = {"5-": body[5:], "5-70000": body[5:70001], "-7": body[-7:], "-70000": body[-70000:]}
             for span, wanted in spans.items() if size else []:
                 self.assertTrue(read("key", Range=f"bytes={span}") == wanted, (size, span))
-        self.assertGreater(metric("s3_body_bytes"), BODY_BYTES / 2)
+        self.assertGreater(metric("s3_body_bytes"), held_bytes)
 
     def open_while_peers_are_silent(self, request):
         """For a third of the keys, the node's own disk gives a window, which then waits for the peers' votes."""

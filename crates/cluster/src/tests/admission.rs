@@ -99,7 +99,7 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
         let slow = ["Append", "Read"]
             .map(|call| [1, 2, 3].map(|node| (node, call, Fate::Delayed(RUN / 60))));
         stage.obstruct(slow.as_flattened());
-        let begun = async {
+        let begun = async || {
             sleep(RUN / 12).await;
             match begun_is_put {
                 true => _ = stage.put("begun", &longer).await.unwrap(),
@@ -111,8 +111,14 @@ async fn an_overloaded_node_begins_few_long_bodies_and_all_of_them_again_afterwa
             stage.put("short", &short).await.unwrap();
             stage.put("two windows", &long.slice(..2 * WINDOW)).await.unwrap();
         };
-        join(begun, during_an_overload(&stage, puts)).await;
-        stage.put("long", &long).await.unwrap();
+        join(begun(), during_an_overload(&stage, puts)).await;
+        let afterwards = async {
+            sleep(RUN / 6).await;
+            assert!(stage.client.node.waiting_bodies.used() >= 2 * WINDOW as u64);
+            stage.put("long", &long).await.unwrap();
+        };
+        join(begun(), afterwards).await;
+        assert_eq!(stage.client.node.waiting_bodies.used(), 0);
     }
 }
 

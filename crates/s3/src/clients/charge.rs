@@ -19,6 +19,9 @@ pub(super) const FREE_ANSWER_BYTES: u64 = 64 * 1024;
 const RESERVED_SHARE: u64 = 16;
 const SMALL_UPLOAD_BYTES: u64 = 1 << 20;
 
+/// The memory for bodies is short when less than one part in so many is free.
+const SHORT_SHARE: u64 = 8;
+
 /// The most that is read in opening an object, however much of it is asked for.
 const WINDOW_BYTES: u64 = 1 << 20;
 
@@ -44,7 +47,8 @@ impl Charge {
     /// too little. So nothing is read that has not been charged.
     ///
     /// The size is not known at first. While half of the memory is free, a window is charged on the
-    /// chance. A client can ask at no cost to itself, so this never gets the reserve.
+    /// chance. While it is short, only the size is asked for, as most of what is read would be wasted.
+    /// A client can ask at no cost to itself, so this never gets the reserve.
     pub async fn for_reading<T, F>(
         connection: &Arc<Connection>,
         open: impl Fn(u64) -> F,
@@ -54,13 +58,19 @@ impl Charge {
     {
         let mut charge = Self::new(connection);
         let mut paid_bytes = WINDOW_BYTES;
-        if !charge.grow_within(paid_bytes, connection.clients.limits.body_bytes / 2) {
-            paid_bytes = FREE_ANSWER_BYTES;
+        let budget = &connection.clients.pool(Resource::Bodies).budget;
+        if !charge.grow_within(paid_bytes, budget.limit() / 2) {
+            let is_short = budget.used() > budget.limit() - budget.limit() / SHORT_SHARE;
+            paid_bytes = if is_short { 0 } else { FREE_ANSWER_BYTES };
         }
         loop {
             let object;
-            (object, paid_bytes) =
-                open(if paid_bytes < WINDOW_BYTES { paid_bytes } else { u64::MAX }).await?;
+            let most_bytes = match paid_bytes {
+                0 => 0,
+                WINDOW_BYTES.. => u64::MAX,
+                _ => paid_bytes.max(FREE_ANSWER_BYTES),
+            };
+            (object, paid_bytes) = open(most_bytes).await?;
             let bytes = match paid_bytes {
                 ..=FREE_ANSWER_BYTES => 0,
                 _ => paid_bytes.min(charge.limit_bytes(false)),
@@ -279,7 +289,7 @@ mod tests {
         let mut held = Charge::new(&holder);
         held.resize(15 * MIB);
         assert!(Charge::for_reading(&asker, |most| open(most, &read)).await.is_err());
-        assert_eq!(read.get(), FREE_ANSWER_BYTES);
+        assert_eq!(read.get(), 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -204,9 +204,10 @@ where
 
 /// A range that has `most_bytes` at most, and is the same in any object where `range` has no more.
 fn shortened(range: ByteRange, most_bytes: u64) -> ByteRange {
-    let end = |first: u64| first.saturating_add(most_bytes.max(1) - 1);
+    let end = |first: u64| first.saturating_add(most_bytes - 1);
     match range {
         _ if most_bytes == u64::MAX => range,
+        _ if most_bytes == 0 => ByteRange::Nothing,
         ByteRange::Nothing => range,
         ByteRange::From(first) => ByteRange::Between(first, end(first)),
         ByteRange::Between(first, last) => ByteRange::Between(first, last.min(end(first))),
