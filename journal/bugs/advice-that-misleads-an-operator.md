@@ -22,3 +22,6 @@ All of these showed while [following the runbooks](../following-the-runbooks.md)
 ## Cost
 
 `rebuild-registry` waits up to 3 s for each machine in `--without` that is off, and 20 s for one that hangs. A node that is to be left out must be stopped first.
+
+Attacked: the refusal went by whether `status` answered. So it let through a running node that was opening its disks or had no map, and it refused for ever a dead node whose address had gone to its successor.
+Now any answer counts, unless `cluster.json` has a node that stays at the same address: `a_rebuild_takes_no_node_for_gone_that_is_running_but_has_no_map_yet`, `a_rebuild_leaves_out_a_dead_node_whose_address_another_has_taken`.

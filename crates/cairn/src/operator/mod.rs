@@ -141,12 +141,17 @@ impl AdminArgs {
         }
         let manifest = Manifest::load(&self.cluster)?;
         let is_gone = |name| without.contains(name) && !with.contains(name);
-        for node in manifest.nodes.iter().filter(|node| is_gone(&node.name)) {
+        let (gone, kept): (Vec<_>, Vec<_>) =
+            manifest.nodes.iter().partition(|it| is_gone(&it.name));
+        // A dead machine's address may have gone to the one that replaced it.
+        for node in gone.into_iter().filter(|node| kept.iter().all(|it| it.admin != node.admin)) {
             ensure!(
-                AdminClient::of(&manifest, node).status().is_err(),
+                // It gives no status while it is opening its disks, or has no map.
+                AdminClient::of(&manifest, node).text("/metrics").is_err(),
                 "{} is running at {}, and --without would declare its disks lost, so nothing was \
                  done. If it has a new address or has yet to join, name it in --with too. If it \
-                 must go, stop it first",
+                 must go, stop it first. If another machine has that address now, correct \
+                 cluster.json",
                 node.name,
                 node.admin
             );

@@ -94,6 +94,35 @@ fn a_rebuild_takes_no_running_node_for_gone() {
 }
 
 #[test]
+fn a_rebuild_takes_no_node_for_gone_that_is_running_but_has_no_map_yet() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    cluster.extend(&etcd, 4);
+    etcd.wipe();
+    start_without_a_registry(&mut cluster);
+    cluster.spawn(3, &[]);
+    cluster.wait_for_complaint(3, WHOLE_PATH, "waiting for the registry");
+
+    let refusal = cluster.admin(&["rebuild-registry", "--without", "n4", "--yes"]).unwrap_err();
+    assert!(refusal.contains("n4 is running"));
+}
+
+#[test]
+fn a_rebuild_leaves_out_a_dead_node_whose_address_another_has_taken() {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = stopped_cluster(&etcd);
+    cluster.extend(&etcd, 4);
+    let [.., heir, dead] = &cluster.manifest.nodes[..] else { unreachable!("there are four") };
+    let text = fs::read_to_string(cluster.manifest_path()).unwrap();
+    fs::write(cluster.manifest_path(), text.replace(&dead.admin, &heir.admin)).unwrap();
+    etcd.wipe();
+    start_without_a_registry(&mut cluster);
+
+    cluster.admin(&["rebuild-registry", "--without", "n4", "--yes"]).unwrap();
+    cluster.wait_until_whole();
+}
+
+#[test]
 fn the_registry_is_rebuilt_when_every_node_has_a_new_address() {
     let mut etcd = EtcdCluster::start();
     let mut cluster = stopped_cluster(&etcd);
