@@ -224,6 +224,11 @@ impl Map {
         self.moving.iter().copied()
     }
 
+    /// When any partition's seats or move last changed. It takes a pass over all of them.
+    pub fn last_seated_at(&self) -> Epoch {
+        self.partitions().map(|(_, partition)| partition.seated_at).max().unwrap_or_default()
+    }
+
     /// The partitions that wait for an operator to accept their survivor.
     pub fn doubted(&self) -> impl Iterator<Item = PartitionId> {
         self.doubted.iter().copied()

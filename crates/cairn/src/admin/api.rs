@@ -159,6 +159,9 @@ pub struct Status {
     pub partitions: u32,
     /// How many partitions are being moved or rebuilt.
     pub moving: usize,
+    /// The epoch in which a move last began or ended. A backup is whole only if it stays the same.
+    #[serde(default)]
+    pub last_move_epoch: u64,
     /// How many are known to need moving, those under way and those that a drained disk has yet to
     /// hand over included.
     pub to_move: usize,

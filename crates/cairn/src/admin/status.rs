@@ -38,6 +38,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         warnings,
         partitions: map.partition_count(),
         moving: map.moving().count(),
+        last_move_epoch: map.last_seated_at().0,
         doubted: map.doubted().count(),
         doubts: doubts(&map),
         nodes,

@@ -13,10 +13,10 @@ pub fn headline(status: &Status) -> String {
     for warning in &status.warnings {
         text += &format!("\nWarning: {warning}");
     }
-    let Status { epoch, partitions, moving, .. } = status;
+    let Status { epoch, partitions, moving, last_move_epoch, .. } = status;
     let (nodes, buckets) = (status.nodes.len(), status.buckets.len());
     text += &format!(
-        "\nNodes: {nodes}. Buckets: {buckets}. Partitions: {partitions}, of which {moving} are moving. Epoch {epoch}."
+        "\nNodes: {nodes}. Buckets: {buckets}. Partitions: {partitions}, of which {moving} are moving. Epoch {epoch}. Last move: epoch {last_move_epoch}."
     );
     text
 }
