@@ -59,6 +59,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
 | [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
+| [After a rebuild from an old map, members that have left a partition say that its lost objects never existed](members-that-left-answer-for-lost-keys.md) | **open** |
 | [A copy onto itself shows the tags of an earlier object](a-copy-shows-the-tags-of-an-earlier-object.md) | fixed |
 | [Old values are served while a drive that was added after the backup fails or is unplugged](a-drive-that-the-map-lacks.md) | fixed |
 | [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
