@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use cairn_map::{Disk, Epoch, NodeId, Presence};
+use cairn_map::{Disk, Epoch, NodeId, PartitionId, Presence};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -102,8 +102,9 @@ impl Host {
         while let Some(answer) = answers.next().await {
             if let Some(Answer::Process { id, serving, has_every_disk }) = answer {
                 let serves_as_many = serving >= self.serving.lock().len().max(1);
-                let outranks = serves_as_many || (has_every_disk && self.is_dispensable());
-                return if id != self.process && outranks { Err(self.give_way()) } else { Ok(()) };
+                let outranks = id != self.process
+                    && (serves_as_many || (has_every_disk && self.is_dispensable().await));
+                return if outranks { Err(self.give_way()) } else { Ok(()) };
             }
         }
         Ok(())
@@ -122,20 +123,24 @@ impl Host {
 
     /// Whether no peer has ever called this process, and all that its node holds is on two other disks.
     /// The twin's copies may be of any age.
-    fn is_dispensable(&self) -> bool {
+    async fn is_dispensable(&self) -> bool {
+        // The map takes seconds to hear of a death, and hears of a crash only when the disk opens again.
         let map = self.node.map();
+        let partitions = map.disks_of(self.id()).flat_map(held);
+        let seats = partitions.filter_map(|id| map.partition(id)).flat_map(|it| it.seats);
+        let peers = seats.map(|seat| map.seated(seat).node).filter(|&it| it != self.id()).collect();
+        let Ok(Some(present)) = self.probe_all(peers).await else { return false };
+        let Ok(map) = self.follower().refresh().await else { return false };
         let is_elsewhere = |id| {
             let has_it = |it: &&Disk| {
-                it.node != self.id() && it.presence == Presence::Up && it.is_unmarked(id)
+                present.contains(&it.id) && it.presence == Presence::Up && it.is_unmarked(id)
             };
             map.partition(id).is_some_and(|it| {
                 let seats = it.seats.into_iter().map(|seat| map.seated(seat));
                 it.doubt.is_none() && seats.filter(has_it).count() > 1
             })
         };
-        let mut held =
-            map.disks_of(self.id()).flat_map(|it| it.partitions.iter().chain(it.leftover.iter()));
-        !self.node.was_reached() && held.all(is_elsewhere)
+        !self.node.was_reached() && map.disks_of(self.id()).flat_map(held).all(is_elsewhere)
     }
 
     /// Has this process end.
@@ -179,4 +184,9 @@ impl Host {
             }
         })
     }
+}
+
+/// The partitions of which `disk` may have keys.
+fn held(disk: &Disk) -> impl Iterator<Item = PartitionId> {
+    disk.partitions.iter().chain(disk.leftover.iter())
 }

@@ -338,17 +338,95 @@ fn a_blank_clone_that_has_taken_the_address_does_not_stop_a_node_that_nobody_rea
     });
 }
 
-/// The clone has the address by the time that A's peers look whom they reach.
+/// Restarts A. A clone has the address by the time that A's peers look whom they reach.
+async fn start_beside_a_usurper(
+    stage: &Stage,
+    image: Option<Image>,
+    meanwhile: impl Future<Output = ()>,
+) -> Result<Process, Violation> {
+    let question = stage.hold(A, [B, C, WRITER, READER], "WhoIs");
+    stage.restart(A);
+    stage.until_caught(&question, 1).await?;
+    meanwhile.await;
+    let (clone, _) = launch_clone(stage, image, true);
+    sleep(ms(30)).await;
+    question.release();
+    Ok(clone)
+}
+
+/// What is on A's drive before a put that all three take.
+async fn old_image(stage: &Stage) -> Result<Option<Image>, Violation> {
+    let image = stage.snapshot(A);
+    stage.put().await?;
+    stage.let_reports_pass().await;
+    Ok(Some(image))
+}
+
 #[test]
 fn nor_does_it_keep_that_node_from_starting() {
     holds_with(as_in_production, async |stage| {
-        let question = stage.hold(A, [B, C, WRITER, READER], "WhoIs");
-        stage.restart(A);
-        stage.until_caught(&question, 1).await?;
-        let (clone, _) = launch_clone(&stage, None, true);
-        sleep(ms(30)).await;
-        question.release();
-        outlast_a_usurper(&stage, clone).await
+        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, None, async {}).await?).await
+    });
+}
+
+/// The power was cut, and the map has yet to hear that B and C are not back. They may never be.
+#[test]
+fn an_old_clone_does_not_stop_a_node_whose_partners_are_up_only_in_the_map() {
+    for away in [&[B, C][..], &[B]] {
+        holds_with(as_in_production, async move |stage| {
+            let image = old_image(&stage).await?;
+            away.iter().for_each(|&node| stage.machine(node).crash(Crash::Power));
+            outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, async {}).await?)
+                .await?;
+            away.iter().for_each(|&node| stage.machine(node).start());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn one_call_keeps_a_node_that_is_starting_from_giving_way_to_an_old_clone() {
+    holds_with(as_in_production, async |stage| {
+        let image = old_image(&stage).await?;
+        let call = async {
+            stage.client(WRITER).hanging_up_after(ms(20)).put(KEY, 100).await.ok();
+        };
+        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, call).await?).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "the original gave way")]
+fn known_issue_an_old_clone_that_takes_the_address_replaces_a_node_that_has_had_no_call() {
+    holds_with(as_in_production, async |stage| {
+        let image = old_image(&stage).await?;
+        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, async {}).await?).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "its healthy disk is lost")]
+fn known_issue_a_blank_clone_has_the_disk_of_a_node_that_is_down_recorded_as_lost() {
+    holds_with(as_in_production, async |stage| {
+        let disk = stage.disk(A).id;
+        let (clone, _) = return_to_a_clone(&stage, false).await?;
+        clone.kill();
+        sleep(ms(6000)).await;
+        assert!(stage.map().disk(disk).is_some_and(|it| !it.is_lost()), "its healthy disk is lost");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the original does not serve")]
+fn known_issue_a_node_waits_for_a_clone_that_nobody_reaches_while_a_partner_is_behind() {
+    holds_with(as_in_production, async |stage| {
+        let _behind = stage.hold_rounds(C);
+        let (clone, _) = return_to_a_clone(&stage, true).await?;
+        sleep(ms(6000)).await;
+        assert!(!stage.machine(A).replicas().is_empty(), "the original does not serve");
+        clone.kill();
+        Ok(())
     });
 }
 
@@ -366,11 +444,9 @@ fn nor_does_an_old_one_while_the_node_has_one_of_the_two_copies_of_a_write() {
 #[test]
 fn an_old_clone_that_has_taken_the_address_does_not_stop_a_node_that_has_had_calls() {
     holds_with(as_in_production, async |stage| {
-        let image = stage.snapshot(A);
-        stage.put().await?;
-        stage.let_reports_pass().await;
+        let image = old_image(&stage).await?;
         let (reopening, reports) = (stage.hold_change(A, "OpenDisk"), stage.cut(REGISTRY, [A]));
-        let (clone, _) = launch_clone(&stage, Some(image), true);
+        let (clone, _) = launch_clone(&stage, image, true);
         sleep(ms(700)).await;
         drop(reports);
         sleep(ms(2000)).await;
