@@ -187,6 +187,11 @@ impl Follower {
             if let Some(outcome) = self.relay((head, &map), changes()).await {
                 return outcome;
             }
+            // The controller was waited for in vain. A swap that cannot win would pass for contention,
+            // and send this node back to that controller.
+            if self.head().0 != head {
+                continue;
+            }
             let delta = Change::encode(&made);
             match self.env.registry.append(head, delta.clone()).await {
                 Ok(position) => {

@@ -121,6 +121,43 @@ fn a_round_hears_the_peers_that_open_while_it_waits_for_one_that_is_down() {
     recover_from_a_crash_of_all(ms(40), 1, 85);
 }
 
+/// Lost races would make it pause, and then wait for that controller again. Its disks then open late.
+#[test]
+fn a_node_that_has_waited_for_the_controller_in_vain_appends_to_the_log_as_it_is_by_then() {
+    let layout = || {
+        let mut layout = Layout::plain(5);
+        layout.upkeep.partitions_per_disk = 8;
+        layout
+    };
+    let scene = async |world: Rc<World>| {
+        // Until the contention of the first start is forgotten.
+        sleep(ms(4000)).await;
+        let mut others = world.machines();
+        others.retain(|it| Some(it.id) != world.registry.controller());
+        let disk = world.map().disks_of(others[0].id).next().expect("it has one").clone();
+        let _no_rounds = world.isolate(disk.node);
+        let mark = |nth| {
+            let partition = disk.partitions.iter().nth(nth).expect("it has several");
+            Change::MarkBehind { disk: disk.id, partition }
+        };
+        let relayed = world.network.hold(|it| (it.text)().starts_with("Propose"));
+        let (conflicts, [first, second, third]) = (trace::counted("conflict"), [0, 1, 2].map(mark));
+        // The log is busy after the first, so the second is relayed.
+        let waiting = others[1].perform(async move |host| {
+            host.node().propose(first).await.is_ok() && host.node().propose(second).await.is_ok()
+        });
+        let overtaking = async {
+            sleep(ms(20)).await;
+            others[2].perform(async move |host| host.node().propose(third).await.is_ok()).await
+        };
+        assert_eq!(join(waiting, overtaking).await, (Some(true), Some(true)));
+        assert_eq!(relayed.caught(), 1);
+        assert_eq!(trace::counted("conflict"), conflicts, "it ran a race that it could not win");
+        Ok(())
+    };
+    campaign(8).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+}
+
 fn recover_from_a_crash_of_all(between_starts: Duration, seeds: u64, limit_percent: u64) {
     let layout = || {
         let mut layout = Layout { drives: 2, ..layout() };
