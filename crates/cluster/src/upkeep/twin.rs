@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use cairn_map::{Disk, Epoch, NodeId, PartitionId, Presence};
+use cairn_map::{Disk, DiskId, Epoch, Map, NodeId, PartitionId, Presence};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -72,7 +72,9 @@ impl Host {
         let is_running = last.twin == Some(self.process);
         let serves_more =
             last.disks.iter().filter(|it| it.serving).count() > self.serving.lock().len();
-        let may_replace_it = last.is_unreached && self.has_every_disk() != Some(false);
+        let may_replace_it = last.is_unreached
+            && self.has_every_disk() != Some(false)
+            && self.is_all_elsewhere(&self.node.map(), |_| true);
         if is_running && serves_more && !is_alone && !may_replace_it {
             return Err(self.give_way());
         }
@@ -131,16 +133,22 @@ impl Host {
         let peers = seats.map(|seat| map.seated(seat).node).filter(|&it| it != self.id()).collect();
         let Ok(Some(present)) = self.probe_all(peers).await else { return false };
         let Ok(map) = self.follower().refresh().await else { return false };
+        !self.node.was_reached() && self.is_all_elsewhere(&map, |disk| present.contains(&disk))
+    }
+
+    /// Whether each partition of this node has two sound members on others, which are `present`.
+    fn is_all_elsewhere(&self, map: &Map, present: impl Fn(DiskId) -> bool) -> bool {
         let is_elsewhere = |id| {
             let has_it = |it: &&Disk| {
-                present.contains(&it.id) && it.presence == Presence::Up && it.is_unmarked(id)
+                let is_sound = it.presence == Presence::Up && it.is_unmarked(id);
+                it.node != self.id() && is_sound && present(it.id)
             };
             map.partition(id).is_some_and(|it| {
                 let seats = it.seats.into_iter().map(|seat| map.seated(seat));
                 it.doubt.is_none() && seats.filter(has_it).count() > 1
             })
         };
-        !self.node.was_reached() && map.disks_of(self.id()).flat_map(held).all(is_elsewhere)
+        map.disks_of(self.id()).flat_map(held).all(is_elsewhere)
     }
 
     /// Has this process end.

@@ -343,12 +343,12 @@ async fn start_beside_a_usurper(
     stage: &Stage,
     image: Option<Image>,
     meanwhile: impl Future<Output = ()>,
-) -> Result<Process, Violation> {
+) -> Result<(Process, Arc<AtomicBool>), Violation> {
     let question = stage.hold(A, [B, C, WRITER, READER], "WhoIs");
     stage.restart(A);
     stage.until_caught(&question, 1).await?;
     meanwhile.await;
-    let (clone, _) = launch_clone(stage, image, true);
+    let clone = launch_clone(stage, image, true);
     sleep(ms(30)).await;
     question.release();
     Ok(clone)
@@ -365,7 +365,7 @@ async fn old_image(stage: &Stage) -> Result<Option<Image>, Violation> {
 #[test]
 fn nor_does_it_keep_that_node_from_starting() {
     holds_with(as_in_production, async |stage| {
-        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, None, async {}).await?).await
+        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, None, async {}).await?.0).await
     });
 }
 
@@ -376,8 +376,10 @@ fn an_old_clone_does_not_stop_a_node_whose_partners_are_up_only_in_the_map() {
         holds_with(as_in_production, async move |stage| {
             let image = old_image(&stage).await?;
             away.iter().for_each(|&node| stage.machine(node).crash(Crash::Power));
-            outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, async {}).await?)
-                .await?;
+            let (clone, has_ended) = start_beside_a_usurper(&stage, image, async {}).await?;
+            // Its reports call A's disk old, and A would believe the last of them at its next start.
+            until("the clone ends", || has_ended.load(SeqCst)).await?;
+            outlast_a_usurper(&stage, clone).await?;
             away.iter().for_each(|&node| stage.machine(node).start());
             Ok(())
         });
@@ -391,7 +393,7 @@ fn one_call_keeps_a_node_that_is_starting_from_giving_way_to_an_old_clone() {
         let call = async {
             stage.client(WRITER).hanging_up_after(ms(20)).put(KEY, 100).await.ok();
         };
-        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, call).await?).await
+        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, call).await?.0).await
     });
 }
 
@@ -400,7 +402,7 @@ fn one_call_keeps_a_node_that_is_starting_from_giving_way_to_an_old_clone() {
 fn known_issue_an_old_clone_that_takes_the_address_replaces_a_node_that_has_had_no_call() {
     holds_with(as_in_production, async |stage| {
         let image = old_image(&stage).await?;
-        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, async {}).await?).await
+        outlast_a_usurper(&stage, start_beside_a_usurper(&stage, image, async {}).await?.0).await
     });
 }
 
@@ -418,16 +420,16 @@ fn known_issue_a_blank_clone_has_the_disk_of_a_node_that_is_down_recorded_as_los
 }
 
 #[test]
-#[should_panic(expected = "the original does not serve")]
-fn known_issue_a_node_waits_for_a_clone_that_nobody_reaches_while_a_partner_is_behind() {
-    holds_with(as_in_production, async |stage| {
+#[should_panic(expected = "the original gave way")]
+fn known_issue_a_node_gives_way_to_a_clone_that_came_first_while_a_partner_is_behind() {
+    let counters = holds_with(as_in_production, async |stage| {
         let _behind = stage.hold_rounds(C);
         let (clone, _) = return_to_a_clone(&stage, true).await?;
         sleep(ms(6000)).await;
-        assert!(!stage.machine(A).replicas().is_empty(), "the original does not serve");
         clone.kill();
         Ok(())
     });
+    assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
 }
 
 #[test]
