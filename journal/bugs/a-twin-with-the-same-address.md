@@ -1,6 +1,6 @@
 # A second machine with a node's file acts as that node, and its healthy disk is recorded as lost
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: partly fixed.
 
 ## How it showed
 
@@ -25,22 +25,28 @@ whenever it finds the report of a running twin. It stops if they reach another t
 A copy with an old disk reports it as old at once, lest a crash hide that. The original takes this for a sign that it was turned back, and reopens its disks as after a crash.
 
 A copy that starts while the original is down passes for a restart, and serves. When the original came back, it was the one to stop, even if the peers reached only it. Now each report says whether
-any call has ever come to its process. A newcomer that has all the node's disks does not give way to a process that has had none. That process stops instead, once its peers reach the newcomer and each of the node's
-partitions has two other members that are up and unmarked. It makes the same check when it starts, or an init system could restart it so often that the original never found itself alone.
+any call has ever come to its process. If each of the node's partitions has two other members that are up and unmarked, a newcomer that has all the node's disks does not give way to a process that has had none.
+That process stops instead, once its peers reach the newcomer and those members answer a probe. It makes the same check when it starts, or an init system could restart it so often that the original never found itself alone.
 The original's disks are then recorded as rolled back, since the copy has opened them, and catch up.
 
 ## What is left
 
-An original that is down, or that nobody can reach, cannot be told from a node that has restarted, and the copy takes its place. A disk that the copy lacks is recorded as lost, and hands over when it is
-back. If calls have come to the copy, it is the node now and has the newer data, so the original stops and says why.
+An original that is down, or that nobody can reach, cannot be told from a node that has restarted, and the copy takes its place. If calls have come to the copy, it is the node now and has the newer data,
+so the original stops and says why. Three things still go wrong. None has cost a write or a right answer when staged.
 
-If no call has come to the copy, but some partition lacks two other sound members, both wait and say why. And the rule cannot tell which machine is the original: an old copy that takes the address
-replaces a node that no peer has called since it started, under the same condition. That is as if the node had stayed down.
+- A disk that the copy lacks is recorded as lost. It hands over when it is back, and must then be replaced. No rule can tell this from a drive that was swapped while the node was down.
+  The test is `known_issue_a_blank_clone_has_the_disk_of_a_node_that_is_down_recorded_as_lost`.
+- If no call has come to the copy, but some partition lacks two other sound members, the original still stops. The copy may have one of only two copies of a write, since it coordinates too.
+  The test is `known_issue_a_node_gives_way_to_a_clone_that_came_first_while_a_partner_is_behind`.
+- The rule cannot tell which machine is the original. An old copy that takes the address replaces a node that no peer has called since it started, and catches up from the two other members.
+  The test is `known_issue_an_old_clone_that_takes_the_address_replaces_a_node_that_has_had_no_call`.
+
+A copy with an old disk leaves a report that calls the disk old. If the original starts before it has replaced that report, its disk is needlessly recorded as rolled back.
 
 ## Test
 
 `a_clone_that_advertises_the_address_of_its_original_loses_no_disk` on real processes. In `misplaced_disks.rs`, `a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost` and the scenes after it.
-For a copy that came first: `a_node_does_not_give_way_to_a_clone_that_started_while_it_was_down`, `a_node_takes_its_place_back_from_a_clone_that_no_peer_has_reached`, and the four after it, in which the copy takes the address.
+For a copy that came first: `a_node_does_not_give_way_to_a_clone_that_started_while_it_was_down`, `a_node_takes_its_place_back_from_a_clone_that_no_peer_has_reached`, and those after it, in which the copy takes the address.
 That the peers stop a copy has been tested in the simulator only, as it takes two machines with one IP address. That they stop no honest restart is tested on real processes too.
 
 The wait was first the simulator's 1.5 s of silence. One scene in `erasing.rs` holds a call to the registry while two losses are recorded, and the call then timed out, so the scene missed its danger.
@@ -48,6 +54,10 @@ The wait is therefore a setting: 0.75 s in scripts, four reporting periods in th
 
 With that timing a scene in `remains.rs` stuck on 2 seeds of 24. Two wiped disks rejoined 60 ms apart, and the controller reseated their partition in between, which left a lost disk in a seat.
 It now holds its plan back for half a period more when one replacement has opened and another is about to.
+
+Attacked: the rule that takes a place back went by the map, which takes seconds to hear of a death. So after a power cut an old copy stopped a node that had the only running disk of a partition, on 24 seeds of 24.
+Now the other members must answer (`an_old_clone_does_not_stop_a_node_whose_partners_are_up_only_in_the_map`). The old copy also ran on where it could replace nothing, and now stops as it did before.
+Without the check for calls, `one_call_keeps_a_node_that_is_starting_from_giving_way_to_an_old_clone` fails, and so does `an_old_clone_that_has_taken_the_address_does_not_stop_a_node_that_has_had_calls`.
 
 ## Cost
 
