@@ -1,6 +1,6 @@
 # After a crash of all, rounds left out peers that had opened, and a test could fail by chance
 
-Kind: checks. Status: partly fixed.
+Kind: checks. Status: fixed.
 
 ## How it showed
 
@@ -16,15 +16,20 @@ named each of them in its record, and needed a second round.
 
 When all probes have ended, the peers that have opened a disk since they were asked are asked once more (`probe_all`, in `upkeep/reach.rs`).
 
-## What is left
+One seed of 500 still took over 6,800 bytes. There the controller's node was the last to start, and the others waited in vain for it to relay their changes. Each then appended after the head that it had read
+before the wait, which could not win. That passed for contention, so the node paused, and waited for the same controller again. Its disks opened up to half a second late, and every round meanwhile
+named their partitions as passed over. Now a node decides its changes again if the log has grown while it waited (`append`, in `follower/propose.rs`).
 
-One seed of 500 still took 6,841 bytes, and the next highest 4,634. So about one change to the timing in sixty will still fail the test. That seed was not traced. In another high one, rounds recorded
-their results while peers kept opening, and each such record names the partitions that it passed over. Holding those records back would save the bytes, but would delay votes after a crash of all.
+A record still names each partition that it passes over for a disk that is opening. So disks that are slow to open for other reasons cost about two bytes for each of their seats in each round of a partner.
 
 ## Test
 
 That test, unchanged. The same 100 seeds now take 1,999 to 4,166 bytes. `a_round_hears_the_peers_that_open_while_it_waits_for_one_that_is_down` fails without the fix.
 
+With the second fix, 1,000 seeds take 1,798 to 3,301 bytes, and the one that failed takes 2,934. `a_node_that_has_waited_for_the_controller_in_vain_appends_to_the_log_as_it_is_by_then` fails without it.
+
+Attacked: without the second probe, the test of it takes 5,751 bytes and fails. A peer is probed again at most once, so one that keeps restarting cannot hold a round up.
+
 ## Cost
 
-One more probe of each such peer. If it has died again by then, the round waits for one more timeout.
+One more probe of each such peer. If it has died again by then, the round waits for one more timeout. The second fix was not tried on more than 30 nodes.
