@@ -23,6 +23,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
+| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
@@ -38,7 +39,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A restored failed put that cannot be read for a while undoes a conditional write](a-restored-put-that-cannot-be-read-for-a-while.md) | fixed |
 | [A restored disk ends an upload whose only commit has rotted](a-rotten-commit-ends-an-upload.md) | fixed |
 | [A backup that is taken one node at a time, as the guide said, lacks objects](a-slow-backup-lacks-objects.md) | fixed |
-| [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | fixed |
 | [A node of an earlier build joins the cluster, and misreads the map in silence](an-earlier-build-misreads-the-map.md) | fixed |
 | [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |
 | [A former member erases its copy on the word of a single member](erasing-on-one-members-word.md) | fixed |
@@ -160,9 +160,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [The cluster's oracle lets pass more than the three limits allow](oracle-excuses.md) | **partly fixed** |
-| [After a crash of all, rounds left out peers that had opened, and a test could fail by chance](rounds-without-peers-that-have-opened.md) | **partly fixed** |
 | [A small step of etcd's clock counts as a restart, and can fail a test by chance](a-step-of-the-clock-ends-a-run.md) | fixed |
 | [A scenario of the short audit fails now and then, as it forbids a doubt that is right](an-audit-scenario-forbids-a-right-doubt.md) | fixed |
+| [After a crash of all, rounds left out peers that had opened, and a test could fail by chance](rounds-without-peers-that-have-opened.md) | fixed |
 | [The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit](the-oracle-finds-no-version-for-tags.md) | fixed |
 | [The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo](the-store-oracle-and-a-lost-batch-of-moves.md) | fixed |
 | [Three earlier fixes had no test](three-fixes-had-no-test.md) | fixed |
