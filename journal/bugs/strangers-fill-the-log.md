@@ -15,11 +15,11 @@ Kind: security. Status: fixed.
 `rustls` and `s3s` are silent underneath whatever `CAIRN_LOG` says, unless it names them (`cairn/src/system.rs`). One failed request in ten seconds is a warning, with the total so far.
 
 Attacked: staged gets of an object that is damaged beyond its first window. Each wrote a warning of its own, with the key. They are now limited in the same way.
-Read, and left: while a restored registry is behind the disks, each write of a newer key logs an error.
+While a restored registry was behind the disks, each write of a newer key logged an error. That too is now one in ten seconds.
 
 ## Test
 
-`bad_greetings_do_not_fill_the_log_whatever_its_level`. For failed requests, `test_a_damaged_object_is_asked_for_again_and_again` in `cairn/tests/s3/attacks.py`.
+`bad_greetings_do_not_fill_the_log_whatever_its_level`. For failed requests, `test_a_damaged_object_is_asked_for_again_and_again` in `cairn/tests/s3/attacks.py`. For the restored registry, `writes_of_a_key_that_is_newer_than_the_map_log_one_error_in_ten_seconds` (`cluster`).
 
 ## Cost
 

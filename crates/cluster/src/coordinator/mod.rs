@@ -31,6 +31,7 @@ mod tally;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use self::claim::Veto;
@@ -39,7 +40,7 @@ pub use self::get::Object;
 pub use self::put::Put;
 pub use self::tags::Description;
 use crate::policy::Budget;
-use crate::{Node, RestoreGuard};
+use crate::{Instant, Node, RestoreGuard};
 
 /// Carries out clients' requests.
 ///
@@ -50,6 +51,8 @@ pub struct Coordinator {
     guard: Arc<RestoreGuard>,
     pending_records: behind::PendingRecords,
     committed: committed::Committed,
+    /// When it may next be logged that the map is older than a key.
+    next_complaint: Mutex<Instant>,
     /// Memory for the rounds of listings that are longer than their callers account for.
     pub(crate) long_rounds: Budget,
     /// For finding the parts of uploads that have ended, which no client waits for.
@@ -63,6 +66,7 @@ impl Coordinator {
             long_rounds: Budget::new(node.config.transfer_bytes / 8),
             part_searches: Semaphore::new(multipart::SEARCHES_AT_ONCE),
             pending_records: Default::default(),
+            next_complaint: Mutex::default(),
             node,
             guard,
             committed,

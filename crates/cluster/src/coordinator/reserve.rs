@@ -5,6 +5,7 @@
 //! Every later writer hears of the reservation from one of them and goes above it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_map::Epoch;
 use cairn_store::{Key, Version};
@@ -15,6 +16,9 @@ use super::tally::version;
 use crate::counters::Event;
 use crate::message::Reservation;
 use crate::{Coordinator, Error};
+
+/// The least time between two lines about something that a client can make happen at will.
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a quorum said on reserving a counter.
 pub(super) struct Reserved {
@@ -86,12 +90,20 @@ impl Coordinator {
             // of the next may come. Failing that, the registry has gone back in time.
             Box::pin(self.node.catch_up(written)).await;
             if self.node.route(key)?.epoch == epoch {
-                tracing::error!(
-                    "{key:?} was written in {written}, which the map does not reach; \
-                     if this lasts and the registry is up, rebuild the registry"
-                );
+                self.complain_of_an_old_map(key, written);
                 return Err(Error::Unavailable);
             }
+        }
+    }
+
+    fn complain_of_an_old_map(&self, key: &Key, written: Epoch) {
+        let (now, mut next) = (self.node.now(), self.next_complaint.lock());
+        if now >= *next {
+            *next = now + LOG_INTERVAL;
+            tracing::error!(
+                "{key:?} was written in {written}, which the map does not reach; \
+                 if this lasts and the registry is up, rebuild the registry"
+            );
         }
     }
 }
