@@ -14,15 +14,16 @@ The scrub's place was only in memory, and its rate was a constant, with the time
 
 - The manifest keeps the place. The scrub takes a checkpoint after each 2 GiB, so a crash costs it little. `cairn admin scrub` starts from the first extent.
 - Unless `scrub_rate` is set, a pass is planned to take 90% of `scrub_every` at most, and makes up for time that it has lost to clients.
+- The scrub waits five minutes after each opening. It waited an hour, so a disk that was restarted more often than that was never scrubbed.
 
-Its reads still have the lowest priority, so a disk that clients saturate all week is scrubbed more slowly. So is one that is restarted more often than hourly, as the scrub waits an hour after each opening.
+Its reads still have the lowest priority, so a disk that clients saturate all week is scrubbed more slowly. A disk that never stays open for five minutes is scrubbed only on command.
 
 ## Test
 
-`sim/tests/store/scrub.rs`, and `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` (`cluster`), which checks the pacing alone.
+`sim/tests/store/scrub.rs`, and `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` (`cluster`), which checks the pacing alone. `rot_is_found_and_mended_within_six_minutes_of_a_restart` (`sim`).
 
 ## Cost
 
-By arithmetic, about 25 MiB/s on a full disk of 16 TB, which is an eighth of its time. The disk format is now 3; format 2 is still read, and 13e223f refuses a disk that this release has opened.
+By arithmetic, about 25 MiB/s on a full disk of 16 TB, which is an eighth of its time. A disk that takes over five minutes to catch up now pays that meanwhile. The disk format is now 3; format 2 is still read, and 13e223f refuses a disk that this release has opened.
 
 Attacked: only read. Nothing was found.

@@ -39,6 +39,9 @@ pub struct Upkeep {
     pub seal_every: Duration,
     /// The least time from the start of one scrub of a disk to the next.
     pub scrub_every: Duration,
+    /// How long after a disk is opened its scrub goes on, to keep out of the way of catching up.
+    /// Every opening costs the scrub this much, so it must be short.
+    pub first_scrub_after: Duration,
     /// How fast a disk is scrubbed at most. Without it, as fast as `scrub_every` needs.
     pub scrub_bytes_per_second: Option<u64>,
     /// How many of a disk's last writes a round lists at first. It goes further back if it must.
@@ -62,6 +65,7 @@ impl Default for Upkeep {
             peer_timeout: Duration::from_secs(1),
             seal_every: Duration::from_secs(600),
             scrub_every: Duration::from_secs(7 * 24 * 3600),
+            first_scrub_after: Duration::from_secs(300),
             scrub_bytes_per_second: None,
             first_listing_writes: 4096,
             compact_every: 512,

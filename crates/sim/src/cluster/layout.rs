@@ -94,6 +94,7 @@ impl Layout {
                 peer_timeout: ms(500),
                 seal_every: ms(2000),
                 scrub_every: NEVER,
+                first_scrub_after: NEVER,
                 first_listing_writes: 2,
                 compact_every: 20,
                 ..Upkeep::default()

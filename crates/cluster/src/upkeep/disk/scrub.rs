@@ -10,8 +10,6 @@ use crate::{Instant, Upkeep};
 
 /// Small enough that a hard disk's clients do not notice one.
 const STEP_BYTES: u64 = 1 << 20;
-/// The first scrub waits this long, to keep out of the way of catching up.
-const GRACE: Duration = Duration::from_secs(3600);
 /// Unless a rate is set, a pass is planned to take at most this share of `scrub_every`, and a disk
 /// with little on it is read at the least rate.
 const PLANNED_SHARE: f64 = 0.9;
@@ -41,7 +39,7 @@ impl Host {
     pub(super) async fn keep_scrubbing(&self, disk: &ServingDisk) {
         let (upkeep, runtime) = (&self.upkeep, &self.node.env.runtime);
         let store = &disk.replica.store;
-        let mut due = runtime.now() + GRACE.min(upkeep.scrub_every);
+        let mut due = runtime.now() + upkeep.first_scrub_after.min(upkeep.scrub_every);
         let job = self.node.disk_job("scrub", disk.id(), "passes");
         loop {
             if runtime.within(due - runtime.now(), disk.scrub_now.notified()).await.is_some() {

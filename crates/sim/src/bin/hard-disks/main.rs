@@ -247,6 +247,7 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
             first_nodes: args.nodes as usize,
             rebuild_after: Duration::from_secs(args.rebuild_after_seconds),
             scrub_every: if args.no_scrub { NEVER } else { Duration::from_secs(1) },
+            first_scrub_after: NEVER,
             scrub_bytes_per_second: Some(8 << 20),
             ..Upkeep::default()
         },

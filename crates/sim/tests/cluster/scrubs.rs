@@ -1,0 +1,27 @@
+//! When a disk is scrubbed unasked.
+
+use cairn_cluster::Upkeep;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::trace::counted;
+use cairn_sim::cluster::{Layout, ms};
+
+use crate::regressions::rot_at_a;
+use crate::stage::{A, KEY, WRITER, holds_with};
+
+#[test]
+fn rot_is_found_and_mended_within_six_minutes_of_a_restart() {
+    let as_in_production = |layout: &mut Layout| {
+        let Upkeep { scrub_every, first_scrub_after, .. } = Upkeep::default();
+        layout.upkeep = Upkeep { scrub_every, first_scrub_after, ..layout.upkeep };
+    };
+    holds_with(as_in_production, async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        stage.restart(A);
+        sleep(ms(10_000)).await;
+        rot_at_a(&stage).await;
+        assert_eq!(counted("repairs"), 0);
+        sleep(ms(350_000)).await;
+        assert_eq!(counted("repairs"), 1, "the scrub has not found the rot");
+        Ok(())
+    });
+}
