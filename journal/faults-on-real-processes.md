@@ -55,5 +55,19 @@ refused for lack of room, and two with small objects and no pause between reques
 The hour was run again at `c51324c`, with most of the work on speed in, at a raised priority on a machine with a load of 30 to 160. Three nodes passed 507
 episodes and four passed 530, with no wrong answer. The longest silences were 0.89 and 1.02 s.
 
-**Not shown.** No hour has been run on later code, which has a few more fixes and changes to admission. With etcd and on the `hdd` profile the soak has run
+**Not shown.** No hour on four nodes has passed on later code. With etcd and on the `hdd` profile the soak has run
 for only five and four minutes. One earlier run on etcd failed, with a silence of 3.03 s at a load of 134, while two other clusters on the machine stalled too.
+
+### A silence of six seconds
+
+At `c8219df`, at a load of about 120, three nodes passed their hour. Four failed after twelve minutes: no put at n2 for 6.0 s, in an episode in which n3 lost packets
+while partitions moved to n2's new disks. The likeliest cause is a stall of the machine's one disk. That is inferred and not proved, as nothing timed that disk.
+
+- The other cluster shared nothing with this one but the machine. It stalled too: both took 10.6 to 10.7 s to be whole again, and were so within 60 ms of each other.
+  Its 20 other episodes of that kind took at most 2.6 s, and had silences of at most 0.7 s where this one had 2.8 s.
+- The processors did not stall: a one-second timer of n2's kept its phase to 15 ms. No node logged a silent peer.
+- With all files in memory, we staged 183 episodes of lost packets, most of them just after a node came back empty. The longest silence was 0.99 s.
+- Freezing the file system for 6 s gave silences of 6.3 to 6.4 s, three times in three.
+
+The simulator did show [waits of up to five seconds](bugs/waiting-for-a-silent-member-during-a-move.md) in such a scene. Each holds up one request, and all four of a node's
+clients would have had to meet one. They cannot be ruled out, but do not explain the other cluster.

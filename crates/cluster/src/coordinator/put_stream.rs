@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_map::REPLICAS;
 use cairn_store::{Block, Key};
 use futures::future::{Either, select};
 
@@ -139,7 +140,8 @@ impl PutStream {
             let (route, taken, pushed) = (&self.calls.route, self.taken, self.pushed);
             let abreast = |seat: Seat| taken[seat].is_some_and(|taken| pushed - taken <= lead);
             if !route.is_write_quorum(|seat| taken[seat].is_some()) {
-                return Err(self.verdict.refusal().into());
+                self.calls.route = self.await_ratification().await.ok_or(self.verdict.refusal())?;
+                continue;
             }
             let (needed, since) = (!route.is_write_quorum(abreast), node.now());
             if needed {
@@ -183,6 +185,15 @@ impl PutStream {
                 self.stragglers.spend(node.now() - since);
             }
         }
+    }
+
+    /// The route under which the members that are still in make a quorum, if all that they lack is
+    /// the ratification of a seat, and it comes in time.
+    fn await_ratification(&self) -> impl Future<Output = Option<Route>> + use<> {
+        let (node, route, taken) = (self.calls.node.clone(), &self.calls.route, self.taken);
+        let may_come = route.has_probationer() && taken.iter().flatten().count() > REPLICAS / 2;
+        let eased = may_come.then(|| self.route_with_quorum(move |seat| taken[seat].is_some()));
+        async move { node.env.runtime.within(node.config.quorum_timeout, eased?).await }
     }
 
     /// Done when the same disks have a route under which the `chosen` ones are a quorum.

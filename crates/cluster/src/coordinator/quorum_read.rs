@@ -268,9 +268,11 @@ impl<'a> QuorumRead<'a> {
             route.disks.iter().filter(|it| it.votes && !it.is_on_probation()).count()
         };
         let latest = self.calls.node.route(self.key)?;
-        match (voters(&latest) > voters(&self.calls.route) || latest.epoch > self.calls.route.epoch)
-            && self.tally.least(&self.calls.route).is_none()
-        {
+        let route = &self.calls.route;
+        // That eases the quorum which must hold the answer too, and not only that of the votes.
+        let is_ratified = route.has_probationer() && !latest.has_probationer();
+        let may_find_votes = voters(&latest) > voters(route) || latest.epoch > route.epoch;
+        match is_ratified || (may_find_votes && self.tally.least(route).is_none()) {
             true => Err(Refusal::Stale(latest.map_epoch())),
             false => Ok(()),
         }

@@ -3,9 +3,10 @@
 use cairn_bench::history::Condition;
 use cairn_cluster::Operation;
 use cairn_map::{NodeId, Presence};
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message};
-use cairn_sim::cluster::{Crash, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
 
 use crate::stage::*;
 
@@ -123,20 +124,110 @@ fn a_drain_does_not_end_without_a_majority_so_its_partition_can_do_without_a_mem
     });
 }
 
+/// D takes C's seat. Until the holds are released, a quorum needs both A and B.
+async fn end_a_move_unratified(stage: &Stage) -> Result<[Hold; 6], Violation> {
+    stage.add_newcomer().await?;
+    let rounds = stage.hold_rounds(D);
+    stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+    stage.until_caught(&rounds, 1).await?;
+    let unratified = [A, B, C, D, WRITER, READER].map(|it| stage.hold_change(it, "Ratify"));
+    rounds.release();
+    until("the move ends", || !is_moving(stage)).await?;
+    sleep(ms(100)).await;
+    Ok(unratified)
+}
+
+#[test]
+fn a_get_that_is_writing_back_to_a_silent_member_goes_on_once_the_end_of_a_move_is_ratified() {
+    holds(async |stage| {
+        let unratified = end_a_move_unratified(&stage).await?;
+        let _lost = stage.hold(WRITER, [B], "Commit");
+        assert!(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 100).await.is_err());
+        let (client, silent) = (stage.client(READER), stage.hold(READER, [B], "Pull"));
+        let client = client.hanging_up_after(ms(5000));
+        let ratify = async {
+            stage.until_caught(&silent, 1).await?;
+            unratified.into_iter().for_each(Hold::release);
+            Ok(())
+        };
+        let (get, ratified) = futures::join!(client.get(KEY), ratify);
+        assert!(get.is_ok(), "A and D are a quorum, and a get gives {get:?}");
+        ratified
+    });
+}
+
+/// With B silent, an answer must be written back to D. D's first copy stands for one from a source
+/// that fell silent meanwhile.
+#[test]
+#[should_panic(expected = "the get waits behind another copy")]
+fn known_issue_a_get_during_a_move_waits_behind_a_copy_from_a_silent_member() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let _rounds = stage.hold_rounds(D);
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("it moves", || is_moving(&stage) && !stage.map().awaits_ratification()).await?;
+        sleep(ms(100)).await;
+        let _silent = stage.hold(READER, [B], "");
+        let is_first = std::cell::Cell::new(true);
+        let stuck = stage.network.hold(move |it: &Message| {
+            it.from == D && (it.text)().starts_with("Open") && is_first.replace(false)
+        });
+        stage.client(READER).hanging_up_after(ms(500)).get(KEY).await.ok();
+        stage.until_caught(&stuck, 1).await?;
+        let get = stage.client(READER).hanging_up_after(ms(3000)).get(KEY).await;
+        assert!(get.is_ok(), "the get waits behind another copy, and gives {get:?}");
+        Ok(())
+    });
+}
+
+/// A streamed body must outlast the scene's waits.
+fn with_longer_leases(layout: &mut Layout) {
+    layout.config.lease = ms(10_000);
+}
+
+/// D has none of the body, so without a copy the next three have no quorum but with B.
+#[test]
+fn a_streamed_put_that_a_move_overtakes_does_not_wait_for_a_silent_member() {
+    holds_with(with_longer_leases, async |stage| {
+        stage.add_newcomer().await?;
+        let (_rounds, _silent) = (stage.hold_rounds(D), stage.hold(WRITER, [B], "Commit"));
+        let late = stage.hold(WRITER, [A, B, C], "Reserve");
+        let client = stage.client(WRITER).hanging_up_after(ms(8000));
+        let overtake = async {
+            stage.until_caught(&late, 1).await?;
+            stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+            until("it moves", || is_moving(&stage) && !stage.map().awaits_ratification()).await?;
+            late.release();
+            Ok(())
+        };
+        let (put, overtaken) = futures::join!(client.put(KEY, 6000), overtake);
+        assert!(put.is_ok(), "A, C and D are a quorum, and a put gives {put:?}");
+        overtaken
+    });
+}
+
+#[test]
+fn a_streamed_put_whose_call_to_a_member_fails_waits_for_the_end_of_a_move_to_be_ratified() {
+    holds_with(with_longer_leases, async |stage| {
+        let unratified = end_a_move_unratified(&stage).await?;
+        let (client, _cut) = (stage.client(WRITER), stage.cut(WRITER, [B]));
+        let ratify = async {
+            // Longer than it takes to notice a lost call.
+            sleep(ms(2100)).await;
+            unratified.into_iter().for_each(Hold::release);
+        };
+        let put = futures::join!(client.put(KEY, 6000), ratify).0;
+        assert!(put.is_ok(), "A and D are a quorum, and a put gives {put:?}");
+        Ok(())
+    });
+}
+
 /// Until then a quorum needs B, which gives no answer.
 #[test]
 fn a_get_or_a_commit_that_is_under_way_goes_on_once_the_end_of_a_move_is_ratified() {
     for silent_at in ["", "Commit"] {
         holds(async move |stage| {
-            stage.add_newcomer().await?;
-            let rounds = stage.hold_rounds(D);
-            stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
-            stage.until_caught(&rounds, 1).await?;
-            let unratified = [A, B, C, D, WRITER, READER].map(|it| stage.hold_change(it, "Ratify"));
-            rounds.release();
-            until("the move ends", || !is_moving(&stage)).await?;
-            sleep(ms(100)).await;
-
+            let unratified = end_a_move_unratified(&stage).await?;
             let (client, _silent) = (stage.client(WRITER), stage.hold(WRITER, [B], silent_at));
             let request = async {
                 match silent_at {
@@ -159,15 +250,7 @@ fn a_get_or_a_commit_that_is_under_way_goes_on_once_the_end_of_a_move_is_ratifie
 fn a_streamed_or_conditional_write_that_is_under_way_outlasts_a_ratification() {
     for (size_bytes, is_conditional) in [(6000, false), (100, true), (6000, true)] {
         holds(async move |stage| {
-            stage.add_newcomer().await?;
-            let rounds = stage.hold_rounds(D);
-            stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
-            stage.until_caught(&rounds, 1).await?;
-            let unratified = [A, B, C, D, WRITER, READER].map(|it| stage.hold_change(it, "Ratify"));
-            rounds.release();
-            until("the move ends", || !is_moving(&stage)).await?;
-            sleep(ms(100)).await;
-
+            let unratified = end_a_move_unratified(&stage).await?;
             let (client, silent) = (stage.client(WRITER), stage.hold(WRITER, [B], "Commit"));
             let old = client.get(KEY).await.expect("all are there").expect("it has a value");
             let write = async {

@@ -1,0 +1,36 @@
+# While a partition moves, a request waits for a silent member that it could do without
+
+Kind: hang or crash. Status: partly fixed.
+
+## How it showed
+
+In looking for the cause of [a silence in the soak](../faults-on-real-processes.md#a-silence-of-six-seconds), we simulated a node that is heard only now and then while
+partitions move to a newcomer. In 12 of 300 runs, a request through a healthy node failed or took seconds. No answer was wrong.
+
+## Cause
+
+1. A get that was writing its answer back to the silent member did not notice that the end of the move had been ratified. Only one that still lacked votes did.
+2. A streamed put waited for that ratification if its call to the member hung, but gave up at once if the call failed.
+3. A move began between a put's body and its commit. The joining disk lacked the body, and was given a copy only if the silent member was already known to be silent.
+
+## Fix
+
+1. The get starts over when the ratification comes, whatever it is waiting for.
+2. The put waits for it, for `quorum_timeout` at most.
+3. The joining disk is given its copy if the quorum takes longer than `behind_after`.
+
+None of this changes who makes a quorum.
+
+## What is left
+
+A disk makes one copy of a key at a time. If the joining disk is copying from a member that falls silent, a get that needs that disk waits until the copy times out. This showed in one of 2,000 runs. No fix has been tried.
+
+## Test
+
+In `crates/sim/tests/cluster/no_majority.rs`: `a_get_that_is_writing_back_to_a_silent_member_goes_on_once_the_end_of_a_move_is_ratified`,
+`a_streamed_put_whose_call_to_a_member_fails_waits_for_the_end_of_a_move_to_be_ratified`, `a_streamed_put_that_a_move_overtakes_does_not_wait_for_a_silent_member`,
+and for what is left `known_issue_a_get_during_a_move_waits_behind_a_copy_from_a_silent_member`.
+
+## Cost
+
+While a ratification does not come, a streamed put that has lost a member fails after five seconds and not at once. On slow disks, a joining disk may get a copy a little before its round would have brought it.
