@@ -22,11 +22,11 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
-| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
 | [With buffered I/O, what a failed flush left in the page cache is acknowledged later](a-failed-flush-leaves-writes-in-the-page-cache.md) | fixed |
 | [A former member hands a failed put over as a delete](a-failed-put-is-handed-over-as-a-delete.md) | fixed |
@@ -56,6 +56,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
+| [A delete is told that its bucket does not exist, though it has deleted the object](a-refused-delete-has-happened.md) | **partly fixed** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
 | [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
@@ -68,7 +69,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
 | [A listing shows a new part, and the object is then made of the old one](a-listed-part-is-undone.md) | fixed |
 | [A failed put is shown, and then the old value comes back](a-put-is-shown-and-then-made-void.md) | fixed |
-| [A delete is told that its bucket does not exist, though it has deleted the object](a-refused-delete-has-happened.md) | fixed |
 | [Members go on serving old values after they have learned that their registry was restored](a-restored-registry-bears-members-out.md) | fixed |
 | [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
 | [A failed put that a second restore brings back undoes an acknowledged conditional write](a-second-restore-brings-a-failed-put-back.md) | fixed |
@@ -92,6 +92,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
 | [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |
+| [The scrub starts again whenever a disk is opened, and is too slow for a full one](the-scrub-never-reaches-the-end.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | **partly fixed** |
@@ -134,7 +135,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Stopping all nodes at once cuts short the requests under way](stopping-together.md) | fixed |
 | [Reading the tags of a salvaged value never ends](tags-of-a-salvaged-value-loop.md) | fixed |
 | [`status` does not say which lost disk the members are waiting for](the-awaited-disk-is-not-named.md) | fixed |
-| [The scrub starts again whenever a disk is opened, and is too slow for a full one](the-scrub-never-reaches-the-end.md) | fixed |
 | [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
 

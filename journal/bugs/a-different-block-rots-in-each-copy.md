@@ -1,6 +1,6 @@
 # An object can be neither read nor repaired if a different block rots in each copy
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: partly fixed.
 
 **How it showed.** One bit was flipped in each copy, in three different blocks of one window. Gets gave 500 or broke off, and a scrub mended nothing, though each block was intact on two disks.
 
@@ -29,5 +29,10 @@ All of those are now asked. The map forgets a lost disk, so as a last resort eve
 **Cost.** One more question between nodes. Giving up an object takes two calls to every node, and a second if one is silent (reasoned). A disk with a rotten copy that nobody at hand can complete waits for every absent disk that has had the partition, even one that is given up, and its log names that disk.
 Meanwhile it keeps its keys of that partition, and does not hand over the later ones. So it cannot be removed, and `accept-survivors` may wait for it. That ends when the absent disk returns or is declared lost, or the key is deleted or put again.
 
-**What is not pooled.** A lost disk whose node does not answer is not waited for, as nothing waits for those. Nor are copies pooled that differ in the epoch in which a conditional write was finished,
-or those of a write that no member lists while there is no doubt, which counts as a put that failed. These were read in the code, and not staged.
+## What is left
+
+A lost disk whose node does not answer is not waited for, as nothing waits for those. If it has the only good copy of a block, the disk that hands over erases its own blocks,
+and the object stays damaged when the lost disk is back. Staged, on 24 seeds of 24: `known_issue_a_disk_erases_its_blocks_while_a_lost_disk_that_has_the_rest_is_away`. No fix has been tried.
+
+Nor are copies pooled that differ in the epoch in which a conditional write was finished,
+or those of a write that no member lists while there is no doubt, which counts as a put that failed. These two were read in the code, and not staged.

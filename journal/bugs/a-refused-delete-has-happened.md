@@ -1,6 +1,6 @@
 # A delete is told that its bucket does not exist, though it has deleted the object
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: partly fixed.
 
 ## How it showed
 
@@ -23,4 +23,8 @@ One function, `once_sent`, says what a write that may have taken effect is told:
 
 A write that loses a race with the removal of its bucket may get a 503, and the 404 only when it is repeated.
 
-Attacked, by reading: claims, tags, copies, batches of deletes and changes of buckets held. One case is neither staged nor mended. If one member flushes a write that another finds too large, the answer can be `400 EntityTooLarge`.
+Attacked, by reading: claims, tags, copies, batches of deletes and changes of buckets held.
+
+## What is left
+
+One case is neither staged nor mended. If one member flushes a write that another finds too large, the answer can be `400 EntityTooLarge`.

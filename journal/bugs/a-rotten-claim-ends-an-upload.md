@@ -64,9 +64,12 @@ An abort frees it and gets 503 too, as does its expiry. Other writes of the key 
 Attacked: a disputed upload shows in a possibly stale listing, expires, and does not keep its bucket (`a_disputed_upload_can_be_found_and_keeps_no_bucket`, `a_disputed_upload_expires`). The error's text now speaks of it.
 But a client repeats an abort that got 503, and was told `NoSuchUpload` while a member's unreadable commit could still become the object.
 The abort now fails until that commit has taken effect or been made void, and so needs all three members.
-By reading, and not mended: a disputed upload has no veto, so its commit may still come back with a former member after the abort.
 
 ## What is left
+
+**A disputed upload has no veto**, so a former member can bring its commit back after the abort. Staged, on 24 seeds of 24: the one member with the commit cannot read it, so the upload is disputed.
+That member is replaced, the abort ends with `NoSuchUpload`, and a get shows the old value. Then the disk returns, can read the commit, and hands it over. No fix has been tried.
+The test is `known_issue_a_disputed_upload_is_completed_by_a_former_member_after_its_abort`.
 
 **A disputed upload cannot be completed**, so the client must send it again: `known_issue_an_upload_over_an_object_cannot_go_on_if_an_earlier_releases_claim_rots`.
 It needs the claim to rot on every member before the sweep finishes it, which is within ten minutes.

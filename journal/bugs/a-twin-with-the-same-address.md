@@ -42,6 +42,7 @@ so the original stops and says why. Three things still go wrong. None has cost a
   The test is `known_issue_an_old_clone_that_takes_the_address_replaces_a_node_that_has_had_no_call`.
 
 A copy with an old disk leaves a report that calls the disk old. If the original starts before it has replaced that report, its disk is needlessly recorded as rolled back.
+The test is `known_issue_the_last_report_of_an_old_clone_has_a_current_disk_recorded_as_rolled_back`.
 
 ## Test
 

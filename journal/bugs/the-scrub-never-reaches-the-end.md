@@ -1,6 +1,6 @@
 # The scrub starts again whenever a disk is opened, and is too slow for a full one
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: partly fixed.
 
 ## How it showed
 
@@ -16,7 +16,11 @@ The scrub's place was only in memory, and its rate was a constant, with the time
 - Unless `scrub_rate` is set, a pass is planned to take 90% of `scrub_every` at most, and makes up for time that it has lost to clients.
 - The scrub waits five minutes after each opening. It waited an hour, so a disk that was restarted more often than that was never scrubbed.
 
-Its reads still have the lowest priority, so a disk that clients saturate all week is scrubbed more slowly. A disk that never stays open for five minutes is scrubbed only on command.
+Its reads still have the lowest priority, so a disk that clients saturate all week is scrubbed more slowly.
+
+## What is left
+
+A disk that never stays open for five minutes is scrubbed only on command, as the wait begins again at each opening: `known_issue_a_disk_that_is_restarted_every_four_minutes_is_never_scrubbed`.
 
 ## Test
 

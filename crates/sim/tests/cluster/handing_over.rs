@@ -273,6 +273,20 @@ fn lost_disks_that_can_be_read_pool_their_blocks_too() {
     }
 }
 
+/// Each block is intact on some disk throughout, unless A erases its copy.
+#[test]
+#[should_panic(expected = "a get gives Err(Damaged)")]
+fn known_issue_a_disk_erases_its_blocks_while_a_lost_disk_that_has_the_rest_is_away() {
+    holds_uncached(async |stage| {
+        let [a_is_away, b_is_away] = leave_with_a_block_each(&stage).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
+        drop(a_is_away);
+        until_a_has_done_what_it_can(&stage).await?;
+        drop(b_is_away);
+        until_it_is_mended(&stage).await
+    });
+}
+
 /// No disk can take the seat of D, since A has yet to hand over.
 #[test]
 fn a_disk_that_has_left_pools_its_blocks_with_a_member_that_was_given_up() {

@@ -432,6 +432,24 @@ fn known_issue_a_node_gives_way_to_a_clone_that_came_first_while_a_partner_is_be
     assert_eq!(counters.get("identity_lost"), 0, "the original gave way");
 }
 
+/// The clone runs only while A is down, and not for long enough to record anything in the map.
+#[test]
+#[should_panic(expected = "its current disk was recorded as rolled back")]
+fn known_issue_the_last_report_of_an_old_clone_has_a_current_disk_recorded_as_rolled_back() {
+    holds_with(as_in_production, async |stage| {
+        let image = old_image(&stage).await?;
+        stage.machine(A).crash(Crash::Power);
+        let (clone, _) = start_clone(&stage, image);
+        stage.let_reports_pass().await;
+        clone.kill();
+        assert_eq!(trace::counted("old-disk"), 0, "the clone ran for too long");
+        stage.machine(A).start();
+        sleep(ms(6000)).await;
+        assert_eq!(trace::counted("old-disk"), 0, "its current disk was recorded as rolled back");
+        Ok(())
+    });
+}
+
 #[test]
 fn nor_does_an_old_one_while_the_node_has_one_of_the_two_copies_of_a_write() {
     holds_with(as_in_production, async |stage| {
