@@ -356,3 +356,22 @@ async fn many_writers_of_one_key_all_succeed_within_two_reservations_each() {
     assert!(stage.calls("Reserve").await.len() <= 100 * 2 * 2);
     assert_eq!(stage.stat(1, "k").await.map(|stat| stat.version), highest);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "every member is back")]
+async fn known_issue_a_put_is_refused_just_after_a_nearly_full_member_has_returned() {
+    let (stage, value) = (Stage::new().await, body(1, 10));
+    stage.put("k", &value).await.unwrap();
+    for name in (0..).map(|number: u32| number.to_string()) {
+        if stage.put(&name, &body(2, WINDOW)).await == Err(Error::Full) {
+            break;
+        }
+    }
+    stage.put("k", &value).await.expect("an overwrite needs no room");
+    stage.down(&[1]);
+    for _ in 0..6 {
+        stage.get("k").await.unwrap();
+    }
+    stage.down(&[]);
+    stage.put("k", &value).await.expect("every member is back");
+}
