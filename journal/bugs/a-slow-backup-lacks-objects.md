@@ -26,4 +26,4 @@ on 20 seeds of 24: `a_backup_that_outlasts_the_rebuild_timeout_shows_moves_and_g
 Two rolling restarts for each slow backup. Meanwhile a dead machine is rebuilt only after `give-up`.
 
 Attacked: the guide had the operator compare each disk's number of partitions, but a disk that is given up and returns gets its share again, of other partitions. Hence the epoch.
-And restoring such a backup gives errors, but [a false 404 if every map is from before the move](members-that-left-answer-for-lost-keys.md). After `accept-survivors` what is in no image does give 404, as that command warns.
+And restoring such a backup gives errors. It gave [a false 404 if every map was from before the move](members-that-left-answer-for-lost-keys.md). After `accept-survivors` what is in no image does give 404, as that command warns.

@@ -90,20 +90,26 @@ fn a_node_that_joined_after_every_saved_map_is_waited_for() {
     });
 }
 
+/// Two newcomers.
+const LATE: [NodeId; 2] = [D, NodeId(7)];
+
 /// Who has heard of the nodes that the map forgets.
 #[derive(Clone, Copy, PartialEq)]
 enum Knows {
     TheMembers,
+    /// And A and B have had the time to note that they have left.
+    MembersThatHaveForgotten,
     /// One that the map forgets too.
     ALateDisk,
     NoDisk,
 }
 
 /// D and another newcomer take the seats of A and B, and a put that C misses. They are away when the
-/// registry is lost and the other folders go back. Gives the two, and leaves them down.
-async fn forget_two_nodes(stage: &Stage, knows: Knows) -> Result<[NodeId; 2], Violation> {
-    let (mut backup, late) = (back_up(stage).await, [D, NodeId(7)]);
-    for _ in late {
+/// registry is lost and the other folders go back. Leaves the two down, and gives their images from
+/// before the put.
+async fn forget_two_nodes(stage: &Stage, knows: Knows) -> Result<[Image; 2], Violation> {
+    let mut backup = back_up(stage).await;
+    for _ in LATE {
         stage.add_newcomer().await?;
     }
     stage.order(Operation::Drain([A, B].map(|node| stage.disk(node).id).into())).await?;
@@ -116,34 +122,84 @@ async fn forget_two_nodes(stage: &Stage, knows: Knows) -> Result<[NodeId; 2], Vi
         stage.until_whole().await?;
         stage.let_reports_pass().await;
     }
-    let _rounds = stage.hold(C, late, "Compare");
+    if knows == Knows::MembersThatHaveForgotten {
+        let has_forgotten = |&node| stage.disk(node).leftover.is_empty();
+        until("they have forgotten", || [A, B].iter().all(has_forgotten)).await?;
+    }
+    let images = LATE.map(|node| stage.snapshot(node));
+    let _rounds = stage.hold(C, LATE, "Compare");
     stage.put_without(C).await?;
     stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
-    if knows == Knows::TheMembers {
+    if matches!(knows, Knows::TheMembers | Knows::MembersThatHaveForgotten) {
         backup.1 = [A, B, C].map(|node| stage.snapshot(node));
     }
     restore(stage, backup);
-    Ok(late)
+    Ok(images)
 }
 
-/// An error is fine.
-async fn rebuild_untold_of_two_nodes(stage: &Stage, knows: Knows) -> Played {
+/// An error is fine. Starts the two in the end.
+async fn wait_untold_for_two_nodes(stage: &Stage, knows: Knows) -> Played {
     let old = stage.client(READER).get(KEY).await;
-    let late = forget_two_nodes(stage, knows).await?;
+    forget_two_nodes(stage, knows).await?;
     stage.order(REBUILD).await?;
     sleep(ms(4000)).await;
     let found = stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await;
     assert_ne!(found, old, "the old value is served");
-    assert!(stage.map().unheard().eq(late.map(Machine::name).iter()));
-    late.into_iter().for_each(|node| stage.machine(node).start());
+    assert!(stage.map().unheard().eq(LATE.map(Machine::name).iter()));
+    LATE.into_iter().for_each(|node| stage.machine(node).start());
+    Ok(())
+}
+
+async fn rebuild_untold_of_two_nodes(stage: &Stage, knows: Knows) -> Played {
+    wait_untold_for_two_nodes(stage, knows).await?;
     stage.until_whole().await?;
     stage.probe().await;
     Ok(())
 }
 
+/// If A and B have both noted that they left, that casts a doubt. The acceptance must cost no write.
 #[test]
 fn a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not_name_it() {
+    holds_uncached(async |stage| {
+        let old = stage.client(READER).get(KEY).await;
+        wait_untold_for_two_nodes(&stage, Knows::TheMembers).await?;
+        stage.probe().await;
+        let is_in_doubt = || stage.map().doubted().eq([PARTITION]);
+        until("it is whole or in doubt", || is_in_doubt() || stage.trouble().is_none()).await?;
+        if is_in_doubt() {
+            stage.order(Operation::AcceptSurvivors).await?;
+        }
+        stage.until_whole().await?;
+        let found = stage.client(READER).get(KEY).await;
+        assert!(matches!(found, Ok(Some(_))) && found != old, "the put is lost: {found:?}");
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+/// Nothing was lost, but nothing tells this from the next scene.
+#[test]
+#[should_panic(expected = "until an operator accepts the survivors")]
+fn known_issue_a_rebuild_that_seats_two_members_which_have_left_needs_an_acceptance() {
     holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::TheMembers).await);
+}
+
+#[test]
+fn no_old_value_is_served_if_two_members_have_left_and_their_successors_go_back() {
+    holds_uncached(async |stage| {
+        let images = forget_two_nodes(&stage, Knows::MembersThatHaveForgotten).await?;
+        for (node, image) in LATE.into_iter().zip(images) {
+            stage.roll_back(node, 0, image);
+            stage.machine(node).start();
+        }
+        stage.order(REBUILD).await?;
+        for _ in 0..30 {
+            let found = stage.client(READER).hanging_up_after(ms(500)).get(KEY).await;
+            assert!(found.is_err(), "a lost put is answered with {found:?}");
+            sleep(ms(300)).await;
+        }
+        until("it is in doubt", || stage.map().doubted().eq([PARTITION])).await
+    });
 }
 
 #[test]
@@ -162,13 +218,13 @@ fn known_issue_a_rebuild_does_not_wait_for_a_node_that_neither_the_operator_nor_
 fn a_node_that_only_the_disks_know_of_can_be_given_up_at_once_or_later() {
     for is_at_once in [true, false] {
         holds(async move |stage| {
-            let late = forget_two_nodes(&stage, Knows::TheMembers).await?;
-            late.into_iter().for_each(|node| stage.machine(node).die());
+            forget_two_nodes(&stage, Knows::TheMembers).await?;
+            LATE.into_iter().for_each(|node| stage.machine(node).die());
             if !is_at_once {
                 stage.order(REBUILD).await?;
                 until("they are awaited", || stage.map().is_unheard(&Machine::name(D))).await?;
             }
-            stage.order(rebuild(&late, &[])).await?;
+            stage.order(rebuild(&LATE, &[])).await?;
             until("nobody is awaited", || stage.map().unheard().next().is_none()).await
         });
     }

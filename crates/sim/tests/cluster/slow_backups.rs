@@ -175,7 +175,6 @@ fn a_partition_that_is_in_no_image_gives_errors_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "a lost object is answered with Ok(None)")]
-fn known_issue_members_that_have_left_a_partition_answer_for_its_lost_keys() {
+fn members_that_have_left_a_partition_do_not_answer_for_its_lost_keys() {
     restore_what_lacks_a_partition(Folders::Older);
 }
