@@ -1,12 +1,12 @@
 # Checking the promises again
 
-At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), another such reader checked commit 9dbd51e against
-that list, and against seven promises that it lacked. **Of these 93, 66 hold and 27 are broken. The runs found no lost data and no wrong answer to a client.** "Holds" means only that no breach was seen.
+At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), other such readers checked later builds against
+that list, and against seven promises that it lacked. **Of these 93, 65 hold and 28 are broken. The last runs, of commit 9ad52a4, found no lost data and no wrong answer, and one new cause of errors.** "Holds" means only that no breach was seen.
 
 ## The runs
 
 The *history check* starts clusters of real processes, breaks them under load, records every request and answer, and judges the record by twelve rules. It shares no code with Cairn or its audit.
-The *staged cases* each play one known bug or one promise on real processes. Neither is in this repository. The machine had up to three times as much work as processors.
+The *staged cases* each play one known bug or one promise on real processes. Neither is in this repository. The *hunt* is the history check with new kinds of fault and load. The machine had up to seven times as much work as processors.
 
 | Build | Check | Result |
 |---|---|---|
@@ -16,27 +16,30 @@ The *staged cases* each play one known bug or one promise on real processes. Nei
 | 243a328 | History, seeds 737855 and 117214: 2.84 million requests | One finding, with the first seed: a [stalled rebuild], since fixed |
 | 9dbd51e | History, seed 350231: 225 episodes, 942 faults, 3.61 million requests | No finding |
 | 9dbd51e | History, seed 737855, only the kind of cluster that had stalled: 31 episodes, 139 faults, 0.75 million requests | No finding |
-| 9dbd51e | The stalled rebuild, staged with 6,000 keys | Rebuilt after 28 s. On 243a328 it had not ended after seven minutes. |
+| 9dbd51e | The stalled rebuild, staged with 6,000 keys | Rebuilt after 28 s, with some [wrong advice], since fixed. On 243a328 it had not ended after seven minutes. |
 | 9dbd51e | All 80 staged cases | 76 pass. Three fail, for the known issues [survivor behind], [survivor alone] and [no registry]. One could not be staged. |
+| c8219df | History, seed 20271: 761 faults, 585,823 requests | No finding |
+| c8219df | All 80 staged cases | 74 pass. The same three fail, and one could not be staged. `overload` and `crash-in-flight` fail too; see below. |
+| c8219df | The hunt: 1,517 faults, 2.3 million requests | Two wrong answers and a hang, since fixed: a [refused delete], a [listed part] and an [endless hand-over] |
+| 9ad52a4 | History, seed 509759: 902 faults, 1.96 million requests | Two puts got a needless 503, most likely from a [nearly full] member. That bug is open. |
+| 9ad52a4 | All 80 staged cases | 76 pass. The same three fail, and one could not be staged. |
+| 9ad52a4 | The hunt's two wrong answers, staged again | Neither showed. The listed part used to show every time; the refused delete once in 250, and this run had only 104 tries. |
 
-- The judge refused all 84 doctored copies of the last two histories.
 - `secrets` [can no longer be staged](bugs/strangers-fill-the-log.md#cost) as written. With `rustls` named in `CAIRN_LOG`, it passes.
-- `crash-in-flight` did not reach its 20,000 commits on the busy machine, and its script then waited for itself. Staged again when the machine was quieter, it passed.
-- `rebuild-over-other-cluster` passed for the wrong reason: its command is now refused for naming no nodes. With the nodes named, it is refused for the right one.
+- On c8219df, with 200 processes waiting for 32 processors, `overload` served a third of its usual rate, and `crash-in-flight` did not read every key back in time. Neither saw a wrong answer. Traced copies of the failing parts passed later.
+- On 9dbd51e, `crash-in-flight` passed only when staged again: at first it did not reach its 20,000 commits, and its script then waited for itself.
+- `rebuild-over-other-cluster` passes for the wrong reason: its command is now refused for naming no nodes. With the nodes named, 9dbd51e refused it for the right one.
+- The judge refused all 72 doctored copies of the last history.
 
-**A clean run is weak evidence.** A seed fixes the faults but not their timing, and neither check reaches the other known issues. More promises are broken than at earlier checks, as more issues have been listed since, and a list of errors that has grown now counts as a breach.
-
-### Wrong advice during a rebuild
-
-In the staged rebuild, `status` said once that 21 partitions needed a disk and "none is up; bring back a node or add one". Three healthy disks were up, and were still handing over.
-Eight seconds later the cluster was whole. It was right that copies were lacking, and wrong about why.
+**A clean run is weak evidence.** A seed fixes the faults but not their timing, and neither check reaches the other known issues. The hunt found three bugs in a build that had passed the history check, and was not repeated on 9ad52a4.
 
 ## The verdicts
 
-All are for 9dbd51e. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
+They rest on the runs of 9ad52a4, and on the known issues that were listed just after it. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
 Where a promise is broken, a test, a failing case or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
 
-Three of the links are not among the README's [known issues](../README.md#known-issues) at that commit. [Wrong advice] is new. [Power cut] is what a fix cost: the documents now promise less than the list does. [Excuses] is a fault of the tests.
+Each cause of a broken promise is among the README's [known issues](../README.md#known-issues), except [excuses], which is a fault of the tests. [Power cut] is what a fix cost: the documents now promise less than the list does.
+*Old values* stands for five restores: [late node], [memory restored], [false trust], [unnamed node], and [members that left], which gives a false 404.
 
 ### The brief
 
@@ -44,7 +47,7 @@ Three of the links are not among the README's [known issues](../README.md#known-
 |---|---|---|
 | A put is acknowledged only once two replicas have flushed it | holds | rule `quorum`; test `what_a_failed_flush_left_only_in_the_page_cache_is_not_acknowledged_later` |
 | It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
-| Puts, gets and deletes of a key are linearizable | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
+| Puts, gets and deletes of a key are linearizable | **broken**: *old values* | its known issue's test; rule `order` |
 | A get never mixes two values | holds | rule `bytes` |
 | An acknowledged delete stays | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
 | An unacknowledged put shows whole or not at all | holds | rules `bytes`, `order` |
@@ -55,8 +58,8 @@ Three of the links are not among the README's [known issues](../README.md#known-
 | A crash with 20,000 writes in flight leaves nothing stale or torn | holds | case `crash-in-flight` |
 | A failed disk is rebuilt under load, never from a stale copy | holds since [stalled rebuild] was fixed | rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
 | A kill, pause, cut or restart costs no right answer | holds | rule `order`; case `failed-put-undoes-tags` |
-| An old or empty disk catches up before it answers | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
-| Confirmed data is never lost | **broken**: [late node], [recovered bucket], [rotten claim] | its known issue's test; rules `order`, `upload`, `readable` |
+| An old or empty disk catches up before it answers | **broken**: *old values* | its known issue's test; rule `order` |
+| Confirmed data is never lost | **broken**: [late node], [recovered bucket], [rotten claim], [rotten blocks] | its known issue's test; rules `order`, `upload`, `readable` |
 | The cluster works on when machines fail | **broken**: [no registry], [unratified move], [full disk], [no room] | its known issue's test; rule `service` |
 | Objects of 4 KB to 2 GB are served | holds | rule `bytes`; cases `large-put`, `large-multipart` |
 | The real store is tested against a plain map, under faults | holds | test `any_scenario_conforms` |
@@ -68,41 +71,41 @@ Three of the links are not among the README's [known issues](../README.md#known-
 | Promise | Verdict | Check |
 |---|---|---|
 | Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
-| Heads too are linearizable, through any node | **broken**: [late node], [memory restored] | its known issue's test; rules `order`, `bytes` |
+| Heads too are linearizable, through any node | **broken**: *old values* | its known issue's test; rules `order`, `bytes` |
 | Deletes stay, and failed puts are all or nothing | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
-| A refused write has done nothing | holds | rule `order` |
+| A refused write has done nothing | **broken**: [too large], by reading | rule `order` |
 | A failed write never undoes a later, acknowledged one | holds | rules `order`, `upload`; cases `failed-put-returns`, `failed-untagging-returns` |
 | Damage never passes for absence or an older value | holds | rules `bytes`, `order`; test `a_rotten_copy_is_not_taken_for_a_failed_put_while_the_partition_is_in_doubt` |
 | With one disk in reach, no read or write succeeds | holds | rule `quorum`; case `wrong-node` |
-| A node that returns, even with an old disk, gives no wrong answer | **broken**: [late node], [memory restored] | its known issue's test; rule `order` |
-| A write is not denied while a disk has it, but for three limits | **broken**: [late node], [memory restored], [recovered bucket] | its known issue's test; rule `order`; case `restored-registry` |
+| A node that returns, even with an old disk, gives no wrong answer | **broken**: *old values* | its known issue's test; rule `order` |
+| A write is not denied while a disk has it, but for three limits | **broken**: *old values*, [recovered bucket] | its known issue's test; rule `order`; case `restored-registry` |
 | A listing shows all acknowledged writes and deletes, or fails | holds | rules `order`, `bytes` |
 | Only an empty bucket is removed | **broken**: [recovered bucket] | its known issue's test; case `bucket-removal` |
 | No answer depends on a clock | holds | rule `date`; case `wrong-clock` |
 | A restored registry alone undoes no write | holds | rule `order`; case `restored-registry` |
-| A possible last copy is never erased | **broken**: [recovered bucket] | its known issue's test; rule `readable` |
+| A possible last copy is never erased | **broken**: [recovered bucket], [rotten blocks] | its known issue's test; rule `readable` |
 | Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor]. How soon: not checked | its known issue's test; rule `order` |
-| An object gives errors only in the listed cases | **broken**: the list has grown, by [power cut] and [rebuild after an upgrade] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
+| An object gives errors only in the listed cases | **broken**: [nearly full]; and the list has grown, by [power cut] and [rebuild after an upgrade] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
 
 ### Service and healing
 
 | Promise | Verdict | Check |
 |---|---|---|
-| Service goes on with one node away | **broken**: [unratified move], [full disk] | its known issue's test; rule `service` |
+| Service goes on with one node away | **broken**: [unratified move], [full disk], [slow get] | its known issue's test; rule `service` |
 | Service goes on with the registry down | holds | rule `service` |
 | After a power cut, one node may stay away | **broken** if the registry went down too: [power cut] | test `nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator`; case `one-never-returns` |
 | Full disks serve gets and deletes, and reuse freed room | holds | case `complete-wedges`; test `a_full_disk_refuses_puts_serves_gets_and_takes_puts_again_after_deletes` |
 | The cluster heals in minutes with no operator | **broken**: [power cut], [survivor alone] | rule `heals`; case `survivor-alone` |
 | Failed and silent disks are given up and rebuilt | holds since [stalled rebuild] was fixed | rule `heals`; cases `hung-disk`, `etcd-quota`, `no-majority` |
 | A current last disk restores everything; one that is behind gives errors | holds if the other two are known to be lost; otherwise see [survivor alone] | rule `readable`; case `last-commit-rots`; the experiment on doubt, below |
-| Nothing hangs, and background work ends under load | holds since [stalled rebuild] was fixed | rules `hang`, `heals`; case `memory` |
+| Nothing hangs, and background work ends under load | holds since [stalled rebuild] and [endless hand-over] were fixed | rules `hang`, `heals`; case `memory` |
 | A request with no quorum ends; none is silent for a minute | holds. The 5 s for a step: not checked | rule `hang`; case `late-part` |
 | A long get outlives an overwrite | holds | case `slow-get` |
-| Weekly scrubs and gets repair damage | holds | case `rotten-blocks`; test `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` |
+| Weekly scrubs and gets repair damage | **broken** on a disk that never stays open for five minutes: [no scrub] | its known issue's test; case `rotten-blocks`; test `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` |
 | Rot in a commit, the index or the superblocks costs at most that commit | holds | cases `last-commit-rots`, `check-disk-sectors`; test `a_device_that_has_grown_survives_a_torn_first_superblock_area` |
 | A failed flush acknowledges nothing; passing read errors destroy nothing | holds | rule `quorum`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
 | Bad bytes and bad disks end no node | holds | rule `died`; case `first-disk-added` |
-| Memory is bounded | **broken**: [removed buckets]; once, by 2%, [unread downloads] | its known issue's test; rule `memory`; cases `memory`, `list-memory`, `large-put` |
+| Memory is bounded | **broken**: [removed buckets] | its known issue's test; rule `memory`; cases `memory`, `list-memory`, `large-put` |
 | An overloaded node says `SlowDown` and keeps serving | **broken** on very slow disks: [shedding lapses] | its known issue's test; case `overload` |
 | Copies lie on three nodes and zones, and leave a lost zone | holds | case `most-of-a-rack` |
 
@@ -115,8 +118,8 @@ Three of the links are not among the README's [known issues](../README.md#known-
 | One of several racing conditions wins, with no needless 503 | holds | rules `order`, `error`; test `conditional_writes_of_two_keys_do_not_make_each_other_fail` |
 | A copy onto itself undoes nothing | holds | rule `order`; test `a_copy_onto_itself_is_not_given_the_tags_of_an_earlier_object` |
 | Tags belong to one object and undo nothing | holds | rule `order`; cases `failed-put-undoes-tags`, `failed-put-returns-over-tags` |
-| An upload is completed or aborted, once | **broken** if an earlier release began the completion: [rotten claim] | its known issue's test; rule `upload`; case `lost-upload` |
-| A failed condition leaves the upload open; parts stay until it ends | holds | rule `upload`; case `failed-completion-undoes-part` |
+| An upload is completed or aborted, once | **broken**: after a [rotten claim] it may never complete, or complete after its abort | its known issue's test; rule `upload`; case `lost-upload` |
+| A failed condition leaves the upload open; parts stay until it ends | holds since [listed part] was fixed | rule `upload`; case `failed-completion-undoes-part` |
 | Bytes, ranges, parts and metadata are of one put | holds | rule `bytes`; case `one-put` |
 | Conditions on reads are honoured | holds | rule `date`; case `wrong-clock` |
 | Digests are verified, and a cut body stores nothing | holds | case `digests` |
@@ -129,12 +132,12 @@ Three of the links are not among the README's [known issues](../README.md#known-
 | Promise | Verdict | Check |
 |---|---|---|
 | A clean stop lets requests end, and keeps all data | holds | cases `clean-stop`, `ctrl-c-grace` |
-| `status` and the health checks tell the truth | **broken** for some seconds: [wrong advice] | the staged rebuild; cases `etcd-quota-unseen`, `hung-disk` |
+| `status` and the health checks tell the truth | holds since [wrong advice] and [other advice] were fixed | cases `etcd-quota-unseen`, `hung-disk` |
 | A drain keeps three copies; commands touch only the disks named | holds. The copies during a drain were not counted | rule `heals`; cases `shared-path`, `severed-node` |
-| Disks that are restored from a backup serve again | holds | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
-| A lost or restored registry is noticed, and can be rebuilt | **broken**: [late node], [memory restored], [recovered bucket], [rebuild after an upgrade] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
+| Disks that are restored from a backup serve again | holds since [slow backup] was fixed | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
+| A lost or restored registry is noticed, and can be rebuilt | **broken**: *old values*, [recovered bucket], [rebuild after an upgrade] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
 | `accept-survivors` gives up only what is out of reach | holds | case `original-beside-its-backup` |
-| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
+| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down, or before any peer has called it: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
 | Neither etcd's size of requests nor one lost member stops the map | holds | rule `service`; cases `etcd-starved`, `etcd-full` |
 | The embedded registry keeps what it has answered | holds | case `registry-disk-full`; test `a_file_cut_anywhere_keeps_every_whole_flush` |
 | `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks`, `export-beyond-lost-leaf` |
@@ -150,7 +153,7 @@ Three of the links are not among the README's [known issues](../README.md#known-
 | Grants hold at once, and revocations for ever | holds since [withdrawn right] was fixed | test `a_withdrawn_right_does_not_return_with_a_restored_registry`; cases `revocation`, `etcd-full` |
 | The admin port needs its token, and the console runs no object's script | holds | cases `admin-port`, `console-script`, `console-link-outlives-bucket` |
 | Nodes talk in secret, and no secret is logged or left readable | holds | cases `wrong-node`, `secrets` |
-| No input ends a node, or costs it far more than the sender | **broken**: [removed buckets] make the map grow without end | its known issue's test; cases `list-memory`, `delete-echo`, `hash-flood` |
+| No input ends a node, or costs it far more than the sender | **broken**: [removed buckets] make the map grow, by up to 2 MiB for each key | its known issue's test; cases `list-memory`, `delete-echo`, `hash-flood` |
 | Clients that hang shut nobody out | holds | cases `declared-space`, `declared-space-gone` |
 | No stranger can fill the log | holds | case `log-flood` |
 
@@ -178,14 +181,26 @@ Three of the links are not among the README's [known issues](../README.md#known-
 [unratified move]: bugs/errors-until-a-move-is-ratified.md
 [no room]: bugs/no-room-after-a-node-returns.md
 [full disk]: bugs/too-full-to-catch-up.md
-[wrong advice]: #wrong-advice-during-a-rebuild
+[wrong advice]: bugs/wrong-advice-during-a-rebuild.md
 [shedding lapses]: bugs/shedding-lapses-between-batches.md
-[recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md#when-nothing-knows-that-the-bucket-has-returned
+[recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md#what-is-left
 [rebuild after an upgrade]: bugs/an-empty-partition-seems-to-have-been-left.md#what-is-left
 [removed buckets]: bugs/removed-buckets-add-up.md
-[unread downloads]: bugs/a-flood-of-downloads-overshoots.md
 [twin]: bugs/a-twin-with-the-same-address.md
 [excuses]: bugs/oracle-excuses.md
 [Version 2 links]: bugs/a-presigned-url-does-more-than-was-signed.md
 [withdrawn right]: bugs/a-withdrawn-right-returns.md
 [power cut]: bugs/a-restored-registry-is-believed.md#cost
+[refused delete]: bugs/a-refused-delete-has-happened.md
+[listed part]: bugs/a-listed-part-is-undone.md
+[endless hand-over]: bugs/a-hand-over-begins-again-and-again.md
+[false trust]: bugs/a-false-trust-registry.md
+[unnamed node]: bugs/a-rebuild-without-a-late-node.md
+[members that left]: bugs/members-that-left-answer-for-lost-keys.md
+[slow get]: bugs/waiting-for-a-silent-member-during-a-move.md
+[other advice]: bugs/advice-that-misleads-an-operator.md
+[slow backup]: bugs/a-slow-backup-lacks-objects.md
+[too large]: bugs/a-refused-delete-has-happened.md#what-is-left
+[rotten blocks]: bugs/a-different-block-rots-in-each-copy.md#what-is-left
+[no scrub]: bugs/the-scrub-never-reaches-the-end.md#what-is-left
+[nearly full]: bugs/a-nearly-full-member-is-not-asked.md
