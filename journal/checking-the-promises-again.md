@@ -36,10 +36,10 @@ The *staged cases* each play one known bug or one promise on real processes. Nei
 ## The verdicts
 
 They rest on the runs of 9ad52a4, and on the known issues that were listed just after it. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
-Where a promise is broken, a test, a failing case or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
+Where a promise is broken, a test, a failing case or rule, or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
 
 Each cause of a broken promise is among the README's [known issues](../README.md#known-issues), except [excuses], which is a fault of the tests. [Power cut] is what a fix cost: the documents now promise less than the list does.
-*Old values* stands for five restores: [late node], [memory restored], [false trust], [unnamed node], and [members that left], which gives a false 404.
+*Old values* stands for four restores: [late node], [memory restored], [false trust] and [unnamed node].
 
 ### The brief
 
@@ -85,7 +85,7 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 | A restored registry alone undoes no write | holds | rule `order`; case `restored-registry` |
 | A possible last copy is never erased | **broken**: [recovered bucket], [rotten blocks] | its known issue's test; rule `readable` |
 | Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor]. How soon: not checked | its known issue's test; rule `order` |
-| An object gives errors only in the listed cases | **broken**: [nearly full]; and the list has grown, by [power cut] and [rebuild after an upgrade] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
+| An object gives errors only in the listed cases | **broken**: [nearly full]; and the list has grown, by [power cut], [rebuild after an upgrade] and [members that left] among others | their tests; rule `error`, which failed; rule `readable`; case `failed-put-rots` |
 
 ### Service and healing
 
@@ -196,7 +196,7 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 [endless hand-over]: bugs/a-hand-over-begins-again-and-again.md
 [false trust]: bugs/a-false-trust-registry.md
 [unnamed node]: bugs/a-rebuild-without-a-late-node.md
-[members that left]: bugs/members-that-left-answer-for-lost-keys.md
+[members that left]: bugs/members-that-left-answer-for-lost-keys.md#cost
 [slow get]: bugs/waiting-for-a-silent-member-during-a-move.md
 [other advice]: bugs/advice-that-misleads-an-operator.md
 [slow backup]: bugs/a-slow-backup-lacks-objects.md
