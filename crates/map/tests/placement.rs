@@ -357,6 +357,17 @@ fn a_rebuild_fills_what_room_there_is_and_says_what_is_missing() {
 }
 
 #[test]
+fn a_cancelled_move_does_not_hide_that_room_is_lacking() {
+    let mut cluster = Cluster::even(4, 1, 1);
+    cluster.stored_bytes = 64 * TB / 3 * 85 / 100;
+    cluster.lose(&[DiskId(1)]);
+    cluster.start(UNTHROTTLED);
+    let partition = cluster.map.moving().next().expect("some fit");
+    cluster.change(Change::CancelMove { partition });
+    assert!(matches!(cluster.start(1).shortfall, Some(Shortfall::NoRoomToRebuild { .. })));
+}
+
+#[test]
 fn a_removal_that_leaves_too_little_room_or_too_few_nodes_is_refused() {
     let mut cluster = Cluster::new(4, 1, |node| vec![[100, 10, 10, 10][node]]);
     // The large node holds one copy however large it is, and the small ones two between them.

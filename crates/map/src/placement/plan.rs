@@ -89,10 +89,11 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obs
     planner.relieve();
     planner.balance();
 
-    let shortfall = match (planner.without_disk, planner.without_room) {
+    // Room comes first: each move that is cancelled for lack of it bars its disk for a while.
+    let shortfall = match (planner.without_room, planner.without_disk) {
         (0, 0) => None,
-        (0, partitions) => Some(Shortfall::NoRoomToRebuild { partitions }),
-        (partitions, _) => Some(Shortfall::NowhereToRebuild { partitions }),
+        (0, partitions) => Some(Shortfall::NowhereToRebuild { partitions }),
+        (partitions, _) => Some(Shortfall::NoRoomToRebuild { partitions }),
     };
     planner.plan.steps.sort_by_key(|step| step.reason);
     Plan { shortfall, ..planner.plan }

@@ -1,10 +1,11 @@
 //! Gets and deletes go on when disks are full, and unequally so.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use cairn_cluster::{Error, Operation, key};
-use cairn_map::NodeId;
+use cairn_map::{NodeId, PartitionId};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -260,12 +261,15 @@ fn a_drain_passes_over_a_disk_that_is_full() {
     });
 }
 
-/// How many moves start in `span`.
-async fn moves_within(world: &World, span: std::time::Duration) -> usize {
-    let (mut moves, mut before) = (0, Vec::new());
+/// The moves that start in `span`. Each that gives `FULL` a partition after it has caught up has that.
+async fn moves_within(world: &World, span: std::time::Duration) -> Vec<Option<PartitionId>> {
+    let (mut moves, mut before) = (Vec::new(), Vec::new());
     for _ in 0..span.as_millis() / 10 {
-        let moving = Vec::from_iter(world.map().moving());
-        moves += moving.iter().filter(|&it| !before.contains(it)).count();
+        let map = world.map();
+        let moving = Vec::from_iter(map.moving());
+        let new = moving.iter().filter(|&it| !before.contains(it));
+        let goes_to = |id| Some(map.seated(map.partition(id)?.moving?.to).node);
+        moves.extend(new.map(|&id| (goes_to(id) == Some(FULL) && !is_behind(world)).then_some(id)));
         before = moving;
         sleep(ms(10)).await;
     }
@@ -307,7 +311,7 @@ fn seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed() {
         let scene = async move |world: Rc<World>| {
             let names = miss_what_fits_nowhere(&world, spare_bytes, count).await?;
             sleep(ms(40_000)).await;
-            let moves = moves_within(&world, ms(40_000)).await;
+            let moves = moves_within(&world, ms(40_000)).await.len();
             assert!(moves <= count, "{moves} moves began, for {count} objects");
             for name in &names {
                 world.client(A).get(name).await.expect("two members have it");
@@ -361,7 +365,8 @@ async fn empty_the_others(world: &World) {
     }
 }
 
-/// Deletes so many small objects, one each half second, and counts the moves that start in 20 s.
+/// Deletes so many small objects, one each half second, and counts the tries that start in 20 s.
+/// Once `FULL` is rid of its large partitions it is due small ones, and the first move of each is no try.
 async fn moves_beside_deletes(world: &Rc<World>, count: usize) -> usize {
     let deletes = async {
         for name in world.names().iter().filter(|it| !it.starts_with("large")).take(count) {
@@ -371,7 +376,7 @@ async fn moves_beside_deletes(world: &Rc<World>, count: usize) -> usize {
     };
     let ((), moves) = futures::join!(deletes, moves_within(world, ms(20_000)));
     empty_the_others(world).await;
-    moves
+    moves.len() - BTreeSet::from_iter(moves.iter().flatten()).len()
 }
 
 #[test]

@@ -29,8 +29,8 @@ const LONG_AT_ONCE: usize = 12;
 /// could have given sooner.
 const LEAST_SHARES: usize = 8;
 /// A disk stops taking in new partitions when less than this share of it is free, as what is left
-/// is needed by those that it already has.
-const RESERVE_SHARE: u64 = 25;
+/// is needed by those that it already has. This holds a rebuild to 95% where the planner's estimate errs.
+const RESERVE_SHARE: u64 = 20;
 
 /// What the pulls of one round share.
 pub(super) struct PullGroup {

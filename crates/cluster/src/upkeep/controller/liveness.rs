@@ -128,8 +128,10 @@ impl Liveness {
         for (&node, Heard { report, .. }) in &self.nodes {
             obstacles.severed.extend(report.severed.iter().map(|&peer| (node, peer)));
             obstacles.full.extend(report.disks.iter().filter(|it| it.lacks_room).map(|it| it.disk));
-            let percent =
-                |it: &DiskReport| (it.disk, it.used_bytes * 100 / it.capacity_bytes.max(1));
+            // Rounded up, or a move would be started that its disk then refuses.
+            let percent = |it: &DiskReport| {
+                (it.disk, (it.used_bytes * 100).div_ceil(it.capacity_bytes.max(1)))
+            };
             obstacles.fill_percent.extend(report.disks.iter().map(percent));
         }
         obstacles
