@@ -36,3 +36,5 @@ and the object stays damaged when the lost disk is back. Staged, on 24 seeds of 
 
 Nor are copies pooled that differ in the epoch in which a conditional write was finished,
 or those of a write that no member lists while there is no doubt, which counts as a put that failed. These two were read in the code, and not staged.
+
+Second reading: the pooling in a hand-over held, by reading only. It does not cover a copy that is given as salvage beside a newer loss, as disputed below the floor, or through a claim (`Gaps::Fail`).

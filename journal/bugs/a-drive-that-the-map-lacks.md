@@ -25,3 +25,5 @@ On real processes: `a_configured_drive_that_is_missing_is_waited_for_though_the_
 
 A dead or missing drive that is left in a node's configuration now holds up the cluster after a power cut that takes the registry too, until `trust-registry`. It holds up a rebuild until the node is restarted without it.
 So take such drives out of the configuration.
+
+Second reading: it held, by reading only. The former known issue has the same scene and the same check.

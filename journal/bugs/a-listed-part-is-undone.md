@@ -24,3 +24,5 @@ The rule is now for whatever tells a client of a part. A listing that has found 
 
 Attacked: a completion that states checksums or a size is checked against the parts before it takes its turn. So a repeat of the failed completion was told `InvalidPart`, and that completion took effect all the same.
 Such a refusal now settles the claim first. `a_failed_completion_does_not_undo_a_part_for_which_its_repeat_was_refused`, on real processes.
+
+Second reading: `confirm_parts` held, by reading only. It can only turn one refusal into another.

@@ -67,3 +67,5 @@ Behind address translation that does not lead back to the node, each start takes
 A node that starts with a blank, damaged or old disk records that up to 4 s later, and is ready that much later. Its other disks serve meanwhile. A report is about 11 bytes longer. Its last byte was added later, and is taken for zero where it is missing. The answer to `WhoIs` gained a field too.
 
 A start after a crash makes one more round trip, by way of a peer. It waits for that up to 0.2 s; a copy whose peers are slower is stopped only once it has met the original's reports. There is one more question between nodes.
+
+Second reading: the probe of the partners held, by reading only. It only makes a node give way less often.

@@ -71,3 +71,5 @@ check would stop healthy disks, whose vows may be months old. To take every remo
 
 **The members are [turned back with their memory](machines-turned-back-with-their-memory.md)** to before the removal, and take the put before they reach the registry.
 `known_issue_machines_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket` shows it. They cannot tell that from an outage of the registry, through which puts are promised to work.
+
+Second reading: the stamp's leap and the pass that starts again held, by reading only.

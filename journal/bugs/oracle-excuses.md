@@ -95,3 +95,5 @@ The first cure looked back to the state before the wreck, and believed any membe
 When a fault strikes under a running store, the simulator keeps a twin of the drive that gets the same writes and no fault. The store's index is read from the twin, and each value from the real drive (`Contents::in_use`).
 
 `a_disk_may_hand_over_to_members_whose_drives_would_not_open_and_have_rotted_again` plays the case, and demands that the twin was needed. With the twin switched off, it fails with that false report. `nor_are_they_if_no_autopsy_can_see_what_the_members_flush` shows that a copy which a later fault destroyed is refused.
+
+Second reading: `had_the_missing_piece` and the pooling in `is_beyond_repair` only add ways to fail. No rule looks at bytes that a node discards while it keeps the entry, if a fault has struck that drive.

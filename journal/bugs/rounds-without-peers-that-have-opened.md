@@ -33,3 +33,5 @@ Attacked: without the second probe, the test of it takes 5,751 bytes and fails. 
 ## Cost
 
 One more probe of each such peer. If it has died again by then, the round waits for one more timeout. The second fix was not tried on more than 30 nodes.
+
+Second reading: deciding again held, by reading only. It does what a lost swap did, without the swap.

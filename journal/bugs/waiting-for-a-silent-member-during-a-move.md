@@ -34,3 +34,5 @@ and for what is left `known_issue_a_get_during_a_move_waits_behind_a_copy_from_a
 ## Cost
 
 While a ratification does not come, a streamed put that has lost a member fails after five seconds and not at once. On slow disks, a joining disk may get a copy a little before its round would have brought it.
+
+Second reading: it held, by reading only. No test of a quorum has changed: a get only starts again, and a streamed body is still committed under a quorum of its own.
