@@ -15,4 +15,6 @@ The second fails if the epoch is not ended. The rule for the cache has no test.
 
 **Cost.** One more flush for each void, and sometimes one more seal. A version that a disk has on record without its bytes is no longer mended from that node's cache. No format changes.
 
-Attacked: not yet.
+Second reading: the fix could lose an acknowledged put. It discarded the bytes before the put's epoch was sealed, so the commit could still reach a second member, and be acknowledged with one real copy.
+A passing fault and one destroyed disk then lost it. Now they are discarded only after the seal, which can cost one more seal. The test is `a_put_that_may_yet_be_acknowledged_is_not_discarded`.
+Not staged: a get that is copying a failed put just as it is discarded may still show it, with one copy until the repair.
