@@ -1,6 +1,6 @@
 # After a rebuild from an old map, members that have left a partition say that its lost objects never existed
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: partly fixed.
 
 **How it showed.** In a scene, on 24 seeds of 24. A partition moves to three other disks, which then go back to images from before the move. The registry is rebuilt from a map that is older than the move too,
 as the copies on the disks may be when only [a slow backup](a-slow-backup-lacks-objects.md) is left. Gets of its objects gave 404, and nothing was in doubt.
@@ -40,3 +40,4 @@ A disk that left under an earlier release has no note. With no floor it cannot b
 
 Nor has a disk a note until it begins to forget. It still has its keys then, but may lack later writes. So if only one member has a note there is no doubt,
 and a write that the successors have lost is missed. The second test showed that on 6 seeds of 24, before it waited for both notes.
+That first form is kept as `known_issue_an_old_value_is_served_if_a_member_has_not_noted_that_it_left`. No fix has been tried.

@@ -184,22 +184,33 @@ fn known_issue_a_rebuild_that_seats_two_members_which_have_left_needs_an_accepta
     holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::TheMembers).await);
 }
 
+async fn lose_the_put_of_the_successors(stage: &Stage, knows: Knows) -> Played {
+    let images = forget_two_nodes(stage, knows).await?;
+    for (node, image) in LATE.into_iter().zip(images) {
+        stage.roll_back(node, 0, image);
+        stage.machine(node).start();
+    }
+    stage.order(REBUILD).await?;
+    for _ in 0..30 {
+        let found = stage.client(READER).hanging_up_after(ms(500)).get(KEY).await;
+        assert!(found.is_err(), "a lost put is answered with {found:?}");
+        sleep(ms(300)).await;
+    }
+    until("it is in doubt", || stage.map().doubted().eq([PARTITION])).await
+}
+
 #[test]
 fn no_old_value_is_served_if_two_members_have_left_and_their_successors_go_back() {
     holds_uncached(async |stage| {
-        let images = forget_two_nodes(&stage, Knows::MembersThatHaveForgotten).await?;
-        for (node, image) in LATE.into_iter().zip(images) {
-            stage.roll_back(node, 0, image);
-            stage.machine(node).start();
-        }
-        stage.order(REBUILD).await?;
-        for _ in 0..30 {
-            let found = stage.client(READER).hanging_up_after(ms(500)).get(KEY).await;
-            assert!(found.is_err(), "a lost put is answered with {found:?}");
-            sleep(ms(300)).await;
-        }
-        until("it is in doubt", || stage.map().doubted().eq([PARTITION])).await
+        lose_the_put_of_the_successors(&stage, Knows::MembersThatHaveForgotten).await
     });
+}
+
+/// On some seeds, one of them has yet to note that it has left.
+#[test]
+#[should_panic(expected = "a lost put is answered with Ok")]
+fn known_issue_an_old_value_is_served_if_a_member_has_not_noted_that_it_left() {
+    holds_uncached(async |stage| lose_the_put_of_the_successors(&stage, Knows::TheMembers).await);
 }
 
 #[test]
