@@ -60,6 +60,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
 | [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
+| [After a rebuild from an old map, members that have left a partition say that its lost objects never existed](members-that-left-answer-for-lost-keys.md) | **partly fixed** |
 | [A copy onto itself shows the tags of an earlier object](a-copy-shows-the-tags-of-an-earlier-object.md) | fixed |
 | [Old values are served while a drive that was added after the backup fails or is unplugged](a-drive-that-the-map-lacks.md) | fixed |
 | [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
@@ -75,7 +76,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [After an overwrite through a node with a slow clock, the new value passes for the old](a-slow-clock-dates-an-overwrite.md) | fixed |
 | [`check-disk` passes a disk with damaged parts or tags](check-disk-overlooks-parts-and-tags.md) | fixed |
 | [ListParts shows an upload that has ended as open, with parts missing](list-parts-shows-an-ended-upload.md) | fixed |
-| [After a rebuild from an old map, members that have left a partition say that its lost objects never existed](members-that-left-answer-for-lost-keys.md) | fixed |
 | [Old tags are served from a partition that comes into doubt during the read](old-tags-from-a-doubted-partition.md) | fixed |
 | [A restored disk drops its tombstones before it has caught up, and deleted values return](restored-disk-drops-tombstones.md) | fixed |
 | [`accept-survivors` gives up writes that are on attached disks](survivors-accepted-beside-attached-disks.md) | fixed |
@@ -109,6 +109,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A lost disk with a removed bucket's tombstone and its restored members wait for each other](a-lost-disk-and-a-round-wait-for-each-other.md) | fixed |
 | [The registry cannot be rebuilt if two histories gave one node different ids](a-node-with-two-ids-blocks-a-rebuild.md) | fixed |
 | [`rebuild-registry` overwrites another cluster's registry](a-rebuild-overwrites-another-cluster.md) | fixed |
+| [A rebuild with too little room goes past 95%, and puts are refused](a-rebuild-takes-the-clients-room.md) | fixed |
 | [A rebuild or a drain waits for ever for one full disk, though others have room](a-rebuild-waits-for-a-full-disk.md) | fixed |
 | [A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it](a-repair-waits-for-a-lost-read.md) | fixed |
 | [A part that is sent again makes a completion hang, for minutes if it is large](a-repeated-part-hangs-a-completion.md) | fixed |
