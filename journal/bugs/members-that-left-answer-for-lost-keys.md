@@ -40,4 +40,4 @@ A disk that left under an earlier release has no note. With no floor it cannot b
 
 Nor has a disk a note until it begins to forget. It still has its keys then, but may lack later writes. So if only one member has a note there is no doubt,
 and a write that the successors have lost is missed. The second test showed that on 6 seeds of 24, before it waited for both notes.
-That first form is kept as `known_issue_an_old_value_is_served_if_a_member_has_not_noted_that_it_left`. No fix has been tried.
+That first form is kept as `known_issue_a_member_that_has_not_noted_that_it_left_counts_as_current`. No fix has been tried.

@@ -206,10 +206,10 @@ fn no_old_value_is_served_if_two_members_have_left_and_their_successors_go_back(
     });
 }
 
-/// On some seeds, one of them has yet to note that it has left.
+/// On some seeds one has yet to note that it has left. The oracle sees it count as current without the put.
 #[test]
-#[should_panic(expected = "a lost put is answered with Ok")]
-fn known_issue_an_old_value_is_served_if_a_member_has_not_noted_that_it_left() {
+#[should_panic(expected = "has no mark, and lacks")]
+fn known_issue_a_member_that_has_not_noted_that_it_left_counts_as_current() {
     holds_uncached(async |stage| lose_the_put_of_the_successors(&stage, Knows::TheMembers).await);
 }
 
