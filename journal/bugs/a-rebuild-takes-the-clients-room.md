@@ -25,3 +25,4 @@ That scene, unchanged, and `a_cancelled_move_does_not_hide_that_room_is_lacking`
 ## Cost
 
 Where room is lacking, 1% of each disk goes to new objects and not to third copies. Losing a tenth of the disks at 85% gives 94.4%, so the slack for uneven partitions falls from 1.6 points to 0.6.
+Drains and balancing start no move onto a disk that is over 94% full. When partitions lack room and others lack a disk, the status counts only the first.

@@ -41,3 +41,5 @@ A disk that left under an earlier release has no note. With no floor it cannot b
 Nor has a disk a note until it begins to forget. It still has its keys then, but may lack later writes. So if only one member has a note there is no doubt,
 and a write that the successors have lost is missed. The second test showed that on 6 seeds of 24, before it waited for both notes.
 That first form is kept as `known_issue_a_member_that_has_not_noted_that_it_left_counts_as_current`. No fix has been tried.
+
+Found by reading, and not staged: `left_since` skips a partition with no floor that is already in doubt, and the rebuilt map keeps that doubt's epoch. A value written after it is then served, though the restored successors have lost a later one.
