@@ -68,6 +68,13 @@ impl StateFile {
     }
 }
 
+impl Drop for StateFile {
+    fn drop(&mut self) {
+        // Closing is not enough: a child that another thread is starting shares the descriptor.
+        let _ = self.lock.unlock();
+    }
+}
+
 fn write_anew(folder: &Path, open_folder: &File, state: &State) -> io::Result<(File, usize)> {
     let frame = frame(state)?;
     let draft = folder.join(NAME).with_extension("new");
@@ -172,5 +179,15 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let _first = StateFile::open(folder.path()).unwrap();
         assert!(StateFile::open(folder.path()).is_err());
+    }
+
+    #[test]
+    fn the_lock_ends_with_the_registry_though_a_child_process_has_its_descriptor() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, _) = StateFile::open(folder.path()).unwrap();
+        let _between_fork_and_exec = file.lock.try_clone().unwrap();
+        assert!(StateFile::open(folder.path()).is_err());
+        drop(file);
+        StateFile::open(folder.path()).unwrap();
     }
 }
