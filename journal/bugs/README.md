@@ -163,6 +163,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [The cluster's oracle lets pass more than the three limits allow](oracle-excuses.md) | **partly fixed** |
+| [The embedded registry cannot be opened again while a child process starts, and a test fails by chance](a-child-keeps-the-registrys-lock.md) | fixed |
 | [A small step of etcd's clock counts as a restart, and can fail a test by chance](a-step-of-the-clock-ends-a-run.md) | fixed |
 | [A scenario of the short audit fails now and then, as it forbids a doubt that is right](an-audit-scenario-forbids-a-right-doubt.md) | fixed |
 | [After a crash of all, rounds left out peers that had opened, and a test could fail by chance](rounds-without-peers-that-have-opened.md) | fixed |
