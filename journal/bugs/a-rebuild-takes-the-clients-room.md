@@ -20,7 +20,7 @@ A disk takes no copies of a new partition beyond 95%, and the planner rounds a d
 
 That scene, unchanged, and `a_cancelled_move_does_not_hide_that_room_is_lacking`. Clients that create enough objects still get `Full` at 98%, so an unlucky seed could too.
 
-`steady_deletes_leave_a_pause_between_the_tries` counted every move as a try to relieve the full disk. On one seed, that disk now rightly gets two small partitions in exchange. The test no longer counts the first move of a partition onto it after it has caught up; its limit is the same. A second reader agreed that the old count was wrong, asked for that narrow form, and found the rounding, which has no test.
+`steady_deletes_leave_a_pause_between_the_tries` counted every move as a try to relieve the full disk. On one seed, that disk now rightly gets two small partitions in exchange. The test no longer counts the first move of a partition onto it after it has caught up; its limit is the same. A second reader agreed that the old count was wrong, asked for that narrow form, and found the rounding. Its test is `the_fill_of_a_disk_is_rounded_up`.
 
 ## Cost
 

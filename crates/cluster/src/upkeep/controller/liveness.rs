@@ -178,3 +178,24 @@ impl Liveness {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The planner would take the second to have 1% left below the 95% at which it refuses a move.
+    #[test]
+    fn the_fill_of_a_disk_is_rounded_up() {
+        let disk = |(id, used_bytes)| DiskReport {
+            disk: DiskId(id),
+            used_bytes,
+            capacity_bytes: 10_000,
+            ..DiskReport::default()
+        };
+        let disks = [(1, 9400), (2, 9401), (3, 9499)].map(disk).into();
+        let report = NodeReport { disks, ..NodeReport::default() };
+        let mut liveness = Liveness::default();
+        liveness.nodes.insert(NodeId(1), Heard { revision: 1, at: None, report });
+        assert_eq!(Vec::from_iter(liveness.obstacles().fill_percent.into_values()), [94, 95, 95]);
+    }
+}
