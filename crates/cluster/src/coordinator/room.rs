@@ -36,10 +36,20 @@ impl Coordinator {
         // A streamed body is taken in before its key is known.
         let replaces = (size_bytes <= self.node.config.window_bytes).then(|| key.clone());
         let ask = Op::Room { size_bytes, replaces };
-        let answers = join_all(members().map(|seat| self.ask_for_room(&route, seat, ask.clone())));
-        let answers = answers.await;
-        let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
-        if answers.iter().all(Result::is_ok) || ample > REPLICAS / 2 {
+        let ask_all = |asks_tripped: bool| {
+            let (route, ask) = (&route, &ask);
+            join_all(
+                members().map(move |it| self.ask_for_room(route, it, ask.clone(), asks_tripped)),
+            )
+        };
+        let mut answers = ask_all(false).await;
+        // A breaker says whom not to wait for, and is no reason to refuse. So only a put that hangs on
+        // a missing answer waits for a member that may be dead.
+        let at_best = |&it: &_| if it == Err(Refusal::Unreachable) { Ok(Room::Ample) } else { it };
+        if !is_enough(&answers) && is_enough(&Vec::from_iter(answers.iter().map(at_best))) {
+            answers = ask_all(true).await;
+        }
+        if is_enough(&answers) {
             return Ok(());
         }
         let mut verdict = Verdict::default();
@@ -53,10 +63,12 @@ impl Coordinator {
         route: &Route,
         seat: Seat,
         ask: Op,
+        asks_tripped: bool,
     ) -> Result<Room, Refusal> {
         let (disk, presence) = (route.disks[seat].disk, route.disks[seat].presence);
         let mut answer = None;
-        if presence == Presence::Up && !self.node.health.breaker(disk, Cost::Memory).is_tripped() {
+        let is_tripped = self.node.health.breaker(disk, Cost::Memory).is_tripped();
+        if presence == Presence::Up && (asks_tripped || !is_tripped) {
             let asked = self.node.ask(route, seat, ask);
             answer = self.node.env.runtime.within(self.node.config.behind_after, asked).await;
         }
@@ -70,4 +82,10 @@ impl Coordinator {
             _ => Ok(Room::Ample),
         }
     }
+}
+
+/// Whether every member has room, or most have ample room.
+fn is_enough(answers: &[Result<Room, Refusal>]) -> bool {
+    let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
+    answers.iter().all(Result::is_ok) || ample > REPLICAS / 2
 }

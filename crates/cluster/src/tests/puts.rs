@@ -2,7 +2,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_map::{Change, DiskId, PartitionId};
+use cairn_map::{Change, DiskId, PartitionId, Presence};
 use cairn_store::{Block, Version};
 use tokio::time::sleep;
 
@@ -357,10 +357,9 @@ async fn many_writers_of_one_key_all_succeed_within_two_reservations_each() {
     assert_eq!(stage.stat(1, "k").await.map(|stat| stat.version), highest);
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "every member is back")]
-async fn known_issue_a_put_is_refused_just_after_a_nearly_full_member_has_returned() {
-    let (stage, value) = (Stage::new().await, body(1, 10));
+/// Fills the disks, and has the breaker of the first trip. Gives the value of "k".
+async fn fill_and_miss_a_member(stage: &Stage) -> Bytes {
+    let value = body(1, 10);
     stage.put("k", &value).await.unwrap();
     for name in (0..).map(|number: u32| number.to_string()) {
         if stage.put(&name, &body(2, WINDOW)).await == Err(Error::Full) {
@@ -372,6 +371,44 @@ async fn known_issue_a_put_is_refused_just_after_a_nearly_full_member_has_return
     for _ in 0..6 {
         stage.get("k").await.unwrap();
     }
+    value
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_is_taken_just_after_a_nearly_full_member_has_returned() {
+    let stage = Stage::new().await;
+    let value = fill_and_miss_a_member(&stage).await;
     stage.down(&[]);
     stage.put("k", &value).await.expect("every member is back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_put_that_needs_its_answer_waits_for_a_nearly_full_member_that_is_silent() {
+    let (stage, patience) = (Stage::new().await, Stage::config().behind_after);
+    let value = fill_and_miss_a_member(&stage).await;
+    stage.obstruct(&[(1, "", Fate::Ignored)]);
+    let (put, took) = timed(stage.put("new", &body(2, WINDOW))).await;
+    assert_eq!((put, took < patience), (Err(Error::Full), true));
+    let (put, took) = timed(stage.put("k", &value)).await;
+    assert_eq!((put, took < 2 * patience), (Err(Error::Unavailable), true));
+
+    let (disk, opened_at) = (DiskId(1), stage.client.node.map().seated(DiskId(1)).opened_at);
+    stage.change(Change::SetPresence { disk, opened_at, presence: Presence::Silent }).await;
+    stage.client.node.refresh().await.unwrap();
+    let (put, took) = timed(stage.put("k", &value)).await;
+    assert_eq!((put, took < patience), (Err(Error::Unavailable), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_for_which_two_have_ample_room_does_not_wait_for_a_nearly_full_member() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.client.node.health.set_nearly_full(DiskId(1), true);
+    stage.down(&[1]);
+    for _ in 0..6 {
+        stage.get("k").await.unwrap();
+    }
+    stage.obstruct(&[(1, "", Fate::Ignored)]);
+    let (put, took) = timed(stage.put("k", &body(2, 10))).await;
+    assert_eq!((put.map(drop), took < Stage::config().behind_after), (Ok(()), true));
 }
