@@ -86,7 +86,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [Puts fail for a moment after a nearly full member has returned](a-nearly-full-member-is-not-asked.md) | **open** |
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
@@ -107,6 +106,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`](a-late-drive-and-dev-without-a-registry.md) | fixed |
 | [A long get fails after 20 s if its source is cut off just as its key is overwritten](a-long-get-loses-its-source-and-its-version.md) | fixed |
 | [A lost disk with a removed bucket's tombstone and its restored members wait for each other](a-lost-disk-and-a-round-wait-for-each-other.md) | fixed |
+| [Puts fail for a moment after a nearly full member has returned](a-nearly-full-member-is-not-asked.md) | fixed |
 | [The registry cannot be rebuilt if two histories gave one node different ids](a-node-with-two-ids-blocks-a-rebuild.md) | fixed |
 | [`rebuild-registry` overwrites another cluster's registry](a-rebuild-overwrites-another-cluster.md) | fixed |
 | [A rebuild with too little room goes past 95%, and puts are refused](a-rebuild-takes-the-clients-room.md) | fixed |
