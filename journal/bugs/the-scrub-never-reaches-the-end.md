@@ -1,6 +1,6 @@
 # The scrub starts again whenever a disk is opened, and is too slow for a full one
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: fixed.
 
 ## How it showed
 
@@ -14,20 +14,19 @@ The scrub's place was only in memory, and its rate was a constant, with the time
 
 - The manifest keeps the place. The scrub takes a checkpoint after each 2 GiB, so a crash costs it little. `cairn admin scrub` starts from the first extent.
 - Unless `scrub_rate` is set, a pass is planned to take 90% of `scrub_every` at most, and makes up for time that it has lost to clients.
-- The scrub waits five minutes after each opening. It waited an hour, so a disk that was restarted more often than that was never scrubbed.
+- The scrub waits five minutes after an opening, and no longer an hour. The disk notes when that wait began, and forgets it when a pass ends. So further restarts do not put the scrub off.
+- The place is saved after the first extent, and then each time that the work has doubled. Otherwise a disk that crashed before each 2 GiB, which is four minutes at the least rate, got no further.
+- The index has no saved place. If a restart cuts its reading short, a second try starts at a random block, and after that the objects have their turn again.
 
-Its reads still have the lowest priority, so a disk that clients saturate all week is scrubbed more slowly.
-
-## What is left
-
-A disk that never stays open for five minutes is scrubbed only on command, as the wait begins again at each opening: `known_issue_a_disk_that_is_restarted_every_four_minutes_is_never_scrubbed`.
+Its reads still have the lowest priority, so a disk that clients saturate all week is scrubbed more slowly. To get any further, a disk must stay open for long enough to look up and read one extent.
 
 ## Test
 
-`sim/tests/store/scrub.rs`, and `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` (`cluster`), which checks the pacing alone. `rot_is_found_and_mended_within_six_minutes_of_a_restart` (`sim`).
+`sim/tests/store/scrub.rs`, and `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` (`cluster`), which checks the pacing alone. `sim/tests/cluster/scrubs.rs` has the wait, in `a_disk_that_is_restarted_every_four_minutes_is_scrubbed` and two more.
 
 ## Cost
 
 By arithmetic, about 25 MiB/s on a full disk of 16 TB, which is an eighth of its time. A disk that takes over five minutes to catch up now pays that meanwhile. The disk format is now 3; format 2 is still read, and 13e223f refuses a disk that this release has opened.
 
-Attacked: only read. Nothing was found.
+The note is one small write after an opening, and one after a pass. A pass takes a few more checkpoints. A disk that is restarted again before its pass has ended is scrubbed while it catches up.
+Two restarts during the reading of the index leave the rest of it for the next pass.

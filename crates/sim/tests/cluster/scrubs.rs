@@ -28,8 +28,7 @@ fn rot_is_found_and_mended_within_six_minutes_of_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the scrub has not found the rot")]
-fn known_issue_a_disk_that_is_restarted_every_four_minutes_is_never_scrubbed() {
+fn a_disk_that_is_restarted_every_four_minutes_is_scrubbed() {
     holds_with(as_in_production, async |stage| {
         stage.client(WRITER).put(KEY, 200).await.expect("all are well");
         sleep(ms(10_000)).await;
@@ -39,6 +38,19 @@ fn known_issue_a_disk_that_is_restarted_every_four_minutes_is_never_scrubbed() {
             sleep(ms(240_000)).await;
         }
         assert_eq!(counted("repairs"), 1, "the scrub has not found the rot");
+        Ok(())
+    });
+}
+
+#[test]
+fn once_a_pass_has_ended_a_disk_that_opens_is_left_in_peace_again() {
+    holds_with(as_in_production, async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        sleep(ms(310_000)).await;
+        rot_at_a(&stage).await;
+        stage.restart(A);
+        sleep(ms(30_000)).await;
+        assert_eq!(counted("repairs"), 0);
         Ok(())
     });
 }

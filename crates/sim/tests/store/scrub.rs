@@ -52,3 +52,39 @@ fn a_scrub_that_is_rewound_reads_what_it_had_passed() {
     assert_eq!(disk.wait(disk.store.scrub(u64::MAX)), Ok(true));
     assert_eq!(disk.events.lock().len(), 1);
 }
+
+/// Has the disk scrub `bytes` and lose its power, until it finds rot. Gives whether it did.
+fn finds_rot_between_power_cuts(disk: &mut Fixture, bytes: u64) -> bool {
+    (0..100).any(|_| {
+        disk.wait(disk.store.scrub(bytes)).unwrap();
+        disk.settle();
+        let has_found = !disk.events.lock().is_empty();
+        disk.restart(Crash::Power).unwrap();
+        has_found
+    })
+}
+
+#[test]
+fn a_disk_that_keeps_crashing_long_before_a_checkpoint_is_due_is_scrubbed_to_its_end() {
+    let mut disk = Fixture::new(64);
+    (0..100).for_each(|n| drop(disk.put(n, 1, &body(n, 10_000))));
+    disk.restart(Crash::Power).unwrap();
+    disk.flip(disk.find(&body(99, 10_000)[..100])[0]);
+    assert!(finds_rot_between_power_cuts(&mut disk, 50_000));
+}
+
+#[test]
+fn a_disk_that_never_stays_open_for_its_whole_index_still_has_its_objects_scrubbed() {
+    let mut disk = Fixture::new(128);
+    (0..10).for_each(|n| drop(disk.put(n, 1, &body(n, 10_000))));
+    (0..1500).for_each(|n| drop(disk.delete(format!("{:x}", body(n, 50)), 1)));
+    disk.restart(Crash::Power).unwrap();
+    // That is past the objects, and short of the end of the index.
+    assert_eq!(disk.wait(disk.store.scrub(150_000)), Ok(false));
+    disk.wait(disk.store.checkpoint()).unwrap();
+    disk.restart(Crash::Power).unwrap();
+    assert_eq!(disk.wait(disk.store.scrub(50_000)), Ok(false));
+    disk.restart(Crash::Power).unwrap();
+    disk.flip(disk.find(&body(0, 10_000)[..100])[0]);
+    assert!(finds_rot_between_power_cuts(&mut disk, 50_000));
+}

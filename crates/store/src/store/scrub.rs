@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use cairn_disk::Priority;
+use rand::Rng;
 
 use super::extent_scan::{ExtentScanner, Purpose};
 use super::operation::Reply;
@@ -28,6 +29,8 @@ pub struct Scrub {
     pub verified_to: ExtentId,
     /// What has been verified since a checkpoint last saved that.
     unsaved_bytes: u64,
+    /// And what was verified before that, since this pass began or was resumed.
+    saved_bytes: u64,
     /// What is left of the index, once the chunks are done.
     index: Option<VecDeque<(RunId, Side, Mirrored)>>,
     /// What the read of the index that is in flight covers.
@@ -46,7 +49,7 @@ impl Scrub {
     }
 
     pub fn save_place(&mut self) -> ExtentId {
-        self.unsaved_bytes = 0;
+        self.saved_bytes += std::mem::take(&mut self.unsaved_bytes);
         self.verified_to
     }
 
@@ -95,10 +98,12 @@ impl Store {
         }
     }
 
-    /// A disk that takes no writes would otherwise never save the scrub's place.
+    /// A disk that takes no writes would otherwise never save the scrub's place. It is saved more
+    /// often at first, so that a disk which keeps crashing keeps about half of what it gets done.
     fn scrub_up_to(&mut self, extent: ExtentId) {
         self.scrub.verified_to = extent;
-        if self.scrub.unsaved_bytes >= SCRUBBED_PER_LOGGED * self.config.checkpoint_bytes {
+        let most_bytes = SCRUBBED_PER_LOGGED * self.config.checkpoint_bytes;
+        if self.scrub.unsaved_bytes >= self.scrub.saved_bytes.max(1).min(most_bytes) {
             self.checkpoints.request();
         }
     }
@@ -140,8 +145,17 @@ impl Store {
                 let copies = move |side| run.stored().map(move |stored| (run.id, side, stored));
                 [Side::First, Side::Second].into_iter().flat_map(copies)
             });
-            self.scrub.index = Some(copies.collect());
-            self.scrub.verified_to = ExtentId(self.medium.geometry.extents());
+            let mut copies: VecDeque<_> = copies.collect();
+            let end = ExtentId(self.medium.geometry.extents());
+            // No place in the index is saved, and the disk may never stay open for all of it. So a
+            // second try starts anywhere, and there is no third before the chunks have had their turn.
+            let is_second_try = self.scrub.verified_to == end;
+            if is_second_try {
+                copies.rotate_left(self.nonces.random_range(0..=copies.len()));
+            }
+            self.scrub.verified_to = if is_second_try { ExtentId(0) } else { end };
+            self.checkpoints.request();
+            self.scrub.index = Some(copies);
             self.scrub.scanner = ExtentScanner::default();
         } else {
             let taken = self.begin_indexing(Purpose::Scrub, live, &[]);

@@ -1,6 +1,11 @@
 //! Reading every disk through now and then, to find rot while its peers can still mend it.
 
+use std::pin::pin;
 use std::time::Duration;
+
+use cairn_store::{Error, Handle, Key, Version};
+use futures::FutureExt;
+use futures::future::{Either, select};
 
 use super::ServingDisk;
 use crate::counters::Event;
@@ -14,6 +19,8 @@ const STEP_BYTES: u64 = 1 << 20;
 /// with little on it is read at the least rate.
 const PLANNED_SHARE: f64 = 0.9;
 const LEAST_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// The first wait is noted on the disk when one part in so many of it is over: a second, by default.
+const NOTED_AFTER_SHARE: u32 = 300;
 
 /// When the steps of one pass are due.
 struct Pace<'a> {
@@ -39,18 +46,19 @@ impl Host {
     pub(super) async fn keep_scrubbing(&self, disk: &ServingDisk) {
         let (upkeep, runtime) = (&self.upkeep, &self.node.env.runtime);
         let store = &disk.replica.store;
-        let mut due = runtime.now() + upkeep.first_scrub_after.min(upkeep.scrub_every);
+        let mut wait = self.wait_after_opening(store).boxed();
         let job = self.node.disk_job("scrub", disk.id(), "passes");
         loop {
-            if runtime.within(due - runtime.now(), disk.scrub_now.notified()).await.is_some() {
+            if let Either::Left(_) = select(pin!(disk.scrub_now.notified()), wait).await {
                 store.rewind_scrub();
             }
-            due = runtime.now() + upkeep.scrub_every;
+            let due = runtime.now() + upkeep.scrub_every;
             job.set_left(1);
             let mut pace = Pace { upkeep, next_step: runtime.now() };
             while let Ok(finished) = store.scrub(STEP_BYTES).await.inspect_err(|it| job.fail(it)) {
                 if finished {
                     self.node.counters.note(Event::Scrub);
+                    end_wait(store).await.ok();
                     break;
                 }
                 job.add_bytes(STEP_BYTES);
@@ -59,8 +67,43 @@ impl Host {
             }
             self.gather_partial_writes(&job, disk, |_| true).await;
             job.advance(1);
+            wait = self.sleep(due - runtime.now()).boxed();
         }
     }
+
+    /// The wait counts from the first opening since a pass ended, or a disk that is restarted often
+    /// would never be scrubbed. A jump of the clock can shorten it, or put it off once.
+    async fn wait_after_opening(&self, store: &Handle) {
+        let (upkeep, runtime) = (&self.upkeep, &self.node.env.runtime);
+        let wait = upkeep.first_scrub_after.min(upkeep.scrub_every);
+        let (due, opened_ms) = (runtime.now() + wait, runtime.wall_ms());
+        self.sleep(wait / NOTED_AFTER_SHARE).await;
+        if let Ok(began_ms) = begin_wait(store, opened_ms).await {
+            let waited = Duration::from_millis(opened_ms.abs_diff(began_ms));
+            self.sleep(due - (runtime.now() + waited.min(wait))).await;
+        }
+    }
+}
+
+/// Of a tombstone, as those can be written to a full disk. Its counter is when the wait began.
+fn wait_key() -> Key {
+    crate::key::local(b"scrub")
+}
+
+/// Gives when the wait began, which is `now_ms` unless one is under way.
+async fn begin_wait(store: &Handle, now_ms: u64) -> Result<u64, Error> {
+    if let Some(note) = store.stat(wait_key()).await? {
+        return Ok(note.version.counter);
+    }
+    let version = Version { counter: now_ms, ..Version::default() };
+    store.delete_when_full(wait_key(), version).await.map(|_| now_ms)
+}
+
+async fn end_wait(store: &Handle) -> Result<(), Error> {
+    if let Some(note) = store.stat(wait_key()).await? {
+        store.forget(wait_key(), note.version).await?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
