@@ -117,6 +117,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A node never answers a roll call while somebody keeps offering it a drive that it cannot use](a-roll-call-in-step-with-an-operator.md) | fixed |
 | [A streamed put that begins just after a move has ended fails if one node is away](a-streamed-put-misses-a-ratification.md) | fixed |
 | [During a restore the next step is not named, or the advice gives up healthy disks](advice-that-misleads-an-operator.md) | fixed |
+| [`accept-survivors` says that it has accepted, and the partition is in doubt again at once](an-acceptance-is-undone-by-a-round.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
 | [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |

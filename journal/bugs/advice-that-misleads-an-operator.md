@@ -25,3 +25,5 @@ All of these showed while [following the runbooks](../following-the-runbooks.md)
 
 Attacked: the refusal went by whether `status` answered. So it let through a running node that was opening its disks or had no map, and it refused for ever a dead node whose address had gone to its successor.
 Now any answer counts, unless `cluster.json` has a node that stays at the same address: `a_rebuild_takes_no_node_for_gone_that_is_running_but_has_no_map_yet`, `a_rebuild_leaves_out_a_dead_node_whose_address_another_has_taken`.
+
+Each rule of `rebuild-registry` was later left out in turn, and a test failed each time: the refusal, its two repairs, the error for an unreachable registry, the wait for all of `cluster.json`, declaring the disks in `--without` lost, and sparing those that are in `--with` too.

@@ -61,15 +61,33 @@ Attacked: two more scenes lost an acknowledged put.
 | A former member ran through the rebuild, and revived the bucket. A hand-over that had begun before still took the object for garbage, and erased it | 7 of 24 | The pass starts again | `a_former_member_does_not_erase_the_object_that_it_has_just_revived_a_bucket_for` |
 | The history with the removal had been rebuilt before it, so its map had no digest to hold a vow against. All three disks had counted further than it knew, and passed for current | 24 of 24 | After a rebuild a stamp leaps to its epoch, so such a disk is old. Stamps then take three more bytes | `a_registry_from_after_a_rebuild_and_a_removal_does_not_erase_what_another_history_put` |
 
+Second reading: the stamp's leap and the pass that starts again held, by reading only.
+
+## When a disk cannot tell that the registry is of another history
+
+Two more scenes lost a put, on 24 seeds of 24.
+
+**The registry is 32,768 epochs or more beyond the disk**, and so no longer has the digest of its vow. Such a disk now takes every removal that it has not noted for unsure (`Map::has_outrun`).
+It goes by its stamp too, which each opening and round raises, and only when it opens. A disk that serves opens again if its node's map leaps that far.
+The tests are `nor_does_one_from_long_after_the_removal` and `nor_does_that_if_the_disk_serves_through_both_restores`.
+
+**The members are [turned back with their memory](machines-turned-back-with-their-memory.md)** to before the removal, and take a put before they reach the registry. They cannot refuse it, but they can keep it.
+A removal follows a listing in which two members had no value. So before a member sweeps a value away, it asks the others. If all have one, it revives the bucket. Until one is seen to lack it, the bucket's keys stay.
+The tests are `machines_that_are_turned_back_with_their_memory_revive_the_bucket_that_they_took_a_put_into` and `they_keep_that_put_while_one_of_them_is_away`.
+
+**Cost.** One new message, `LookUpAfter`, which only a disk with a value of a removed bucket sends. With no restore at all, a removed bucket can now come back, private and in doubt, in two ways:
+
+- A disk missed its deletes and its removal, and opens 32,768 epochs or more after its last round.
+- A failed put was copied to both other members between the last listing and the removal.
+
 ## What is left
 
-The fix rests on a disk telling that the registry is of another history. In two cases it cannot, and a put is lost. In both, the bucket had been removed before the put was sent.
+The put is still lost if other disks have taken the seats of those that are turned back:
+`known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket`.
 
-**The registry is more than 32,768 epochs beyond the disk's vow**, and so no longer has its digest.
-`known_issue_a_registry_from_long_after_a_removal_erases_the_copy_on_a_disk_that_ran_through` shows it. Two rules fell to reasoning, and were not built. To ask for a rebuild whenever a vow is too old to
-check would stop healthy disks, whose vows may be months old. To take every removal for unsure then would bring a bucket back whenever such a disk had missed its deletes.
+Compare a run in which the three take the put first, and are then cut off and replaced. Their successors delete the key and remove the bucket. The three return with the same keys in both runs, and the successors have none.
+The attempt was to have such a disk take every removal for unsure. It mends the scene, and was undone, as it takes back an acknowledged removal whenever a replaced disk returns:
+`a_late_revival_does_not_undo_a_later_removal` fails with it on 24 seeds of 24.
 
-**The members are [turned back with their memory](machines-turned-back-with-their-memory.md)** to before the removal, and take the put before they reach the registry.
-`known_issue_machines_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket` shows it. They cannot tell that from an outage of the registry, through which puts are promised to work.
-
-Second reading: the stamp's leap and the pass that starts again held, by reading only.
+A node that has reported since its snapshot can tell the two runs apart, as the registry has a report that it does not remember. It could then take every removal for unsure. That was not tried: it would have to check before it notes
+any removal, and the simulator, which cannot copy a process, can stage former members only by declaring them lost, after which they are in no report.

@@ -14,13 +14,14 @@ A lease is no help, as their clocks and timers go back too. Likewise, a registry
 
 ## Attempts
 
-Only a call to somebody else, on every read, tells the two runs apart. So a fix is not strictly impossible, but each get would wait for the registry, and none could be served while
-that is down, which breaks another promise. [Hearing the third member](../hearing-the-third-member.md) closed the cases in which fewer machines go back.
+Only a call to somebody else, on every read, tells the two runs apart, and any other node may have been turned back too. That leaves the registry. So compare a run in which it is down and all nodes are well
+with one in which all were turned back and cannot reach it. To refuse in both is to stop serving whenever the registry does, which breaks promise [S](../../docs/promises.md). No fix keeps both promises. [Hearing the third member](../hearing-the-third-member.md) closed the cases in which fewer machines go back.
 
 ## With the registry
 
 Only a node that went down together with the registry [waits for the others](a-restored-registry-is-believed.md). A registry that is turned back with its memory keeps its run, so to restored machines it is as if they alone
-had lost power. By reasoning, so does an etcd whose keys are put back while it runs. Nodes that are turned back with their memory seem to have run through a restart of the registry. Service is promised in both cases, with a node away.
+had lost power. By reasoning, so does an etcd whose keys are put back while it runs. Nodes that are turned back with their memory seem to have run through a restart of the registry.
+In each case the nodes in reach have the same bytes as in a run with no restore, in which one machine is dead. To refuse in both is to stop whenever a machine fails for good across a power cut of the nodes, or a restart of the registry. Promise S forbids both.
 
 ## Test
 

@@ -8,7 +8,7 @@ as the copies on the disks may be when only [a slow backup](a-slow-backup-lacks-
 **Cause.** The rebuilt map seats the first three disks, which have forgotten the partition. Each has a note that it left, but [told the map](members-that-left-after-the-backup.md) only if the partition had a floor.
 One in which nothing was ever deleted has none.
 
-**Fix.** In `FloorNotes::left_since`, a disk with such a note tells the map with no floor too, unless the partition is in doubt already.
+**Fix.** In `FloorNotes::left_since`, a disk with such a note tells the map with no floor too.
 
 **Test.** `members_that_have_left_a_partition_do_not_answer_for_its_lost_keys`, in `crates/sim/tests/cluster/slow_backups.rs`, and
 `no_old_value_is_served_if_two_members_have_left_and_their_successors_go_back`, in `roll_call.rs`.
@@ -34,12 +34,27 @@ So no rule can heal the one unasked and give errors in the other.
 A rule could tell the first scene from these two, as its successors show no sign of a finished move. It would need a new message and a change to the map, and it would serve the second test's old value,
 which only the first of the [limits](../../docs/promises.md#limits) excuses. It was not tried.
 
+## Members that have no note
+
+A disk has no note until it begins to forget, and none if it was away. It still has its keys then, but lacks later writes. It counted as current, so a write that the successors had lost was missed.
+Four things were wrong. Without its rule, each test fails on so many of its 24 seeds.
+
+| What was wrong | The rule now | Test in `roll_call.rs` | Seeds |
+|---|---|---|---|
+| The successors' folders had a later map, but the rebuild had not asked those nodes: they were unknown, or at new addresses | A node that starts under a roll call with such a map says who has left its partitions (`Map::leavings_known_to`). Its disks' stamps show which map is later | `a_member_that_has_not_noted_that_it_left_does_not_count_as_current` | 3 |
+| | | `nor_do_members_that_have_gone_back_to_before_they_left`, `nor_does_it_if_the_rebuild_could_not_ask_the_nodes_that_know` | 24 |
+| For a second after a move, no folder need have its end. The folders of those that took the write need not be restored for this | A disk acknowledges a write only when its node has saved a map with the partition's present seats | `nor_does_one_whose_move_had_only_just_ended` | 22 |
+| A note was passed over if the partition had no floor and was in doubt. The copy's doubt was older than the value that was then served | That exception is gone | `members_that_have_left_cast_a_new_doubt_where_the_saved_maps_have_an_old_one` | 24 |
+
+Those fixes showed the fourth: [an acceptance could be undone at once](an-acceptance-is-undone-by-a-round.md).
+
+**Cost.** After a partition's seats change, the first write to each of its disks may wait for one save of the map. That was not timed.
+Members that have gone back to before their notes now cast the needless doubt too. So `so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks` now accepts the survivors, and checks that the last put is served.
+To ask first whether the successor has lost anything would spare that, and would miss a disk that goes back, or fails to open, a moment later.
+
 ## What is left
 
-A disk that left under an earlier release has no note. With no floor it cannot be told from a member of an empty partition, so it is still believed. No record of the loss is left then, which is that same limit.
+The [needless doubt](#cost).
 
-Nor has a disk a note until it begins to forget. It still has its keys then, but may lack later writes. So if only one member has a note there is no doubt,
-and a write that the successors have lost is missed. The second test showed that on 6 seeds of 24, before it waited for both notes.
-That first form is kept as `known_issue_a_member_that_has_not_noted_that_it_left_counts_as_current`. No fix has been tried.
-
-Found by reading, and not staged: `left_since` skips a partition with no floor that is already in doubt, and the rebuilt map keeps that doubt's epoch. A value written after it is then served, though the restored successors have lost a later one.
+If no member has a note, as under an earlier release, and the successors' folders go back with their disks, no record of the loss is left. That is the first of the [limits](../../docs/promises.md#limits).
+A node that is given up with `--without`, and returns after the roll call, is the second.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Epoch;
 
 /// How many epochs back two histories can be told apart.
-const TRAIL_EPOCHS: usize = 1 << 15;
+pub(crate) const TRAIL_EPOCHS: usize = 1 << 15;
 
 /// An epoch of one history.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_table::DiskTable;
-use crate::history::{Landmark, Trail};
+use crate::history::{Landmark, TRAIL_EPOCHS, Trail};
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
@@ -299,6 +299,12 @@ impl Map {
     /// `epoch`, as this map's history had it.
     pub fn landmark(&self, epoch: Epoch) -> Landmark {
         self.trail.landmark(epoch)
+    }
+
+    /// Whether `epoch` is so long ago that this map cannot tell another history's from its own. The
+    /// epochs before a rebuild do not count, as that stands in for all their histories.
+    pub fn has_outrun(&self, epoch: Epoch) -> bool {
+        self.rebuilt_at <= epoch && self.epoch.0.saturating_sub(epoch.0) >= TRAIL_EPOCHS as u64
     }
 
     /// Whether this map has reached `landmark`, and by no other way.

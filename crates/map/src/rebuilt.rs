@@ -1,8 +1,9 @@
 //! Going on from a node's copy of the map, when the registry has lost its own.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::{Bucket, DiskId, Epoch, Map, Partition, PartitionId};
+use crate::{Bucket, Change, Disk, DiskId, Epoch, Map, Partition, PartitionId};
 
 /// More epochs than any copy can lag by. Disks may hold versions from all of those.
 const EPOCH_MARGIN: u64 = 1 << 24;
@@ -77,6 +78,34 @@ impl Map {
             }
     }
 
+    /// What the node called `name` must tell a roll call, if the map that it had `saved` is later than
+    /// the copy that this one was rebuilt from: the members that have left its partitions since.
+    ///
+    /// They may never have heard of that, and its own disks may have lost what they took in their place.
+    pub fn leavings_known_to(&self, name: &str, saved: &Self) -> Vec<Change> {
+        let node = saved.node_named(name).filter(|_| saved.epoch < self.rebuilt_at);
+        let is_later = |own: &&Disk| match self.disk(own.id) {
+            Some(it) => it.stamp < own.stamp,
+            None => self.has_skipped(own.id),
+        };
+        let disks = node.into_iter().flat_map(|it| saved.disks_of(it.id)).filter(is_later);
+        let mut left = BTreeMap::<_, BTreeSet<_>>::new();
+        for (piece, then) in disks.flat_map(|it| saved.partitions_of(it)) {
+            // A half of a partition that has split keeps the low bits of its number.
+            let id = PartitionId(piece.0 % self.partition_count().max(1));
+            // A later floor shows that the copy went on from an earlier rebuild.
+            if self.awaits_roll_call(id)
+                && self.partition(id).is_some_and(|it| it.floor <= saved.epoch)
+            {
+                for disk in self.settled_members(id).filter(|&it| then.seat_of(it).is_none()) {
+                    left.entry(disk).or_default().insert(id);
+                }
+            }
+        }
+        let recall = |(disk, ids)| Change::RecallLeaving { disk, partitions: Vec::from_iter(ids) };
+        left.into_iter().map(recall).collect()
+    }
+
     /// Whether a rebuild passed over this id, which the map lacks. If not, its disk was removed.
     ///
     /// The gap that it lies in begins with the ids of removed disks, and the rest is whole margins.
@@ -111,7 +140,7 @@ impl Map {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Change, ClusterId};
+    use crate::ClusterId;
 
     /// Otherwise one node that has lost its folder could cost the cluster all its access keys.
     #[test]

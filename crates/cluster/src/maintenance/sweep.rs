@@ -2,16 +2,19 @@
 //! uploads, parts that outlived their upload, tags that outlived their object, claims whose
 //! coordinator has gone, and salvaged values that have been replaced.
 
-use cairn_map::{BucketId, Map};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cairn_map::{BucketId, Map, REPLICAS};
 use cairn_store::{Key, Version};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::Maintenance;
 use crate::Error;
 use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
-use crate::message::Refusal;
+use crate::message::{Answer, Question, Refusal};
 
 const PAGE_ENTRIES: usize = 256;
 
@@ -50,16 +53,20 @@ impl Maintenance {
     async fn sweep(&self) -> Result<(), Refusal> {
         self.replica.catalog.revive().await?;
         let mut next = Some(key::bucket_start(BucketId(1)));
+        let mut spared = BTreeSet::new();
         while let Some(start) = next {
             let page = self.replica.store.scan(start, None, PAGE_ENTRIES).await?;
             next = page.next;
             let map = self.node.map();
-            let (mut removed, mut claims) = (Vec::new(), Vec::new());
+            let (mut removed, mut objects, mut claims) = (Vec::new(), Vec::new(), Vec::new());
             let mut last_upload = None;
             for (key, stat) in page.entries {
                 let Some(parsed) = Parsed::of(&key) else { continue };
                 if map.removed_buckets().contains(&parsed.bucket) {
-                    if !self.may_be_wanted(&map, &key) {
+                    if !self.may_be_wanted(&map, &key) && !spared.contains(&parsed.bucket) {
+                        objects.extend(
+                            key::may_revive_its_bucket(&map, &key, &stat).then(|| key.clone()),
+                        );
                         removed.push((key, stat.version));
                     }
                 } else if parsed.kind == Kind::Object {
@@ -81,10 +88,62 @@ impl Maintenance {
                     self.review_upload(&key).await;
                 }
             }
+            // A bucket's objects sort before their parts.
+            spared.extend(self.buckets_to_spare(&map, objects).await?);
+            removed.retain(|(key, _)| key::bucket_of(key).is_none_or(|it| !spared.contains(&it)));
             self.drop_removed(&map, removed).await?;
             self.settle_abandoned(claims).await?;
         }
         Ok(())
+    }
+
+    /// The removed buckets of those `objects` that no other member is seen to lack. If all have one,
+    /// its bucket is revived.
+    ///
+    /// The bucket was seen to be empty on two members. So machines that were turned back with their
+    /// memory have taken a put since, or a failed one was copied to both while it was closed.
+    async fn buckets_to_spare(
+        &self,
+        map: &Arc<Map>,
+        objects: Vec<Key>,
+    ) -> Result<BTreeSet<BucketId>, Refusal> {
+        let own = self.replica.disk;
+        let mut by_peers = BTreeMap::<_, Vec<_>>::new();
+        for key in objects {
+            let seats =
+                key::partition(map, &key).and_then(|id| map.partition(id)).map(|it| it.seats);
+            let Some(seats) = seats.filter(|it| it.contains(&own)) else { continue };
+            let peers = seats.into_iter().filter(|&it| it != own && !map.seated(it).is_lost());
+            by_peers.entry((Vec::from_iter(peers), key::bucket_of(&key))).or_default().push(key);
+        }
+        let mut spared = BTreeSet::new();
+        for ((peers, bucket), keys) in by_peers {
+            let Some(bucket) =
+                bucket.filter(|it| peers.len() >= REPLICAS / 2 && !spared.contains(it))
+            else {
+                continue;
+            };
+            let ask = async |&disk| {
+                let question =
+                    Question::LookUpAfter { disk, epoch: map.epoch(), keys: keys.clone() };
+                let (limit, node) = (self.node.config.quorum_timeout, map.seated(disk).node);
+                match self.node.ask_within(limit, node, question).await {
+                    Some(Answer::Stats(stats)) if stats.len() == keys.len() => Some(stats),
+                    _ => None,
+                }
+            };
+            let answers: Vec<_> =
+                join_all(peers.iter().map(ask)).await.into_iter().flatten().collect();
+            let is_on_all =
+                |at: usize| answers.iter().all(|it| it[at].is_some_and(|it| it.object.is_some()));
+            if (0..keys.len()).any(is_on_all) {
+                spared.insert(bucket);
+                if answers.len() == peers.len() {
+                    self.replica.catalog.revive_one(map.clone(), bucket).await?;
+                }
+            }
+        }
+        Ok(spared)
     }
 
     /// Settles those of `claims` that stand still for a while. To finish a write whose coordinator

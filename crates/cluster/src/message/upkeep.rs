@@ -66,6 +66,8 @@ pub(crate) enum Question {
     /// The bytes of this very value from `offset` to the end of their block, or else its metadata. With
     /// no `disk`, from any that the node can read, even a lost one. Gives [`Answer::Piece`].
     Piece { disk: Option<DiskId>, key: Key, value: Stat, offset: Option<u64> },
+    /// Reach this epoch, finish what was accepted before, and [look up](Self::LookUp) these keys.
+    LookUpAfter { disk: DiskId, epoch: Epoch, keys: Vec<Key> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,7 +116,7 @@ impl Question {
     }
 
     pub fn is_listing(&self) -> bool {
-        matches!(self, Self::List { .. } | Self::LookUp { .. })
+        matches!(self, Self::List { .. } | Self::LookUp { .. } | Self::LookUpAfter { .. })
     }
 }
 

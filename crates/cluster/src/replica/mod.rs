@@ -342,7 +342,17 @@ impl Handler<'_> {
     /// The same for a write to the disk, which must not forget that map either.
     async fn acknowledge_flushed(&self, key: &[u8], write: BoxFuture<'_, Response>) -> Response {
         let vow = self.replica.vow.raise(&self.replica.store, self.node, self.target.basis, key);
-        self.acknowledge(async { Ok(futures::try_join!(vow, write)?.1) }).await
+        let reply = self.acknowledge(async { Ok(futures::try_join!(vow, write)?.1) }).await?;
+        // Or a rebuilt map could still seat a member that has left, and take it for a witness.
+        let seated_at = {
+            let map = self.node.peek_map();
+            key::partition(&map, key).and_then(|id| map.partition(id)).map(|it| it.seated_at)
+        };
+        let guard = &self.replica.guard;
+        if let Some(epoch) = seated_at.filter(|&it| it > guard.secured()) {
+            Box::pin(guard.archive_through(epoch)).await.map_err(|_| Refusal::Unreachable)?;
+        }
+        Ok(reply)
     }
 
     /// The key's version, once all that was admitted in earlier epochs has been written.

@@ -12,6 +12,7 @@
 //!
 //! A removal that the map has from a disk, or from before a rebuild, may be of another history than
 //! this disk's writes. Nothing tells those from writes whose deletes it missed, so they revive it too.
+//! That goes for every removal if the map is too far beyond the disk to check its history.
 //!
 //! All of this is kept in tombstones, as those can be written to a full disk.
 
@@ -77,6 +78,11 @@ impl Catalog {
     /// Gives the map the entries that it lacks, and returns all that the disk has. It waits for the
     /// registry only if there are any.
     pub async fn recall(&self) -> Result<BTreeSet<CatalogEntry>, Error> {
+        self.recall_since(self.node.map().epoch()).await
+    }
+
+    /// The same, for a disk that has `seen` no later epoch.
+    pub async fn recall_since(&self, seen: Epoch) -> Result<BTreeSet<CatalogEntry>, Error> {
         let entries = self.read().await?;
         let rose_at = match self.noted_floor().await {
             // A lost leaf of the index must not cost the entries that lie in others.
@@ -97,7 +103,9 @@ impl Catalog {
             let mut revivals = map.revivals(&entries);
             // A disk that has noted a removal forgets that before it takes another write.
             let is_unnoted = |&&id: &&_| !entries.contains(&CatalogEntry::Removed(id));
-            let unsure: Vec<_> = map.unsure_removals().iter().filter(is_unnoted).copied().collect();
+            let unsure =
+                if map.has_outrun(seen) { map.removed_buckets() } else { map.unsure_removals() };
+            let unsure: Vec<_> = unsure.iter().filter(is_unnoted).copied().collect();
             for bucket in unsure {
                 let has_a_value = |_: &Key, stat: &Stat| stat.object.is_some();
                 revivals.extend(self.revival_if(&entries, bucket, has_a_value).await?);
@@ -174,6 +182,14 @@ impl Catalog {
             were_any = true;
             self.try_to_revive(map, revivals).await;
         }
+    }
+
+    /// Tries once to bring back `bucket`, which `map` has as removed, if the disk has a key of it.
+    pub async fn revive_one(&self, map: Arc<Map>, bucket: BucketId) -> Result<(), Error> {
+        if let Some(revival) = self.revival_if(&self.read().await?, bucket, |_, _| true).await? {
+            self.try_to_revive(map, vec![revival]).await;
+        }
+        Ok(())
     }
 
     /// The change that brings back a removed bucket, if the disk has a key of it that `is_wanted`.

@@ -174,8 +174,8 @@ impl FloorNotes {
     }
 
     /// The partitions in which `map` takes `disk` for a settled member, though that has left them
-    /// since. It has raised its stamp to `found` meanwhile. With no floor that matters only outside
-    /// a doubt: if the true members have lost their writes, it would say that those keys never existed.
+    /// since. It has raised its stamp to `found` meanwhile. That matters with no floor too: if the true
+    /// members have lost their writes, it would answer for those. An earlier doubt does not cover them.
     pub async fn left_since(
         &self,
         map: &Map,
@@ -185,8 +185,7 @@ impl FloorNotes {
         let (count, mut left, mut unnoted) = (map.partition_count(), Vec::new(), BTreeSet::new());
         let table = self.table(count).await?;
         for (id, partition) in map.partitions_of(disk) {
-            let is_believed = partition.floor > Epoch(0) || partition.doubt.is_none();
-            if is_believed && map.settled_members(id).any(|it| it == disk.id) {
+            if map.settled_members(id).any(|it| it == disk.id) {
                 let table = table.read();
                 let has_note = table.pieces(count, id).any(|it| table.notes.contains_key(&it));
                 if table.is_settled(map, disk, id) == Some(false) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Change, DiskId, Epoch, Map, NodeId, PartitionId, Presence};
+use cairn_map::{Change, DiskId, Epoch, Grade, Map, NodeId, PartitionId, Presence};
 use futures::future::join_all;
 
 use super::Host;
@@ -54,6 +54,9 @@ impl Host {
     async fn any_ungathered(&self, map: &Map, partitions: &[PartitionId]) -> Option<String> {
         if partitions.iter().any(|&id| map.awaits_roll_call(id)) {
             return map.unheard().next().map(String::from);
+        }
+        if let Some(disk) = partitions.iter().find_map(|&id| next_to_doubt(map, id)) {
+            return Some(disk.to_string());
         }
         let mut busy = self.any_handing_over(partitions).await;
         // A member may dispute what it copies after a rebuild, and the others must then copy that.
@@ -179,4 +182,11 @@ impl Host {
 
 fn is_up(map: &Map, disk: DiskId) -> bool {
     map.disk(disk).is_some_and(|it| it.presence == Presence::Up)
+}
+
+/// A member whose round has yet to be recorded, and would put partition `id` in doubt again.
+fn next_to_doubt(map: &Map, id: PartitionId) -> Option<DiskId> {
+    let up = Vec::from_iter(map.partition(id)?.disks().filter(|&disk| is_up(map, disk)));
+    let (&disk, sources) = up.split_first()?;
+    (map.grade(id, disk, sources) == Some(Grade::Doubtful)).then_some(disk)
 }

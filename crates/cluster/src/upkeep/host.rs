@@ -171,7 +171,7 @@ impl Host {
         });
         let devices = disks.iter().map(|disk| disk.device.clone()).collect();
         disks.into_iter().for_each(|disk| host.add_disk(disk));
-        env.runtime.spawn(Box::pin(host.clone().run(enrolment, devices)));
+        env.runtime.spawn(Box::pin(host.clone().run(enrolment, devices, archived)));
         Ok(host)
     }
 
@@ -235,12 +235,18 @@ impl Host {
         self.phase.update(|phase| *phase = Phase::Stopped);
     }
 
-    async fn run(self: Arc<Self>, enrolment: Enrolment, devices: Vec<Arc<dyn Device>>) {
+    async fn run(
+        self: Arc<Self>,
+        enrolment: Enrolment,
+        devices: Vec<Arc<dyn Device>>,
+        saved: Arc<Map>,
+    ) {
         let work = async {
             let job = self.node.job("join", None, "times");
-            self.persist(|| job.attempt(Blocker::Registry, self.enrol(&enrolment, &devices))).await;
+            let enrol = || job.attempt(Blocker::Registry, self.enrol(&enrolment, &devices, &saved));
+            self.persist(enrol).await;
             // A device that the node gives up must be closed, so that it can be pulled.
-            drop((devices, job));
+            drop((devices, job, saved));
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
             futures::join!(
                 self.keep_reporting(),

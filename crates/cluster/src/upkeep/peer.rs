@@ -45,6 +45,12 @@ impl Host {
             Question::LookUp { disk, keys } => {
                 serving(disk)?.look_up(&keys).await.map(Answer::Stats)
             }
+            Question::LookUpAfter { disk, epoch, keys } => {
+                self.node.catch_up(epoch).await.then_some(()).ok_or(Refusal::Unreachable)?;
+                let disk = serving(disk)?;
+                disk.replica.drain().await?;
+                disk.look_up(&keys).await.map(Answer::Stats)
+            }
             Question::Verify { disk, key, offset } => {
                 serving(disk)?.verify(key, offset).await.map(Answer::Verified)
             }

@@ -7,11 +7,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cairn_map::{Change, Disk, Epoch, Map, PartitionSet};
+use cairn_map::{Change, Disk, Epoch, Map, PartitionSet, Refusal};
 
 use super::Host;
 use super::disk::Slot;
 use crate::OperationError;
+use crate::follower::ProposeError;
 use crate::jobs::Blocker;
 use crate::restore::known_nodes;
 
@@ -63,6 +64,24 @@ impl Host {
             left.extend(self.strays(disk, map).await?);
         }
         Some(left.into_iter().collect())
+    }
+
+    /// Done when a rebuilt map knows who has left this node's partitions, going by the map that it had
+    /// `saved` when it started. A rebuild does not ask a node that is unknown, or at a new address.
+    pub(super) async fn recall_leavings(&self, saved: &Map) -> Result<(), ProposeError> {
+        let map = self.node.map();
+        let changes = map.leavings_known_to(&self.name, saved);
+        if changes.is_empty() {
+            return Ok(());
+        }
+        tracing::warn!(path = "leaving-remembered", "this node's map was later: {changes:?}");
+        // Once a round has counted, they are members again.
+        let is_in_time = move |now: &Map| {
+            let mut awaited =
+                map.partitions().map(|it| it.0).filter(|&it| map.awaits_roll_call(it));
+            awaited.all(|it| now.awaits_roll_call(it)).then_some(()).ok_or(Refusal::Overtaken)
+        };
+        Ok(self.follower().propose_together(changes, is_in_time).await??)
     }
 
     /// Done when the roll call has all the `nodes` that a disk knows of.

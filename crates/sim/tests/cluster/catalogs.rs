@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use cairn_cluster::{Error, Operation, key};
-use cairn_map::registry::{Call, State};
+use cairn_map::registry::{Call, Snapshot, State};
 use cairn_map::{AccessKey, Bucket, BucketId, Change, Epoch, Grant, Map, NodeId, Right, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
@@ -12,6 +12,7 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Files, Value, ms, until, until_nothing};
 use futures::future::select;
 
+use crate::registry_runs::replace_unaware_members;
 use crate::stage::*;
 
 const NAME: &str = "albums";
@@ -591,11 +592,12 @@ fn nor_does_a_later_backup_of_the_registry() {
 
 /// A misses a removal, and runs on into a history without it, of which its stamp says nothing. So
 /// does B if they `see_the_closing`. The others go back, and then forward again, to a registry that
-/// has gone on for `later_epochs`.
+/// has gone on for `later_epochs`. A runs through that too if it `runs_on`.
 async fn put_between_two_restores(
     stage: &Stage,
     see_the_closing: bool,
     later_epochs: usize,
+    runs_on: bool,
 ) -> Played {
     let bucket = create(stage).await;
     let close = async || propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
@@ -611,10 +613,15 @@ async fn put_between_two_restores(
     propose(stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
     let (mut removed, after) = (Backup::of(stage).await, images());
     let (mut head, delta) = (removed.registry.head().expect("it has a log"), Change::encode(&[]));
-    for _ in 0..later_epochs {
+    for left in (0..later_epochs).rev() {
         let append = Call::Append { after: head, delta: delta.clone() };
         stage.registry.execute(append).expect("that is its head");
         head = head.after(&delta);
+        // The registry would notice by its deltas, which it keeps from its last snapshot but one.
+        if runs_on && left < 2 {
+            let snapshot = Snapshot { position: head, map: stage.map().encode() };
+            stage.registry.execute(Call::Compact { snapshot }).expect("that is its head");
+        }
     }
     removed.registry = stage.registry.backup();
 
@@ -625,7 +632,7 @@ async fn put_between_two_restores(
     stage.until_whole().await?;
     let put = stage.client(WRITER).in_bucket(bucket.clone()).put(KEY, 100).await;
 
-    removed.restore(stage);
+    removed.restore_but_for(stage, if runs_on { running } else { &[] });
     after.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
     stage.machines().iter().for_each(|machine| machine.start());
     sleep(ms(3000)).await;
@@ -636,37 +643,80 @@ async fn put_between_two_restores(
 
 #[test]
 fn a_registry_from_after_a_removal_does_not_erase_what_was_put_after_a_reopening() {
-    holds(async |stage| put_between_two_restores(&stage, true, 0).await);
+    holds(async |stage| put_between_two_restores(&stage, true, 0, false).await);
 }
 
 #[test]
 fn a_registry_from_after_a_removal_does_not_erase_the_copy_on_a_disk_that_ran_through() {
-    holds(async |stage| put_between_two_restores(&stage, false, 0).await);
+    holds(async |stage| put_between_two_restores(&stage, false, 0, false).await);
 }
 
 /// The map no longer has the digest of the epoch that A has vowed.
 #[test]
-#[should_panic(expected = "the bucket is gone")]
-fn known_issue_a_registry_from_long_after_a_removal_erases_the_copy_on_a_disk_that_ran_through() {
-    holds(async |stage| put_between_two_restores(&stage, false, 1 << 15).await);
+fn nor_does_one_from_long_after_the_removal() {
+    holds(async |stage| put_between_two_restores(&stage, false, 1 << 15, false).await);
+}
+
+/// Nor has it the digest of the later epoch that A's node has come to.
+#[test]
+fn nor_does_that_if_the_disk_serves_through_both_restores() {
+    holds(async |stage| put_between_two_restores(&stage, false, (1 << 15) + 1000, true).await);
 }
 
 /// The simulator cannot copy a process. Machines that hear nothing of a removal are in the state that
-/// they would be turned back to, so they stand in for those.
+/// they would be turned back to, so they stand in for those. Some may be `away` when the rest hear.
+async fn put_into_a_removed_bucket(stage: &Stage, away: &[NodeId]) -> Played {
+    let bucket = create(stage).await;
+    let client = stage.client(READER).in_bucket(bucket.clone());
+    client.delete(KEY).await.expect("all is well");
+    let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER]));
+    let closing = propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
+    propose(stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+    let value = client.put(KEY, 100).await.expect("puts need no registry");
+    away.iter().for_each(|&node| stage.machine(node).crash(Crash::Power));
+    drop(apart);
+    sleep(stage.layout.config.sweep_every * 2).await;
+    away.iter().for_each(|&node| stage.machine(node).start());
+    expect_revival(stage, bucket.id, value).await
+}
+
+async fn expect_revival(stage: &Stage, bucket: BucketId, value: Value) -> Played {
+    sleep(stage.layout.config.sweep_every * 2).await;
+    stage.until_whole().await?;
+    expect_salvaged(stage, bucket, value).await
+}
+
+#[test]
+fn machines_that_are_turned_back_with_their_memory_revive_the_bucket_that_they_took_a_put_into() {
+    holds(async |stage| put_into_a_removed_bucket(&stage, &[]).await);
+}
+
+#[test]
+fn they_keep_that_put_while_one_of_them_is_away() {
+    holds(async |stage| put_into_a_removed_bucket(&stage, &[C]).await);
+}
+
+/// The same, but other disks have taken their seats since.
 #[test]
 #[should_panic(expected = "the bucket is gone")]
-fn known_issue_machines_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket() {
+fn known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket()
+ {
     holds(async |stage| {
         let bucket = create(&stage).await;
         let client = stage.client(READER).in_bucket(bucket.clone());
         client.delete(KEY).await.expect("all is well");
-        let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER]));
+        let (apart, ..) = replace_unaware_members(&stage).await?;
+        until_nothing(async || {
+            stage.operate(WRITER, Operation::AcceptSurvivors).await.ok();
+            let found = stage.client(WRITER).hanging_up_after(ms(500)).get("absent").await;
+            Some(found.err()?.to_string())
+        })
+        .await?;
         let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
         propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
-        let Ok(value) = client.put(KEY, 100).await else { return Ok(()) };
+        let value = client.put(KEY, 100).await.expect("puts need no registry");
         drop(apart);
-        stage.until_whole().await?;
-        expect_salvaged(&stage, bucket.id, value).await
+        expect_revival(&stage, bucket.id, value).await
     });
 }
 

@@ -7,7 +7,7 @@ use cairn_map::{AccessKey, Change, Grant, Map, NodeId, Right, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Files, Layout, Value, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Cut, Files, Layout, Value, ms, until, until_nothing};
 
 use crate::stage::*;
 
@@ -607,13 +607,16 @@ fn known_issue_a_value_returns_when_its_tombstones_are_destroyed_and_the_registr
 }
 
 /// The simulator cannot copy a process. Four machines that hear nothing after some moment are in
-/// the state that they would be turned back to, so they stand in for those.
-async fn turn_back_former_members(stage: Stage, registry_is_restored: bool) -> Played {
+/// the state that they would be turned back to, so they stand in for those. They are the members and
+/// [`READER`]. Gives the cuts, the other nodes, and the registry as it was at that moment.
+pub async fn replace_unaware_members(
+    stage: &Stage,
+) -> Result<(Vec<Cut>, Vec<NodeId>, State), Violation> {
     for _ in 0..3 {
         stage.add_newcomer().await?;
     }
     stage.until_whole().await?;
-    let (old, former) = (value(&stage).await, stage.holders(KEY));
+    let former = stage.holders(KEY);
     let members = former.iter().filter_map(|&disk| Some(stage.map().disk(disk)?.node));
     let frozen: Vec<_> = members.chain([READER]).collect();
     let others: Vec<_> = stage.addresses().filter(|it| !frozen.contains(it)).collect();
@@ -622,6 +625,12 @@ async fn turn_back_former_members(stage: Stage, registry_is_restored: bool) -> P
 
     let replace = Operation::DeclareLost(former);
     until_nothing(async || stage.operate(WRITER, replace.clone()).await.err()).await?;
+    Ok((apart, others, backup))
+}
+
+async fn turn_back_former_members(stage: Stage, registry_is_restored: bool) -> Played {
+    let old = value(&stage).await;
+    let (apart, others, backup) = replace_unaware_members(&stage).await?;
     let put = || stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 100);
     until_nothing(async || Some(put().await.err()?.to_string())).await?;
     if registry_is_restored {

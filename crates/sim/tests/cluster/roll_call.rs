@@ -115,7 +115,9 @@ async fn forget_two_nodes(stage: &Stage, knows: Knows) -> Result<[Image; 2], Vio
     stage.order(Operation::Drain([A, B].map(|node| stage.disk(node).id).into())).await?;
     let has_left = |&node| stage.disk(node).partitions.is_empty();
     until("they have left", || [A, B].iter().all(has_left)).await?;
-    stage.until_whole().await?;
+    if stage.map().doubted().next().is_none() {
+        stage.until_whole().await?;
+    }
     if knows == Knows::ALateDisk {
         stage.machine(WRITER).add_drive();
         until("it serves", || !stage.machine(WRITER).replicas().is_empty()).await?;
@@ -157,12 +159,11 @@ async fn rebuild_untold_of_two_nodes(stage: &Stage, knows: Knows) -> Played {
     Ok(())
 }
 
-/// If A and B have both noted that they left, that casts a doubt. The acceptance must cost no write.
-#[test]
-fn a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not_name_it() {
-    holds_uncached(async |stage| {
+/// That A and B have left casts a doubt. The acceptance must cost no write.
+fn wait_untold_and_accept(knows: Knows) {
+    holds_uncached(async move |stage| {
         let old = stage.client(READER).get(KEY).await;
-        wait_untold_for_two_nodes(&stage, Knows::TheMembers).await?;
+        wait_untold_for_two_nodes(&stage, knows).await?;
         stage.probe().await;
         let is_in_doubt = || stage.map().doubted().eq([PARTITION]);
         until("it is whole or in doubt", || is_in_doubt() || stage.trouble().is_none()).await?;
@@ -175,6 +176,11 @@ fn a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not
         stage.probe().await;
         Ok(())
     });
+}
+
+#[test]
+fn a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not_name_it() {
+    wait_untold_and_accept(Knows::TheMembers);
 }
 
 /// Nothing was lost, but nothing tells this from the next scene.
@@ -191,6 +197,10 @@ async fn lose_the_put_of_the_successors(stage: &Stage, knows: Knows) -> Played {
         stage.machine(node).start();
     }
     stage.order(REBUILD).await?;
+    expect_errors_and_a_doubt(stage).await
+}
+
+async fn expect_errors_and_a_doubt(stage: &Stage) -> Played {
     for _ in 0..30 {
         let found = stage.client(READER).hanging_up_after(ms(500)).get(KEY).await;
         assert!(found.is_err(), "a lost put is answered with {found:?}");
@@ -206,16 +216,85 @@ fn no_old_value_is_served_if_two_members_have_left_and_their_successors_go_back(
     });
 }
 
-/// On some seeds one has yet to note that it has left. The oracle sees it count as current without the put.
+/// On some seeds one has yet to note that it has left.
 #[test]
-#[should_panic(expected = "has no mark, and lacks")]
-fn known_issue_a_member_that_has_not_noted_that_it_left_counts_as_current() {
+fn a_member_that_has_not_noted_that_it_left_does_not_count_as_current() {
     holds_uncached(async |stage| lose_the_put_of_the_successors(&stage, Knows::TheMembers).await);
 }
 
 #[test]
+fn nor_do_members_that_have_gone_back_to_before_they_left() {
+    holds_uncached(async |stage| lose_the_put_of_the_successors(&stage, Knows::ALateDisk).await);
+}
+
+/// A is down while D takes its seat. The moment that this is ratified, B and D take a put and go
+/// back to before it. Only their folders are not restored.
+async fn lose_a_put_just_after_a_move(stage: &Stage, unasked: &[NodeId]) -> Played {
+    stage.add_newcomer().await?;
+    stage.until_whole().await?;
+    let mut backup = back_up(stage).await;
+    let leaving = stage.disk(A).id;
+    stage.machine(A).crash(Crash::Power);
+    stage.give_up(A).await?;
+    let has_ended = || !stage.holders(KEY).contains(&leaving) && !stage.map().awaits_ratification();
+    until("the move has ended", has_ended).await?;
+    let ([of_a, of_b, of_c], of_d) = ([A, B, C].map(|it| stage.snapshot(it)), stage.snapshot(D));
+    let rounds = stage.hold_rounds(C);
+    stage.put_without(C).await?;
+    stage.machines().iter().for_each(|machine| machine.crash(Crash::Power));
+    (backup.0[1], backup.1) = (stage.machine(B).folder().files(), [of_a, of_b, of_c]);
+    drop(rounds);
+    restore(stage, backup);
+    stage.bring_back(D, of_d);
+    stage.order(rebuild(unasked, unasked)).await?;
+    expect_errors_and_a_doubt(stage).await
+}
+
+#[test]
+fn nor_does_one_whose_move_had_only_just_ended() {
+    holds_uncached(async |stage| lose_a_put_just_after_a_move(&stage, &[]).await);
+}
+
+/// As when they have new addresses.
+#[test]
+fn nor_does_it_if_the_rebuild_could_not_ask_the_nodes_that_know() {
+    holds_uncached(async |stage| lose_a_put_just_after_a_move(&stage, &[B, D]).await);
+}
+
+/// The value before the lost put is later than that doubt. Only A and B know that they have left.
+#[test]
+fn members_that_have_left_cast_a_new_doubt_where_the_saved_maps_have_an_old_one() {
+    holds_uncached(async |stage| {
+        let rounds = stage.hold_rounds(C);
+        stage.put_without(C).await?;
+        stage.wipe_a_and_b();
+        until("both are lost", || stage.map().disks().filter(|it| it.is_lost()).count() > 1)
+            .await?;
+        drop(rounds);
+        let is_refilled = || {
+            let map = stage.map();
+            let is_member = |node| {
+                map.disks_of(node).any(|it| {
+                    !it.is_lost() && it.partitions.contains(PARTITION) && it.is_unmarked(PARTITION)
+                })
+            };
+            map.doubted().eq([PARTITION]) && [A, B, C].into_iter().all(is_member)
+        };
+        until("it is in doubt, with three members", is_refilled).await?;
+        stage.put().await?;
+        let images = forget_two_nodes(&stage, Knows::MembersThatHaveForgotten).await?;
+        for (node, image) in LATE.into_iter().zip(images) {
+            stage.machine(node).folder().replace(Files::default());
+            stage.bring_back(node, image);
+        }
+        stage.order(REBUILD).await?;
+        expect_errors_and_a_doubt(&stage).await
+    });
+}
+
+#[test]
 fn so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks() {
-    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::ALateDisk).await);
+    wait_untold_and_accept(Knows::ALateDisk);
 }
 
 /// Nothing that is left knows of them. The oracle sees the members vote without the put.

@@ -45,7 +45,8 @@ pub(super) enum Ending {
     Stopped,
     /// The map has lost or forgotten the disk.
     Dismissed,
-    /// The map was rebuilt from a copy that lacks this opening.
+    /// The map was rebuilt from a copy that lacks this opening, or has leapt so far that it may be of
+    /// another history.
     Superseded,
     /// The registry has a report from this opening that the node does not remember making.
     TurnedBack,
@@ -172,7 +173,11 @@ impl Host {
             Ending::Failed(Error::Closed)
         };
         let dismissal = async {
-            let map = self.follower().until(|map| disk.ending(map).is_some()).await;
+            let mut last = self.node.map().epoch();
+            let mut has_leapt =
+                |map: &Map| map.has_outrun(std::mem::replace(&mut last, map.epoch()));
+            let map =
+                self.follower().until(|map| has_leapt(map) || disk.ending(map).is_some()).await;
             disk.ending(&map).unwrap_or(Ending::Superseded)
         };
         let ticks = async {
