@@ -149,6 +149,26 @@ fn known_issue_a_disk_that_is_too_full_to_catch_up_gives_errors_with_one_node_aw
     });
 }
 
+/// The first get hears from B and C just what it does in the scene before.
+#[test]
+fn a_get_does_not_show_a_failed_put_that_one_member_has_and_a_full_one_cannot_copy() {
+    holds(async |stage| {
+        fill(&stage, C, 0).await;
+        let commits = stage.hold(WRITER, [A], "Commit");
+        stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 1000).await.ok();
+        let away = stage.isolate(A);
+        stage.client(READER).get(KEY).await.ok();
+        let b_is_away = stage.isolate(B);
+        drop(away);
+        stage.client(A).get(KEY).await.ok();
+        drop(b_is_away);
+        commits.release();
+        // C could never catch up with that value.
+        until_nothing(async || Some(stage.client(READER).delete(KEY).await.err()?.to_string()))
+            .await
+    });
+}
+
 #[test]
 fn one_full_disk_refuses_no_put_and_keeps_room_for_the_read_repairs_of_gets() {
     holds(async |stage| {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use cairn_cluster::{DiskSpec, DiskState, Env, Format, Host, Operation, Setup};
+use cairn_cluster::{DiskSpec, DiskState, Env, Format, Host, Operation, Setup, key};
 use cairn_disk::Image;
 use cairn_map::NodeId;
 use cairn_map::registry::Call;
@@ -12,6 +12,8 @@ use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{Process, sleep};
 use cairn_sim::cluster::machinery::{Drive, Hold, Message, REGISTRY, SimRuntime, trace};
 use cairn_sim::cluster::{Crash, Folder, Layout, ms, until};
+use cairn_sim::store::Rig;
+use cairn_store::{Handle, Start, Version};
 
 use crate::accepting::lose_a_put;
 use crate::stage::*;
@@ -446,6 +448,39 @@ fn known_issue_the_last_report_of_an_old_clone_has_a_current_disk_recorded_as_ro
         stage.machine(A).start();
         sleep(ms(6000)).await;
         assert_eq!(trace::counted("old-disk"), 0, "its current disk was recorded as rolled back");
+        Ok(())
+    });
+}
+
+/// Raises the flush count of `image`, as garbage collection may as soon as a store is open.
+fn flushed_further(stage: &Stage, image: Image) -> Image {
+    let rig = Rig::new(stage.layout.geometry, 0, 0);
+    rig.disk().roll_back(image);
+    let start = Handle::start(rig.device(), Start::Existing, Default::default(), 0, drop);
+    let (store, _) = rig.drive(start, u64::MAX).expect("it ends").expect("it opens");
+    for counter in 0..20 {
+        let write = store.delete(key::local(b"filler"), Version { counter, ..Version::default() });
+        rig.drive(write, u64::MAX).expect("it ends").expect("it has room");
+    }
+    rig.disk().snapshot()
+}
+
+/// A's last start finds what it does in the scene before: a report that calls its disk old, and a
+/// folder that does not.
+#[test]
+fn a_disk_that_only_the_last_report_calls_old_is_recorded_as_rolled_back() {
+    holds_with(as_in_production, async |stage| {
+        let (image, folder) = stage.back_up(A);
+        stage.put().await?;
+        stage.let_reports_pass().await;
+        stage.bring_back(A, image);
+        stage.let_reports_pass().await;
+        stage.machine(A).crash(Crash::Power);
+        assert_eq!(trace::counted("old-disk"), 0, "it was recorded too soon");
+        stage.restore(A, (flushed_further(&stage, stage.snapshot(A)), folder));
+        stage.machine(A).start();
+        sleep(ms(6000)).await;
+        assert_eq!(trace::counted("old-disk"), 1, "the old disk passed for current");
         Ok(())
     });
 }
