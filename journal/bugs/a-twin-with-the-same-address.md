@@ -44,6 +44,19 @@ so the original stops and says why. Three things still go wrong. None has cost a
 A copy with an old disk leaves a report that calls the disk old. If the original starts before it has replaced that report, its disk is needlessly recorded as rolled back.
 The test is `known_issue_the_last_report_of_an_old_clone_has_a_current_disk_recorded_as_rolled_back`.
 
+## Attempts
+
+A cure for each of the four was built, run against `misplaced_disks.rs`, and taken back. Each case looks, to the process that must decide, like another in which its present answer is right.
+
+| Case | Cure | What it broke |
+|---|---|---|
+| A blank copy | Record no loss for a blank drive that may not be formatted | A drive that really was swapped is not recorded as lost either, until an operator acts: `only_a_start_that_misses_a_disk_waits_to_see_whether_it_has_a_twin`. |
+| The copy came first, and a partner is behind | A process that has had no call gives way whatever its partners' state | It then also gives way to an old copy while it has one of the two copies of a write: `nor_does_an_old_one_while_the_node_has_one_of_the_two_copies_of_a_write`. |
+| An old copy takes the address | No process gives way for having had no call | A copy that came first keeps the original out: `a_node_takes_its_place_back_from_a_clone_that_no_peer_has_reached`. In both, the process at the address has the older disk. |
+| An old copy's last report | Report the true flush count, and keep "this disk is old" in the `state_dir` alone | An old disk that has since raised its count passes for current if the folder is restored, on 24 seeds of 24: `a_disk_that_only_the_last_report_calls_old_is_recorded_as_rolled_back`. |
+
+The last could be cured by writing "old" on the disk itself, in the batch that first raises its count. That was not built. It changes how roll-backs are found, and saves only one needless catching up.
+
 ## Test
 
 `a_clone_that_advertises_the_address_of_its_original_loses_no_disk` on real processes. In `misplaced_disks.rs`, `a_clone_with_the_same_ip_address_has_no_healthy_disk_recorded_as_lost` and the scenes after it.

@@ -22,6 +22,7 @@ None of this changes who makes a quorum.
 ## What is left
 
 A move that starts or ends in the few seconds before half of the nodes are seen to be away, or just before the registry goes. To count the third disk would let two histories each have a quorum.
+That was tried. The failing scene passed, and `a_move_that_is_finished_in_one_history_and_abandoned_in_another_makes_no_two_quorums` gave an old value on 24 seeds of 24.
 Two cures were worked out, and neither was built, as each changes the rules for two histories and neither is simple:
 
 - End a move in two steps. Once the first is proposed it must stand, though today a lost disk or a doubt cancels a move at once.
@@ -32,6 +33,7 @@ B and D see the same in both cases, so not even a get may rest on them alone.
 
 That suggests a third cure, also not built. Count D as soon as the nodes of C and of one member that stayed have vowed to the end of the move. No other history can then find two of the previous three.
 C would be asked for its vow only, and not for its keys. But the registry may be away, so each request would have to carry those vows, and the model of two histories would have to be checked with that.
+Nor would it cure the scene, in which no vow gets through.
 
 ## Test
 

@@ -22,8 +22,16 @@ The rebuild fills the other disks to 95%, and their room comes back only as the 
 
 The limit applies to the planner's estimate, and in half of the runs the disks filled up all the same. Where it held, a fifth more partitions stayed at two copies. Refused puts are the lesser harm.
 
-**A limit on the real fill** would hold where the estimate does not, and was not built either. Until a move back has ended, each byte that is kept for new objects is a byte of third copies that is not rebuilt.
-So any such limit pays for these puts with objects that stay at two copies, and does so after every loss, whether or not the node returns.
+**A limit on the real fill** was built later, in both the planner and the disk, and also taken back. On three seeds it held each time:
+
+| Limit | Partitions left at two copies | The scene's puts |
+|---|---|---|
+| 95%, as it is | 68 | Some are refused |
+| 93% | 83 | All are taken |
+| 90% | 103 to 106 | All are taken |
+
+So it cures this scene, but a larger burst would fill that room too. Until a move back has ended, each byte that is kept for new objects is a byte of third copies that is not rebuilt.
+Any such limit therefore pays for these puts with objects that stay at two copies, and does so after every loss, whether or not the node returns.
 
 **Keeping the copies** was not built. A new object needs room on two of its partition's members, and only one of them can be on the node that returned. So the others must first erase something, which takes a third copy on that node. It has such copies when it
 returns, but must forget them before it joins again, as they may be of deleted values. To keep them it would have to join as a disk that was rolled back, and know beforehand which seats it will get. That is no simple change.

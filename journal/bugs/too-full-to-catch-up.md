@@ -17,14 +17,17 @@ One goes at a time, as its room may be enough for the rest. This is an ordinary 
 
 ## What is left
 
-The errors remain if a member goes away before that move has ended, or if no other disk can take the seat. Four cures were reasoned through, and none was built.
+The errors remain if a member goes away before that move has ended, or if no other disk can take the seat. Of four cures, the first was built and taken back.
 
 | Cure | Why not |
 |---|---|
-| Show the one reachable copy | It may be a failed put. When that disk is away and the other is back, the value before returns. |
+| Show the one reachable copy | It may be a failed put. When that disk is away and the other is back, the value before returns. The failing get then worked, but on 24 seeds of 24 the oracle caught that old value in `a_get_does_not_show_a_failed_put_that_one_member_has_and_a_full_one_cannot_copy`. |
 | The same, once both other members have settled a later seal | A former member may hand an older failed put to just one of them after that. Only partitions with tombstones are sealed, too. |
 | Write back the version without its bytes | That replaces an acknowledged value by one that has a single copy. |
 | Refuse such puts | One full disk would stop the writes of all its partitions. |
+
+No change to gets alone can do. In that scene and in the failing one, the get hears the same: one member has the new value, and the full one has no room for it.
+In one the put was acknowledged, so the value before is wrong. In the other it failed, so the new one may not be shown.
 
 What would do is to tell the two members, durably and before the answer, that the write is committed. That is another flush for such puts, and a field in the index.
 
