@@ -1,7 +1,7 @@
 # Checking the promises again
 
 At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), other such readers checked later builds against
-that list, and against seven promises that it lacked. **Of these 93, 65 hold and 28 are broken. The last runs, of commit 9ad52a4, found no lost data and no wrong answer, and one new cause of errors.** "Holds" means only that no breach was seen.
+that list, and against seven promises that it lacked. **At commit 2c44a31, 63 of these 93 hold and 30 are broken. Its runs found no lost data, one new wrong answer, and two new causes of errors.** "Holds" means only that no breach was seen.
 
 ## The runs
 
@@ -11,35 +11,48 @@ The *staged cases* each play one known bug or one promise on real processes. Nei
 | Build | Check | Result |
 |---|---|---|
 | 13e223f | History, seed 696310 | 131 findings, all of known bugs |
-| Part way through the fixes | History, seed 435702: 1.27 million requests | 8 findings, all from [the restored registry][power cut], since fixed |
-| 70c47bb | History, seed 121222: 1.67 million requests | No finding |
-| 243a328 | History, seeds 737855 and 117214: 2.84 million requests | One finding, with the first seed: a [stalled rebuild], since fixed |
-| 9dbd51e | History, seed 350231: 225 episodes, 942 faults, 3.61 million requests | No finding |
-| 9dbd51e | History, seed 737855, only the kind of cluster that had stalled: 31 episodes, 139 faults, 0.75 million requests | No finding |
-| 9dbd51e | The stalled rebuild, staged with 6,000 keys | Rebuilt after 28 s, with some [wrong advice], since fixed. On 243a328 it had not ended after seven minutes. |
-| 9dbd51e | All 80 staged cases | 76 pass. Three fail, for the known issues [survivor behind], [survivor alone] and [no registry]. One could not be staged. |
-| c8219df | History, seed 20271: 761 faults, 585,823 requests | No finding |
-| c8219df | All 80 staged cases | 74 pass. The same three fail, and one could not be staged. `overload` and `crash-in-flight` fail too; see below. |
-| c8219df | The hunt: 1,517 faults, 2.3 million requests | Two wrong answers and a hang, since fixed: a [refused delete], a [listed part] and an [endless hand-over] |
-| 9ad52a4 | History, seed 509759: 902 faults, 1.96 million requests | Two puts got a needless 503, most likely from a [nearly full] member. That bug is open. |
-| 9ad52a4 | All 80 staged cases | 76 pass. The same three fail, and one could not be staged. |
-| 9ad52a4 | The hunt's two wrong answers, staged again | Neither showed. The listed part used to show every time; the refused delete once in 250, and this run had only 104 tries. |
+| Four builds up to 9dbd51e | History: 10 million requests | A [restored registry][power cut] was believed, and a [stalled rebuild]. Both were fixed. |
+| c8219df | History, all cases, and a hunt of 2.3 million requests | The hunt found two wrong answers and a hang, since fixed: a [refused delete], a [listed part] and an [endless hand-over] |
+| 9ad52a4 | History, seed 509759: 1.96 million requests | Two puts got a needless 503, most likely from a [nearly full] member, since fixed |
+| 2c44a31, with debug assertions | History, seed 83133: 898 faults, 2.0 million requests | No finding. The judge refused all 72 doctored copies. |
+| 2c44a31 | All 80 staged cases | 75 pass. Three fail for the known issues [survivor behind], [survivor alone] and [no registry]. `overload` [fails](#puts-starve), and `secrets` could not be staged. |
+| 2c44a31 | The hunt: 27 clusters, 203 episodes, 2.2 million requests | An [earlier date](#an-earlier-date) and a [false double](#a-false-double) |
 
-- `secrets` [can no longer be staged](bugs/strangers-fill-the-log.md#cost) as written. With `rustls` named in `CAIRN_LOG`, it passes.
-- On c8219df, with 200 processes waiting for 32 processors, `overload` served a third of its usual rate, and `crash-in-flight` did not read every key back in time. Neither saw a wrong answer. Traced copies of the failing parts passed later.
-- On 9dbd51e, `crash-in-flight` passed only when staged again: at first it did not reach its 20,000 commits, and its script then waited for itself.
+- `secrets` asks for a `TRACE` line to prove the log's level, and [its scene has none](bugs/strangers-fill-the-log.md#cost). With one more step, in which a node misses a put and catches up, it has, and all 58 checks pass. They also pass with `rustls` and `s3s` at that level.
 - `rebuild-over-other-cluster` passes for the wrong reason: its command is now refused for naming no nodes. With the nodes named, 9dbd51e refused it for the right one.
-- The judge refused all 72 doctored copies of the last history.
+- Three more clusters of the hunt failed through its own script. Twice it did not give the command that Cairn asked for, and once it tried to undrain a disk that it had destroyed.
 
-**A clean run is weak evidence.** A seed fixes the faults but not their timing, and neither check reaches the other known issues. The hunt found three bugs in a build that had passed the history check, and was not repeated on 9ad52a4.
+This hunt's new faults were upgrades from c8219df under load, copies of a node, new addresses, late drives, damaged files in `state_dir`, a change of the secret, compaction of etcd, clocks that jump,
+nodes that run for moments, power cuts during recovery, and disks with no fault layer. Its new requests were clients that hang up or stall, `partNumber`, conditions on ETags in gets, copies and batches,
+attributes, and the older listings. It also repeated most of the earlier hunt's faults.
+
+**A clean run is weak evidence.** A seed fixes the faults but not their timing, and no check here reaches the other known issues. Both hunts found bugs in builds that had passed the history check.
+
+## What the last runs found
+
+### An earlier date
+
+A put that followed a delete was dated before the deleted object, so `If-Modified-Since` gave 304 for new bytes: 45 times in the hunt, and each time that it was staged.
+It takes two slow clocks of three, or one fast clock while another node is away. A write is [never dated before the object that it replaces](bugs/a-slow-clock-dates-an-overwrite.md), but a tombstone had no date.
+
+### A false double
+
+A node that had moved to a new address stopped, and said that it was running at the old one. etcd had been wiped during the four seconds for which such a node watches its old reports,
+and a report that had vanished passed for a new one (`upkeep/enrol.rs`). It happened twice, and a restart cured it.
+
+### Puts starve
+
+Overloaded with objects of 800 KiB on hard disks, a node served all the gets that it usually can, and 4 to 7 puts a second of about 80. That was in 3 runs of 4, beside other clusters; c8219df failed 2 of 3.
+Five later runs passed. With the nodes' priority lowered far as the flood began, it failed again, so it seems to take a shortage of processors.
+The likely cause is that a long queue of commits keeps out only writes (`AdmissionControl::admits`), and gets take the processors. No answer was wrong.
 
 ## The verdicts
 
-They rest on the runs of 9ad52a4, and on the known issues that were listed just after it. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
+They are of 2c44a31, and rest on its runs and its known issues. The linked entries say what has been fixed since. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
 Where a promise is broken, a test, a failing case or rule, or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
 
-Each cause of a broken promise is among the README's [known issues](../README.md#known-issues), except [excuses], which is a fault of the tests. [Power cut] is what a fix cost: the documents now promise less than the list does.
-*Old values* stands for four restores: [late node], [memory restored], [false trust] and [unnamed node].
+Each cause of a broken promise was among the README's [known issues](../README.md#known-issues), except the three above, and [excuses], which is a fault of the tests. [Power cut] is what a fix cost: the documents now promise less than the list does.
+*Old values* stands for five restores: [late node], [memory restored], [false trust], [unnamed node] and [members that left].
 
 ### The brief
 
@@ -81,11 +94,11 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 | A write is not denied while a disk has it, but for three limits | **broken**: *old values*, [recovered bucket] | its known issue's test; rule `order`; case `restored-registry` |
 | A listing shows all acknowledged writes and deletes, or fails | holds | rules `order`, `bytes` |
 | Only an empty bucket is removed | **broken**: [recovered bucket] | its known issue's test; case `bucket-removal` |
-| No answer depends on a clock | holds | rule `date`; case `wrong-clock` |
+| No answer depends on a clock | **broken**: [earlier date](#an-earlier-date) | rule `date`, in the hunt; case `wrong-clock` |
 | A restored registry alone undoes no write | holds | rule `order`; case `restored-registry` |
 | A possible last copy is never erased | **broken**: [recovered bucket], [rotten blocks] | its known issue's test; rule `readable` |
 | Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor]. How soon: not checked | its known issue's test; rule `order` |
-| An object gives errors only in the listed cases | **broken**: [nearly full]; and the list has grown, by [power cut], [rebuild after an upgrade] and [members that left] among others | their tests; rule `error`, which failed; rule `readable`; case `failed-put-rots` |
+| An object gives errors only in the listed cases | **broken**: [nearly full]; and the list has grown, by [power cut], [rebuild after an upgrade] and [members that left] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
 
 ### Service and healing
 
@@ -106,7 +119,7 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 | A failed flush acknowledges nothing; passing read errors destroy nothing | holds | rule `quorum`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
 | Bad bytes and bad disks end no node | holds | rule `died`; case `first-disk-added` |
 | Memory is bounded | **broken**: [removed buckets] | its known issue's test; rule `memory`; cases `memory`, `list-memory`, `large-put` |
-| An overloaded node says `SlowDown` and keeps serving | **broken** on very slow disks: [shedding lapses] | its known issue's test; case `overload` |
+| An overloaded node says `SlowDown` and keeps serving | **broken** on very slow disks: [shedding lapses]; and short of processors: [puts starve](#puts-starve) | its known issue's test; case `overload` |
 | Copies lie on three nodes and zones, and leave a lost zone | holds | case `most-of-a-rack` |
 
 ### S3
@@ -121,10 +134,10 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 | An upload is completed or aborted, once | **broken**: after a [rotten claim] it may never complete, or complete after its abort | its known issue's test; rule `upload`; case `lost-upload` |
 | A failed condition leaves the upload open; parts stay until it ends | holds since [listed part] was fixed | rule `upload`; case `failed-completion-undoes-part` |
 | Bytes, ranges, parts and metadata are of one put | holds | rule `bytes`; case `one-put` |
-| Conditions on reads are honoured | holds | rule `date`; case `wrong-clock` |
+| Conditions on reads are honoured | **broken**: [earlier date](#an-earlier-date) | rule `date`, in the hunt; case `wrong-clock` |
 | Digests are verified, and a cut body stores nothing | holds | case `digests` |
 | A copy has its source's bytes of one moment | holds | rule `bytes`; case `copies` |
-| Abandoned uploads go, and never early | holds. That their room is freed: not checked | case `upload-lifetime` |
+| Abandoned uploads go, and never early | holds | case `upload-lifetime`; the hunt, in which 12 KB at most stayed on each disk once all objects were deleted |
 | Common clients work unchanged | holds | tests `boto3_can_use_buckets_objects_and_listings`, `the_aws_cli_works`, `the_javascript_sdk_works`, `rclone_and_restic_work`, `s3cmd_works`, `delta_lake_takes_appends_from_concurrent_writers` |
 
 ### Operation
@@ -137,7 +150,7 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 | Disks that are restored from a backup serve again | holds since [slow backup] was fixed | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
 | A lost or restored registry is noticed, and can be rebuilt | **broken**: *old values*, [recovered bucket], [rebuild after an upgrade] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
 | `accept-survivors` gives up only what is out of reach | holds | case `original-beside-its-backup` |
-| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down, or before any peer has called it: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
+| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down, or before any peer has called it: [twin]. Also a [false double](#a-false-double) | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
 | Neither etcd's size of requests nor one lost member stops the map | holds | rule `service`; cases `etcd-starved`, `etcd-full` |
 | The embedded registry keeps what it has answered | holds | case `registry-disk-full`; test `a_file_cut_anywhere_keeps_every_whole_flush` |
 | `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks`, `export-beyond-lost-leaf` |
@@ -152,7 +165,7 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 | A signed link or form does only what was signed | **broken**: [Version 2 links] | its known issue's test; cases `presigned`, `forms`, `presign-overrides` |
 | Grants hold at once, and revocations for ever | holds since [withdrawn right] was fixed | test `a_withdrawn_right_does_not_return_with_a_restored_registry`; cases `revocation`, `etcd-full` |
 | The admin port needs its token, and the console runs no object's script | holds | cases `admin-port`, `console-script`, `console-link-outlives-bucket` |
-| Nodes talk in secret, and no secret is logged or left readable | holds | cases `wrong-node`, `secrets` |
+| Nodes talk in secret, and no secret is logged or left readable | holds | case `wrong-node`; `secrets`, staged as above |
 | No input ends a node, or costs it far more than the sender | **broken**: [removed buckets] make the map grow, by up to 2 MiB for each key | its known issue's test; cases `list-memory`, `delete-echo`, `hash-flood` |
 | Clients that hang shut nobody out | holds | cases `declared-space`, `declared-space-gone` |
 | No stranger can fill the log | holds | case `log-flood` |
@@ -183,7 +196,7 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 [full disk]: bugs/too-full-to-catch-up.md
 [wrong advice]: bugs/wrong-advice-during-a-rebuild.md
 [shedding lapses]: bugs/shedding-lapses-between-batches.md
-[recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md#what-is-left
+[recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md
 [rebuild after an upgrade]: bugs/an-empty-partition-seems-to-have-been-left.md#what-is-left
 [removed buckets]: bugs/removed-buckets-add-up.md
 [twin]: bugs/a-twin-with-the-same-address.md
@@ -196,11 +209,11 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 [endless hand-over]: bugs/a-hand-over-begins-again-and-again.md
 [false trust]: bugs/a-false-trust-registry.md
 [unnamed node]: bugs/a-rebuild-without-a-late-node.md
-[members that left]: bugs/members-that-left-answer-for-lost-keys.md#cost
+[members that left]: bugs/members-that-left-answer-for-lost-keys.md
 [slow get]: bugs/waiting-for-a-silent-member-during-a-move.md
 [other advice]: bugs/advice-that-misleads-an-operator.md
 [slow backup]: bugs/a-slow-backup-lacks-objects.md
 [too large]: bugs/a-refused-delete-has-happened.md#what-is-left
 [rotten blocks]: bugs/a-different-block-rots-in-each-copy.md#what-is-left
-[no scrub]: bugs/the-scrub-never-reaches-the-end.md#what-is-left
+[no scrub]: bugs/the-scrub-never-reaches-the-end.md
 [nearly full]: bugs/a-nearly-full-member-is-not-asked.md
