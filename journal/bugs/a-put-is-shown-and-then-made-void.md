@@ -7,14 +7,16 @@ The fault passes before the void is committed. A get copies the put to the other
 
 **Cause.** Damage was taken to be for good. But a damaged entry keeps its bytes, and is read again whenever somebody asks.
 
-**Fix.** The disk first discards the put's bytes, and its cache no longer answers for them. It then ends the epoch, so that no copy is still on its way, and asks the members again.
-Only if they still lack the put is it made void (`void_partial_write` in `replica/loss.rs`).
+**Fix.** The disk first withholds the put's bytes from everybody. It then seals the epoch, so that neither the put's commit nor a copy is still on its way, and asks the members again.
+Only if they still lack the put does it discard the bytes and make the put void (`void_partial_write` in `replica/loss.rs`). Otherwise it serves them again.
 
 **Test.** `a_failed_put_is_not_shown_while_it_is_made_void` and `a_failed_put_that_is_being_copied_is_not_shown_while_it_is_made_void`, in `crates/sim/tests/cluster/returning_disks.rs`.
 The second fails if the epoch is not ended. The rule for the cache has no test.
 
-**Cost.** One more flush for each void, and sometimes one more seal. A version that a disk has on record without its bytes is no longer mended from that node's cache. No format changes.
+**Cost.** One more flush and one seal for each void. A version that a disk has on record without its bytes is no longer mended from that node's cache. No format changes.
 
 Second reading: the fix could lose an acknowledged put. It discarded the bytes before the put's epoch was sealed, so the commit could still reach a second member, and be acknowledged with one real copy.
-A passing fault and one destroyed disk then lost it. Now they are discarded only after the seal, which can cost one more seal. The test is `a_put_that_may_yet_be_acknowledged_is_not_discarded`.
-Not staged: a get that is copying a failed put just as it is discarded may still show it, with one copy until the repair.
+A passing fault and one destroyed disk then lost it. Now they are discarded only after the seal. The test is `a_put_that_may_yet_be_acknowledged_is_not_discarded`.
+
+Staged later: if the put's epoch had been sealed long before, the bytes went while a get was copying them. The get showed the put on the word of both disks, and one destroyed disk then lost it.
+Hence the withholding, and a seal of its own for each void. `a_failed_put_that_a_get_is_about_to_show_is_not_discarded` fails without them.

@@ -24,6 +24,7 @@ impl Maintenance {
                 for key in keys {
                     if self.repair(&key).await {
                         damage.keys.lock().remove(&key);
+                        damage.withheld.lock().remove(&key);
                         job.advance(1);
                     } else {
                         job.fail(format_args!("no peer gave an intact copy of {key:?}"));

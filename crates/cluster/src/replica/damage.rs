@@ -1,9 +1,8 @@
 //! The damaged objects that await repair.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::Epoch;
-use cairn_store::Key;
+use cairn_store::{Key, Stat, Version};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -17,8 +16,14 @@ const MAX_KEYS: usize = 100_000;
 pub(crate) struct Damage {
     pub keys: Mutex<BTreeSet<Key>>,
     pub reported: Notify,
-    /// No bytes of a partial write have been discarded after this epoch. `None` until it is needed.
-    pub discarded_in: Mutex<Option<Epoch>>,
+    /// The partial writes that are to be made void. Their bytes are given to nobody.
+    pub withheld: Mutex<BTreeMap<Key, Version>>,
+}
+
+impl Damage {
+    pub(super) fn withholds(&self, key: &Key, stat: &Stat) -> bool {
+        stat.is_damaged() && self.withheld.lock().get(key) == Some(&stat.version)
+    }
 }
 
 impl Replica {

@@ -75,6 +75,9 @@ impl Handler<'_> {
         if stat.is_damaged() {
             self.replica.report_damage(key.clone());
         }
+        if self.replica.damage.withholds(&key, &stat) {
+            return Ok(Reply::Opened(Some(stat), None));
+        }
         let range = range.clip(object.size_bytes);
         let priority = if background { Priority::Background } else { Priority::Foreground };
         let opened = Opened { key, reader, priority, home, surplus: Default::default() };
