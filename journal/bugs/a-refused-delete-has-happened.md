@@ -17,7 +17,8 @@ One function, `once_sent`, says what a write that may have taken effect is told:
 
 ## Test
 
-`a_delete_that_has_emptied_its_bucket_is_not_told_that_there_was_none`, for plain and conditional deletes. The steps after an abort's claim and after a part have no test of their own.
+`a_delete_that_has_emptied_its_bucket_is_not_told_that_there_was_none`, for plain and conditional deletes.
+The steps after an abort's claim and after a part are tested in `multipart.rs`, by the two tests whose names end in `is_not_told_that_there_was_no_bucket`.
 
 ## Cost
 
@@ -25,6 +26,18 @@ A write that loses a race with the removal of its bucket may get a 503, and the 
 
 Attacked, by reading: claims, tags, copies, batches of deletes and changes of buckets held.
 
+## A put was too large, and was stored
+
+Staged. One member flushes a put, the second is away, and the third is too small for it. The answer was `400 EntityTooLarge`, and a get then showed the put.
+`once_sent` listed the errors to hold back. It now lists those that may be given, and this one becomes `507 InsufficientStorage`.
+
+A conditional write or a completion still gets the 400, once its claim has been withdrawn. That costs one write and one round trip.
+The tests are `a_put_that_one_member_has_flushed_is_refused_as_too_large_only_if_it_has_no_effect` and `a_completion_that_is_too_large_for_every_disk_is_refused_and_its_upload_stays_open`.
+
 ## What is left
 
-One case is neither staged nor mended. If one member flushes a write that another finds too large, the answer can be `400 EntityTooLarge`.
+A part is written, a completion lists its ETag before it has been answered, and the part then finds its upload ended. It gets `404 NoSuchUpload`, though it is in the object.
+The object is the one that the completion asked for. The test is `known_issue_a_part_is_refused_though_a_completion_has_just_used_it`.
+
+Nothing records which versions of the parts a completion used, so the part cannot tell this from having come too late. The one answer that is right for both is a 503.
+Every part that is overtaken by a completion or an abort would then get that, with no fault in the cluster, and the 404 only when it is repeated.

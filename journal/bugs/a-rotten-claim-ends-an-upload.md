@@ -65,11 +65,23 @@ Attacked: a disputed upload shows in a possibly stale listing, expires, and does
 But a client repeats an abort that got 503, and was told `NoSuchUpload` while a member's unreadable commit could still become the object.
 The abort now fails until that commit has taken effect or been made void, and so needs all three members.
 
-## What is left
+## A disputed upload became the object after its abort
 
-**A disputed upload has no veto**, so a former member can bring its commit back after the abort. Staged, on 24 seeds of 24: the one member with the commit cannot read it, so the upload is disputed.
-That member is replaced, the abort ends with `NoSuchUpload`, and a get shows the old value. Then the disk returns, can read the commit, and hands it over. No fix has been tried.
-The test is `known_issue_a_disputed_upload_is_completed_by_a_former_member_after_its_abort`.
+**How it showed.** Staged. The one member with the commit cannot read it, so the upload is disputed. That member is replaced, the abort ends with `NoSuchUpload`, and a get shows the old value.
+Then the disk returns, can read the commit, and hands it over.
+
+**Cause.** A disputed upload had no veto. Its abort took no turn among the key's claims either, so a hand-over that had begun could end after it.
+
+**Fix.** The disputed record keeps the veto's id, and the abort casts the veto (`settle_disputed_upload` in `claim.rs`). It then ends the upload by a claim, as any abort does.
+The veto is not cast with the dispute, as the commit may still turn up and be read. If it has, it is what the key holds. So the veto's version names that, and the veto spares it.
+
+**Test.** In `returning_disks.rs`, the two whose names begin with `a_disputed_upload_is_not_completed`. Both fail without the fix. `the_abort_of_a_disputed_upload_does_not_drop_an_object_that_has_been_shown` guards the other side.
+For an earlier release's claim, `the_abort_of_an_earlier_releases_disputed_upload_vetoes_its_commit_but_not_the_object` in `multipart.rs`.
+
+**Cost.** A claim and a tombstone for each such abort. While the key is in doubt the abort gets `PossiblyStale`. No format changes: the id takes the place of the record's ETag, which was zero.
+An earlier release's claim does not say which commit is its own, so its veto holds against every earlier completion of that key which the members lack, but for the key's object.
+
+## What is left
 
 **A disputed upload cannot be completed**, so the client must send it again: `known_issue_an_upload_over_an_object_cannot_go_on_if_an_earlier_releases_claim_rots`.
 It needs the claim to rot on every member before the sweep finishes it, which is within ten minutes.

@@ -9,11 +9,9 @@ use bytes::Bytes;
 use cairn_map::Bucket;
 use cairn_store::{Key, Version};
 
-use super::claim::{Claim, Ending, Proposer, Replaced, Write, is_multipart};
-use super::failed_writes::Sought;
+use super::claim::{Claim, Ending, Proposer, Replaced, Write};
 use super::quorum_read::Goal;
 use super::reserve::Author;
-use super::tally::version;
 use crate::message::Source;
 use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, key};
 
@@ -64,21 +62,17 @@ impl Coordinator {
         let mut proposer = Proposer::prepare(self, &key).await?;
         let upload = key::upload_for(&key, id);
         let finding = self.read_quorum(&upload, Goal::Stat).await?;
-        if finding.holding.is_some_and(|it| it.version.is_disputed()) {
-            // A repeat will get `NoSuchUpload`, so a commit that lies on a member must first have
-            // taken effect, or been made void.
-            let damaged = self.surface(&key, Sought::Claim { hidden: None }).await?.damaged;
-            let held = version(&proposer.read_key().await?.holding);
-            if damaged.iter().any(|&it| is_multipart(it) && Some(it.version) > held) {
-                return Err(Error::Unavailable);
-            }
-            // It ends now, but nobody can say whether it had been completed.
-            return self.remove_upload(upload).await.and(Err(Error::Unavailable));
+        let record = finding.holding.as_ref().and_then(ObjectInfo::of);
+        let disputed = record.filter(|it| it.version.is_disputed());
+        match disputed {
+            Some(record) => proposer.settle_disputed_upload(record).await?,
+            None => _ = finding.certain(false)?.ok_or(Error::NoSuchUpload)?,
         }
-        finding.certain(false)?.ok_or(Error::NoSuchUpload)?;
         let ends = Some(Ending { upload: id, replaces: None });
         let claim = Claim { write: None, ends, body: Source::Nothing, size_bytes: 0 };
-        proposer.propose(claim).await.map(drop)
+        proposer.propose(claim).await?;
+        // It has ended, but nobody can say whether it had been completed.
+        disputed.map_or(Ok(()), |_| Err(Error::Unavailable))
     }
 
     async fn complete(

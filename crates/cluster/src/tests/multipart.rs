@@ -2,13 +2,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use cairn_map::Change;
-use cairn_store::{Attributes, Block, Header, Version};
+use cairn_store::{Attributes, Block, Header, Stat, Version};
 use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, timed};
 use super::world::{Fate, HOP};
 use crate::key::{self, Kind};
-use crate::{ByteRange, Config, Error, ListQuery, ObjectInfo, UploadId};
+use crate::{ByteRange, Config, Error, ListQuery, ObjectInfo, UploadId, Veto};
 
 impl Stage {
     async fn begin(&self, name: &str) -> UploadId {
@@ -532,4 +532,97 @@ async fn a_completion_can_be_repeated_at_once_though_its_claim_and_the_old_value
     let id = rot_a_failed_completion(&stage, &[], false).await;
     assert_eq!(stage.complete(id, &[1]).await.err(), None);
     assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_that_is_too_large_for_every_disk_is_refused_and_its_upload_stays_open() {
+    let stage = Stage::new().await;
+    let id = stage.begin("k").await;
+    for number in [1, 2] {
+        stage.put_part(id, number, body(1, 150_000)).await.unwrap();
+    }
+    assert_eq!(stage.complete(id, &[1, 2]).await, Err(Error::TooLarge));
+    assert_eq!(stage.complete(id, &[1]).await.map(|it| it.size_bytes), Ok(150_000));
+}
+
+/// Removes the bucket as soon as disk 1 has the first write of `request`, and at each later moment in
+/// turn. Gives the errors.
+async fn errors_as_the_bucket_goes(
+    request: impl AsyncFn(&Stage, UploadId) -> Result<(), Error>,
+) -> Vec<Error> {
+    let mut errors = Vec::new();
+    for hops in (0..240).step_by(4) {
+        let stage = Stage::new().await;
+        let id = stage.begin("k").await;
+        stage.calls("").await;
+        let slow = ["Reserve", "Stat"].map(|it| [1, 2, 3].map(|node| (node, it)));
+        let slow =
+            slow.as_flattened().iter().map(|&(node, it)| (node, it, Fate::Delayed(50 * HOP)));
+        stage.obstruct(&Vec::from_iter(slow));
+        let removal = async {
+            while stage.objects_on(1).await < 2 {
+                sleep(HOP).await;
+            }
+            sleep(hops * HOP).await;
+            stage.nodes[3].delete_bucket(stage.bucket.id).await.unwrap();
+        };
+        errors.extend(tokio::join!(request(&stage, id), removal).0.err());
+    }
+    errors.dedup();
+    errors
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abort_whose_claim_is_stored_is_not_told_that_there_was_no_bucket() {
+    let abort = async |stage: &Stage, id| stage.client.abort_upload(&stage.bucket, "k", id).await;
+    assert_eq!(errors_as_the_bucket_goes(abort).await, [Error::Unavailable]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_is_stored_is_not_told_that_there_was_no_bucket() {
+    let part = async |stage: &Stage, id| stage.put_part(id, 1, body(1, 10)).await.map(drop);
+    assert_eq!(errors_as_the_bucket_goes(part).await, [Error::Unavailable]);
+}
+
+/// The completion names the part by its ETag, before the part has been answered.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the part was refused, and is in the object")]
+async fn known_issue_a_part_is_refused_though_a_completion_has_just_used_it() {
+    let stage = Stage::new().await;
+    let id = stage.begin("k").await;
+    let mut part = stage.nodes[3].put_part(&stage.bucket, "k", id, 1, 10).await.unwrap();
+    part.write(body(1, 10)).await.unwrap();
+    let mut part = Box::pin(part.commit([1; 16], Bytes::new()));
+    // Its coordinator stalls once the part is on a disk.
+    while stage.objects_on(1).await < 2 {
+        tokio::time::timeout(HOP, &mut part).await.unwrap_err();
+    }
+    stage.calls("").await;
+    stage.complete(id, &[1]).await.unwrap();
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+    assert_ne!(part.await, Err(Error::NoSuchUpload), "the part was refused, and is in the object");
+}
+
+/// The commit is on a disk that has left. The key's own object is from an upload too.
+#[tokio::test(start_paused = true)]
+async fn the_abort_of_an_earlier_releases_disputed_upload_vetoes_its_commit_but_not_the_object() {
+    let stage = Stage::new().await;
+    let first = stage.begin("k").await;
+    stage.put_part(first, 1, body(2, 10)).await.unwrap();
+    stage.complete(first, &[1]).await.unwrap();
+    let id = rot_an_earlier_releases_claim(&stage).await;
+    let abort = || stage.client.abort_upload(&stage.bucket, "k", id);
+    assert_eq!((abort().await, abort().await), (Err(Error::Unavailable), Err(Error::NoSuchUpload)));
+
+    let (key, held) = (key::object(&stage.bucket, "k").unwrap(), stage.stat(1, "k").await.unwrap());
+    let is_vetoed = async |version| {
+        let mut is_cast = false;
+        for veto in Veto::possible(&key, Stat { version, ..held }) {
+            is_cast |= veto.is_cast(stage.store(1).stat(veto.key.clone()).await.unwrap());
+        }
+        is_cast
+    };
+    assert!(!is_vetoed(held.version).await);
+    assert!(is_vetoed(Version { step: 1, ..held.version }).await);
+    assert!(is_vetoed(Version { counter: held.version.counter + 1, ..held.version }).await);
 }

@@ -412,3 +412,26 @@ async fn a_put_for_which_two_have_ample_room_does_not_wait_for_a_nearly_full_mem
     let (put, took) = timed(stage.put("k", &body(2, 10))).await;
     assert_eq!((put.map(drop), took < Stage::config().behind_after), (Ok(()), true));
 }
+
+/// The third disk is too small for the object, and the second is away. A claim is withdrawn.
+#[tokio::test(start_paused = true)]
+async fn a_put_that_one_member_has_flushed_is_refused_as_too_large_only_if_it_has_no_effect() {
+    for is_conditional in [false, true] {
+        let (stage, bytes) = (Stage::with_a_small_third_disk().await, body(1, 100_000));
+        stage.obstruct(&[(2, "Commit", Fate::Refused)]);
+        let mut put = stage.client.put(&stage.bucket, "k", bytes.len() as u64);
+        put.write(bytes.clone()).await.unwrap();
+        let answer = match is_conditional {
+            true => put.commit_if([0; 16], "metadata".into(), &|_| true).await,
+            false => put.commit([0; 16], "metadata".into()).await,
+        };
+        stage.calls("").await;
+        stage.down(&[3]);
+        stage.client.settle_claim(key::object(&stage.bucket, "k").unwrap()).await.unwrap();
+        let found = stage.get("k").await.map(|it| it == bytes);
+        match is_conditional {
+            true => assert_eq!((answer, found), (Err(Error::TooLarge), Err(Error::NoSuchKey))),
+            false => assert_eq!((answer, found), (Err(Error::Full), Ok(true))),
+        }
+    }
+}

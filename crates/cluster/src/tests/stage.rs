@@ -58,8 +58,18 @@ impl Stage {
     }
 
     pub async fn with(disk_count: u32, seats: Vec<[u32; 3]>, config: Config) -> Self {
-        let (world, geometry) = (World::new(), Geometry::tiny(128));
-        let map = first_map(disk_count, seats, geometry.disk_bytes);
+        Self::with_disks(&vec![Geometry::tiny(128); disk_count as usize], seats, config).await
+    }
+
+    /// That disk has no room for one window beside its headroom.
+    pub async fn with_a_small_third_disk() -> Self {
+        let config = Config { window_bytes: 128 << 10, ..Self::config() };
+        Self::with_disks(&[128, 128, 32].map(Geometry::tiny), vec![[1, 2, 3]], config).await
+    }
+
+    async fn with_disks(geometries: &[Geometry], seats: Vec<[u32; 3]>, config: Config) -> Self {
+        let (world, disk_count) = (World::new(), geometries.len() as u32);
+        let map = first_map(disk_count, seats, geometries[0].disk_bytes);
         let position = Position::founding(1, map.epoch());
         let snapshot = Snapshot { position, map: map.encode() };
         world.registry.lock().found(None, snapshot.clone()).unwrap();
@@ -77,7 +87,7 @@ impl Stage {
         }
         *world.nodes.lock() = servers.iter().map(|it| Arc::downgrade(&it.node)).collect();
         let nodes: Vec<_> = servers.iter().map(|it| it.coordinator.clone()).collect();
-        for (id, node) in (1..=disk_count).map(DiskId).zip(&servers) {
+        for ((id, node), &geometry) in (1..).map(DiskId).zip(&servers).zip(geometries) {
             let disk = Arc::new(Mutex::new(SimDisk::new(geometry.disk_bytes, 512, 0)));
             let (start, owner) =
                 (Start::Format { label: Label([0; 32]), geometry }, Arc::downgrade(node));
