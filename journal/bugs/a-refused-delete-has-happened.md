@@ -40,4 +40,4 @@ A part is written, a completion lists its ETag before it has been answered, and 
 The object is the one that the completion asked for. The test is `known_issue_a_part_is_refused_though_a_completion_has_just_used_it`.
 
 Nothing records which versions of the parts a completion used, so the part cannot tell this from having come too late. The one answer that is right for both is a 503.
-Every part that is overtaken by a completion or an abort would then get that, with no fault in the cluster, and the 404 only when it is repeated.
+That was tried, in `confirm_part`, and mends this scene. But every part that is overtaken by a completion or an abort then gets it, with no fault in the cluster, and the 404 only when it is repeated.
