@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::Presence;
-use cairn_store::{Block, Key, Stat, Version};
+use cairn_store::{Block, Key, Stat};
 use futures::future::{BoxFuture, MaybeDone};
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
@@ -38,7 +38,7 @@ const LAST_RESORT_TIMEOUTS: u32 = 4;
 pub struct Body {
     node: Arc<Node>,
     key: Key,
-    version: Version,
+    value: Stat,
     /// No other version will do.
     bound: bool,
     priority: Priority,
@@ -81,7 +81,7 @@ impl Body {
         Self {
             node: node.clone(),
             key,
-            version: stat.version,
+            value: stat,
             bound: true,
             priority,
             ready: VecDeque::new(),
@@ -183,12 +183,35 @@ impl Body {
     /// The metadata, for a body that has no source yet. It may come from a member whose bytes are
     /// damaged.
     pub(crate) async fn open(&mut self) -> Result<Bytes, Refusal> {
-        match self.reopen().await {
+        let opened = match self.reopen().await {
             Err(_) if self.has_met_damage && !self.unread.is_empty() => {
-                let (key, stat) = (self.key.clone(), Stat { version: self.version, object: None });
+                let (key, stat) = (self.key.clone(), self.value);
                 Self::new(&self.node, key, stat, ByteRange::Nothing, self.priority).reopen().await
             }
             opened => opened,
+        };
+        match opened {
+            Err(refusal) if self.has_met_damage => {
+                Box::pin(self.find_piece(None)).await.ok_or(refusal)
+            }
+            opened => opened,
+        }
+    }
+
+    /// The last resort: a [piece](crate::pieces) that a member has as a scrap, or under another `born`.
+    /// Not for a write that has been discarded, as that may be about to be made void.
+    async fn find_piece(&mut self, offset: Option<u64>) -> Option<Bytes> {
+        let (node, value) = (&self.node, (&self.key, self.value));
+        let route = node.route(&self.key).ok().filter(|_| !self.value.is_lost())?;
+        let (members, timeout) =
+            (route.seats().map(|it| &route.disks[it]), node.config.quorum_timeout);
+        let members = members.filter(|it| it.presence != Presence::GivenUp || it.node == node.id);
+        let ask = members.map(|it| node.ask_for_piece(timeout, (it.node, it.disk), value, offset));
+        let mut answers = FuturesUnordered::from_iter(ask);
+        loop {
+            if let Ok(found @ Some(_)) = answers.next().await? {
+                return found;
+            }
         }
     }
 
@@ -305,12 +328,17 @@ impl Body {
                 continue;
             }
             let Some(seat) = unasked.next() else {
+                let offset = self.unread.start;
+                if let Some(bytes) = Box::pin(self.find_piece(Some(offset))).await {
+                    self.append(Window { offset, blocks: Block::split(bytes).collect() });
+                    continue;
+                }
                 // A version that has been replaced is no loss, and a caller may go on to the next.
                 return Err(if refusal == Refusal::Missing { refusal } else { verdict.refusal() });
             };
             let lease = LeaseId(node.env.runtime.random());
             let holder = Source::new(&node, route.clone(), seat, lease, 0..0);
-            let hold = Op::Hold { key: self.key.clone(), version: self.version, lease };
+            let hold = Op::Hold { key: self.key.clone(), version: self.value.version, lease };
             match node.ask_once(&route, seat, hold).await {
                 Ok(_) => holders.push(holder),
                 Err(_) if route.disks[seat].presence == Presence::GivenUp => {}
@@ -373,7 +401,7 @@ impl Body {
                 .extend(others.map(|seat| Source::new(node, route.clone(), seat, lease(), 0..0)));
         }
         for &Source { ref route, seat, lease, .. } in &self.standbys {
-            let hold = Op::Hold { key: self.key.clone(), version: self.version, lease };
+            let hold = Op::Hold { key: self.key.clone(), version: self.value.version, lease };
             let (asker, route) = (node.clone(), route.clone());
             let (answer, answered) = oneshot::channel();
             node.spawn(async move { drop(answer.send(asker.ask_once(&route, seat, hold).await)) });
@@ -399,7 +427,8 @@ impl Body {
         else {
             return;
         };
-        let hold = Op::Hold { key: self.key.clone(), version: self.version, lease: own.lease };
+        let hold =
+            Op::Hold { key: self.key.clone(), version: self.value.version, lease: own.lease };
         let held = node.env.runtime.within(min_hedge, node.ask(&own.route, own.seat, hold));
         if let Some(Ok(Reply::Done)) = held.await {
             source.flights.clear();
@@ -500,7 +529,7 @@ impl Body {
     /// would be opened over and over.
     fn continues_in(&self, stat: &Stat) -> bool {
         let size_bytes = stat.size_bytes();
-        stat.version == self.version && self.unread.end <= size_bytes
+        stat.version == self.value.version && self.unread.end <= size_bytes
     }
 
     /// Takes what `window` has of the unread bytes. Only a block that is cut is checksummed anew.

@@ -7,6 +7,7 @@
 //! salvage  bucket (8) | depth (1) | 3 | name
 //! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's tags id (4) and version (32)
 //! claim    bucket (8) | depth (1) | 5 | name
+//! scrap    bucket (8) | depth (1) | 6 | name | 0 | end (8) | a hash of its start and version (16)
 //! local    zeros  (8) | anything
 //! ```
 //!
@@ -19,7 +20,8 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use cairn_map::{Bucket, BucketId, Epoch, Map, PartitionId};
-use cairn_store::{Attributes, Key, Version};
+use cairn_store::{Attributes, BLOCK_BYTES, Key, Version};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Error, MAX_KEY_BYTES, ObjectInfo, UploadId};
 
@@ -28,6 +30,7 @@ pub(crate) const HEAD_BYTES: usize = 10;
 const UPLOAD_TAIL_BYTES: usize = 17;
 const PART_TAIL_BYTES: usize = UPLOAD_TAIL_BYTES + 2;
 const TAGS_TAIL_BYTES: usize = 37;
+const SCRAP_TAIL_BYTES: usize = 25;
 
 /// What a key holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,6 +47,8 @@ pub enum Kind {
     Tags = 4,
     /// The conditional write of an object that is being agreed on.
     Claim = 5,
+    /// One intact piece of an object of which no disk had a whole copy.
+    Scrap = 6,
 }
 
 /// Which of a key's objects some tags were set on.
@@ -93,6 +98,7 @@ impl<'a> Parsed<'a> {
             3 => (Kind::Salvage, 0),
             4 => (Kind::Tags, TAGS_TAIL_BYTES),
             5 => (Kind::Claim, 0),
+            6 => (Kind::Scrap, SCRAP_TAIL_BYTES),
             _ => return None,
         };
         let (name, tail) = rest.split_at(rest.len().checked_sub(tail_bytes)?);
@@ -186,6 +192,32 @@ pub(crate) fn tagged_by(tags: &[u8]) -> Option<(Key, Tagged)> {
     let [epoch, counter, writer, step] = std::array::from_fn(|_| fields.get_u64());
     let version = Version { epoch, counter, writer, step, born: 0 };
     Some((as_kind(object, Kind::Object), Tagged { id, version }))
+}
+
+/// Where the bytes in `range` of `object` are kept as a scrap of that `version`. Those of its metadata
+/// are `0..0`.
+pub(crate) fn scrap(object: &[u8], range: Range<u64>, version: Version) -> Key {
+    let Version { epoch, counter, writer, step, born } = version;
+    let fields = [range.start, epoch, counter, writer, step, born].map(u64::to_le_bytes);
+    let hash = xxh3_128(fields.as_flattened());
+    [&scraps_ending_at(object, range.end)[..], &hash.to_be_bytes()].concat().into()
+}
+
+/// Where the scraps of `object` are that may have the byte at `offset`, or else its metadata.
+pub(crate) fn scraps_around(object: &[u8], offset: Option<u64>) -> Range<Key> {
+    let end = |past: usize| offset.map(|it| it.saturating_add(past as u64));
+    let (first, beyond) = (end(1).unwrap_or(0), end(BLOCK_BYTES + 1).unwrap_or(1));
+    scraps_ending_at(object, first)..scraps_ending_at(object, beyond)
+}
+
+fn scraps_ending_at(object: &[u8], end: u64) -> Key {
+    as_kind(&[object, &[0], &end.to_be_bytes()].concat(), Kind::Scrap)
+}
+
+/// The object that `scrap` is a piece of, and where in that it ends.
+pub(crate) fn scrap_of(scrap: &[u8]) -> Option<(Key, u64)> {
+    let (object, tail) = scrap.split_last_chunk::<SCRAP_TAIL_BYTES>()?;
+    Some((as_kind(object, Kind::Object), (&tail[1..]).get_u64()))
 }
 
 /// `key`, but of another kind.

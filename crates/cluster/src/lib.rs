@@ -30,6 +30,7 @@ pub mod key;
 mod maintenance;
 mod message;
 mod node;
+mod pieces;
 mod policy;
 mod replica;
 mod restore;

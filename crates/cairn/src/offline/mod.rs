@@ -123,6 +123,7 @@ fn describe(key: &Key) -> String {
         Kind::Upload => "an open upload of ",
         Kind::Part => "a part of an open upload of ",
         Kind::Salvage => "the salvaged value of ",
+        Kind::Scrap => "a piece of a damaged copy of ",
         Kind::Tags => "the tags of ",
         Kind::Claim => "an unfinished conditional write of ",
     };

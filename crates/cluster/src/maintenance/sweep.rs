@@ -1,20 +1,21 @@
 //! Removing what nobody will ask for again: the keys of deleted buckets, abandoned
 //! uploads, parts that outlived their upload, tags that outlived their object, claims whose
-//! coordinator has gone, and salvaged values that have been replaced.
+//! coordinator has gone, and salvaged values and scraps that have been replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use cairn_map::{BucketId, Map, REPLICAS};
-use cairn_store::{Key, Version};
+use cairn_store::{Key, Reader, Stat, Version};
 use futures::future::{join_all, try_join_all};
 
 use super::Maintenance;
-use crate::Error;
 use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
 use crate::message::{Answer, Question, Refusal};
+use crate::{Error, pieces};
 
 const PAGE_ENTRIES: usize = 256;
 
@@ -74,6 +75,12 @@ impl Maintenance {
                 } else if parsed.kind == Kind::Salvage {
                     if stat.object.is_some() {
                         self.review_salvage(&key, stat.version).await;
+                    }
+                } else if parsed.kind == Kind::Scrap {
+                    if stat.object.is_some()
+                        && self.is_needless_scrap(&key, stat).await == Some(true)
+                    {
+                        self.coordinator.erase(&key).await.ok();
                     }
                 } else if parsed.kind == Kind::Claim {
                     if stat.object.is_some() {
@@ -175,6 +182,29 @@ impl Maintenance {
         }
     }
 
+    /// Whether its object is whole again, or has been replaced. A write that the members lack may yet
+    /// be handed over, until the floor has passed it.
+    async fn is_needless_scrap(&self, scrap: &Key, kept: Stat) -> Option<bool> {
+        let (key, end) = key::scrap_of(scrap)?;
+        let floor = self.node.route(&key).ok()?.floor;
+        let Some(own) = self.replica.store.open(key.clone()).await.ok()? else {
+            let is_void = kept.version.born_in() < floor.0;
+            return Some(is_void && self.coordinator.stat(&key, false).await == Ok(None));
+        };
+        let held = *own.stat();
+        let is_needless = match pieces::is_scrap_of(kept, held) {
+            // An index knows nothing of rot that nobody has met.
+            true => can_read(&own, end.checked_sub(kept.size_bytes())?..end).await.is_some(),
+            false => held.version > kept.version || kept.version.born_in() < floor.0,
+        };
+        if !is_needless || held.is_damaged() {
+            return Some(false);
+        }
+        // What this disk has may be a write that failed, or it may be behind.
+        let current = self.coordinator.stat(&key, false).await.ok()?;
+        Some(current.map(|it| it.version) == held.object.map(|_| held.version))
+    }
+
     /// Whatever fails here is tried again by the next sweep.
     async fn review_upload(&self, key: &Key) {
         let Some(parsed) = Parsed::of(key) else { return };
@@ -208,4 +238,12 @@ impl Maintenance {
         let forget = |(key, version)| self.replica.store.forget(key, version);
         Ok(try_join_all(entries.map(forget)).await.map(drop)?)
     }
+}
+
+/// `Some` if the metadata of an object is intact, and its bytes in `range`.
+async fn can_read(reader: &Reader, mut range: Range<u64>) -> Option<()> {
+    while !range.is_empty() {
+        range.start += pieces::read_from(reader, Some(range.start)).await.ok()??.len() as u64;
+    }
+    pieces::read_from(reader, None).await.ok()?.map(drop)
 }

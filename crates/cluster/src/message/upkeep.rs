@@ -7,7 +7,7 @@ use cairn_map::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, registry};
 use cairn_store::{Key, Stat, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, NodeReport, ProcessId, Refusal, Root, Selection};
+use super::{Digest, NodeReport, ProcessId, Root, Selection};
 use crate::floors::Floors;
 
 /// The answer has up to 2 KiB for each.
@@ -63,9 +63,9 @@ pub(crate) enum Question {
     /// Which process answers calls to this node. Any other node passes the question on to it. Gives
     /// [`Answer::Process`].
     WhoIs(NodeId),
-    /// The bytes of this very value from `offset` to the end of their block, or else its metadata. With
-    /// no `disk`, from any that the node can read, even a lost one. Gives [`Answer::Piece`].
-    Piece { disk: Option<DiskId>, key: Key, value: Stat, offset: Option<u64> },
+    /// The bytes of this very value from `offset` to the end of their block, or else its metadata.
+    /// Gives [`Answer::Piece`].
+    Piece { disk: DiskId, key: Key, value: Stat, offset: Option<u64> },
     /// Reach this epoch, finish what was accepted before, and [look up](Self::LookUp) these keys.
     LookUpAfter { disk: DiskId, epoch: Epoch, keys: Vec<Key> },
 }
@@ -100,8 +100,8 @@ pub(crate) enum Answer {
         serving: usize,
         has_every_disk: bool,
     },
-    /// With its checksum. `Ok(None)` if the disk has no such piece intact.
-    Piece(Result<Option<(Bytes, u64)>, Refusal>),
+    /// With its checksum. `None` if the disk has no such piece intact.
+    Piece(Option<(Bytes, u64)>),
 }
 
 impl Question {

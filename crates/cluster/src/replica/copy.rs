@@ -25,7 +25,6 @@ pub(super) type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
 
 impl Handler<'_> {
     pub(super) async fn pull(&self, key: Key, version: Version, from: DiskId) -> Response {
-        let _turn = self.replica.copies.wait_for(&key).await;
         self.note_return(&key).await?;
         let mut stat = self.stat(&key).await?;
         if !holds(stat, version) {
@@ -63,7 +62,7 @@ impl Replica {
         from: DiskId,
         priority: Priority,
     ) -> Result<(), Refusal> {
-        let mut staged: Option<(Version, Submit)> = None;
+        let (mut staged, mut turn): (Option<(Version, Submit)>, _) = (None, None);
         for _ in 0..MAX_EPOCHS {
             let route = self.node.route(key)?;
             let source = route.seat_of(from).ok_or(Refusal::Unreachable)?;
@@ -85,6 +84,11 @@ impl Replica {
                 None => {
                     let mut body = Body::whole(&self.node, key, stat, priority);
                     let metadata = contents.map(|contents| body.start(route, source, contents));
+                    // Only now, so that nobody waits behind a source that does not answer. From here
+                    // on the body goes to another member if this one falls silent.
+                    if priority == Priority::Foreground && turn.is_none() {
+                        turn = Some(self.copies.wait_for(key).await);
+                    }
                     if holds(self.store.stat(key.clone()).await?, stat.version) {
                         return Ok(());
                     }

@@ -13,9 +13,40 @@ use cairn_store::{Header, Key, ObjectStat, Span, Stat, Version};
 use super::Replica;
 use crate::key::{self, Kind};
 use crate::message::Refusal;
+use crate::pieces;
 use crate::route::Route;
 
 impl Replica {
+    /// Keeps as [scraps](pieces) what this disk can read of `lost`, if it has that with an earlier `born`.
+    pub(super) async fn keep_scraps(
+        self: &Arc<Self>,
+        route: &Route,
+        key: &Key,
+        lost: Stat,
+    ) -> Result<(), Refusal> {
+        let is_replaced = |own: Stat| {
+            own.version < lost.version && !own.is_lost() && pieces::is_same_value(key, own, lost)
+        };
+        let reader = self.store.open(key.clone()).await?;
+        let Some(reader) = reader.filter(|it| key::is_object(key) && is_replaced(*it.stat()))
+        else {
+            return Ok(());
+        };
+        let mut offset = None;
+        loop {
+            let piece = pieces::read_from(&reader, offset).await?;
+            if let Some(bytes) = piece.clone() {
+                let (header, body) = pieces::scrap((key, lost), offset, bytes, route.epoch);
+                let put = |_: &Route| self.store.put_at(Priority::Background, header, body);
+                self.handler(route)?.admit(key, put).await?.await?;
+            }
+            offset = pieces::next(&reader, offset, piece.as_ref())?;
+            if offset.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
     /// Sets aside what this disk has of `key`, if that is a good value or a tombstone, and older
     /// than `lost`.
     pub(super) async fn salvage(

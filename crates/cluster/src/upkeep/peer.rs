@@ -7,6 +7,7 @@ use cairn_map::NodeId;
 use super::Host;
 use super::disk::Slot;
 use crate::message::{Answer, Question, Refusal};
+use crate::pieces;
 
 impl Host {
     pub(crate) async fn answer(self: Arc<Self>, question: Question) -> Result<Answer, Refusal> {
@@ -55,7 +56,9 @@ impl Host {
                 serving(disk)?.verify(key, offset).await.map(Answer::Verified)
             }
             Question::Piece { disk, key, value, offset } => {
-                Ok(Answer::Piece(self.read_piece(disk, key, value, offset).await))
+                let replica = self.replica(disk).ok_or(Refusal::Unreachable)?;
+                let piece = pieces::read(&replica.store, &key, value, offset).await?;
+                Ok(Answer::Piece(piece.map(|it| (it.clone(), pieces::checksum(&it)))))
             }
             Question::Gather { disk, from } => {
                 serving(disk)?.partial_writes.expect_at(from);

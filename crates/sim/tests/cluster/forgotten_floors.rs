@@ -13,7 +13,9 @@ use cairn_sim::cluster::{
 use cairn_store::{Handle, Version};
 
 use crate::full_disks::fill;
+use crate::handing_over::places_of;
 use crate::old_copies::delete_without_trace;
+use crate::returning_disks::rot_metadata_at;
 use crate::stage::*;
 
 const E: NodeId = NodeId(7);
@@ -1099,6 +1101,8 @@ enum Survivor {
     Joiner,
     /// On C, which has gone back to before the floor.
     OldMember,
+    /// Its metadata on that C, and its body on that D.
+    Both,
 }
 
 /// A has forgotten the partition under an earlier release: all of it, or all but one key.
@@ -1109,10 +1113,15 @@ async fn outlive_a_member_with_no_note(
 ) -> Result<Value, Violation> {
     let kept = prepare(stage, 1).await?;
     stage.let_reports_pass().await;
+    if survivor == Survivor::Both {
+        sleep(ms(1500)).await;
+        let drive = stage.machine(C).drives().remove(0);
+        places_of(stage, &drive, KEPT, &[0]).into_iter().for_each(|it| drive.disk().flip_bit(it));
+    }
     let old = stage.snapshot(C);
     stage.raise_the_floor().await?;
     let finish = stage.hold_change(D, "FinishRound");
-    if survivor == Survivor::Joiner {
+    if survivor != Survivor::OldMember {
         stage.order(Operation::Drain(vec![stage.disk(A).id])).await?;
         stage.until_caught(&finish, 1).await?;
     }
@@ -1123,8 +1132,13 @@ async fn outlive_a_member_with_no_note(
         leave_one_key(stage, A).await;
     }
     erase_floor_notes(stage, &[A]).await;
+    if survivor == Survivor::Both {
+        sleep(ms(1500)).await;
+        rot_metadata_at(stage, &[D], &stage.store_key(KEPT));
+    }
     go_back(stage, State::default(), &folders);
     let images = match survivor {
+        Survivor::Both => vec![(B, Image::default()), (C, old)],
         Survivor::Joiner => vec![(B, Image::default()), (C, Image::default())],
         Survivor::OldMember => vec![(B, Image::default()), (C, old), (D, Image::default())],
     };
@@ -1146,7 +1160,7 @@ fn the_last_copy_is_served_though_a_member_with_no_note_and_no_key_lacks_it() {
 /// Nothing shows that A has left, and the key could as well have been deleted.
 #[test]
 fn the_last_copy_is_not_erased_on_the_word_of_a_member_that_was_stopped_halfway() {
-    for survivor in [Survivor::Joiner, Survivor::OldMember] {
+    for survivor in [Survivor::Joiner, Survivor::OldMember, Survivor::Both] {
         holds(async move |stage| {
             let kept = outlive_a_member_with_no_note(&stage, survivor, true).await?;
             until_nothing(async || {

@@ -1,12 +1,14 @@
 //! A disk that is leaving gets rid of its keys in the end, and brings back nothing on the way.
 
+use cairn_bench::history::Condition;
+use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Error, Operation};
 use cairn_map::NodeId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::machinery::{Drive, Message, trace};
 use cairn_sim::cluster::{Cut, Layout, Workload, ms, until, until_nothing};
-use cairn_store::Version;
+use cairn_store::{Key, Version};
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::old_copies::delete_without_trace;
@@ -168,13 +170,17 @@ async fn rot_bytes(stage: &Stage, nodes: &[NodeId], offsets: &[usize]) {
     // Until a later commit vouches for it, rot would look like a torn write.
     sleep(ms(1500)).await;
     for drive in nodes.iter().map(|&node| stage.machine(node).drives().remove(0)) {
-        let (_, body) = drive.contents().autopsy().read(&stage.store_key(KEY)).expect("it is good");
-        let image = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
-        let is_hit = |it: &[u8]| offsets.iter().any(|&offset| it == &body[offset..][..32]);
-        let places = image.windows(32).enumerate().filter(|(_, it)| is_hit(it));
-        places.for_each(|(place, _)| drive.disk().flip_bit(place as u64));
+        places_of(stage, &drive, KEY, offsets).into_iter().for_each(|it| drive.disk().flip_bit(it));
         assert!(drive.contents().autopsy().read(&stage.store_key(KEY)).is_none());
     }
+}
+
+/// Where `drive` has the bytes at `offsets` in the body of `name`.
+pub fn places_of(stage: &Stage, drive: &Drive, name: &str, offsets: &[usize]) -> Vec<u64> {
+    let (_, body) = drive.contents().autopsy().read(&stage.store_key(name)).expect("it is good");
+    let image = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
+    let is_hit = |it: &[u8]| offsets.iter().any(|&offset| it == &body[offset..][..32]);
+    image.windows(32).enumerate().filter(|(_, it)| is_hit(it)).map(|(at, _)| at as u64).collect()
 }
 
 /// A's gap lies in the same window as the members', before or after it, or in another, or in the metadata.
@@ -273,10 +279,9 @@ fn lost_disks_that_can_be_read_pool_their_blocks_too() {
     }
 }
 
-/// Each block is intact on some disk throughout, unless A erases its copy.
+/// Each block is intact on some disk throughout, unless A erases its copy and leaves nothing.
 #[test]
-#[should_panic(expected = "a get gives Err(Damaged)")]
-fn known_issue_a_disk_erases_its_blocks_while_a_lost_disk_that_has_the_rest_is_away() {
+fn a_disk_loses_none_of_its_blocks_while_a_lost_disk_that_has_the_rest_is_away() {
     holds_uncached(async |stage| {
         let [a_is_away, b_is_away] = leave_with_a_block_each(&stage).await?;
         stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
@@ -317,6 +322,180 @@ fn the_wait_for_a_block_ends_if_its_disk_is_declared_lost_or_the_object_is_delet
                 false => stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?,
             }
             until("A has handed over", || stage.disk(A).leftover.is_empty()).await
+        });
+    }
+}
+
+/// How many scraps the disk of `node` has.
+async fn scraps_at(stage: &Stage, node: NodeId) -> usize {
+    let page = stage.machine(node).replicas()[0].store.scan(Key::new(), None, 256).await;
+    let is_scrap = |key: &Key| Parsed::of(key).is_some_and(|it| it.kind == Kind::Scrap);
+    let entries = page.expect("it is well").entries;
+    entries.iter().filter(|(key, it)| is_scrap(key) && it.object.is_some()).count()
+}
+
+/// The floor rises between their visits, and the first is gone for good before the second comes.
+#[test]
+fn lost_disks_that_are_never_there_together_pool_their_blocks_and_no_scrap_stays() {
+    holds_uncached(async |stage| {
+        let [a_is_away, b_is_away] = leave_with_a_block_each(&stage).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id, stage.disk(B).id])).await?;
+        drop(a_is_away);
+        until("A has handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+        stage.wipe(A);
+        stage.raise_the_floor().await?;
+        drop(b_is_away);
+        until_it_is_mended(&stage).await?;
+        until_nothing(async || (scraps_at(&stage, C).await > 0).then(|| "C has scraps".into()))
+            .await
+    });
+}
+
+/// Rots two bytes. The one at `passing` can be read again once the function that this gives is called.
+async fn rot_for_a_while(
+    stage: &Stage,
+    node: NodeId,
+    passing: usize,
+    lasting: usize,
+) -> impl FnOnce() + use<> {
+    sleep(ms(1500)).await;
+    let drive = stage.machine(node).drives().remove(0);
+    let places = places_of(stage, &drive, KEY, &[passing]).into_iter();
+    let intact = Vec::from_iter(places.map(|it| (it, drive.disk().peek(it, 1))));
+    rot_bytes(stage, &[node], &[passing, lasting]).await;
+    move || {
+        for (place, intact) in intact {
+            while drive.disk().peek(place, 1) != intact {
+                drive.disk().flip_bit(place);
+            }
+        }
+    }
+}
+
+/// No disk has the second block when A hands over. Then C can read it again.
+#[test]
+fn a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it() {
+    holds_uncached(async |stage| {
+        let away = leave_with_a_put(&stage, 1000).await?;
+        rot_byte(&stage, &[A], 900).await;
+        rot_bytes(&stage, &[B, D], &[100, 900]).await;
+        let pass = rot_for_a_while(&stage, C, 900, 100).await;
+        drop(away);
+        until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        pass();
+        until_it_is_mended(&stage).await
+    });
+}
+
+fn version_at(stage: &Stage, node: NodeId) -> Version {
+    let autopsy = stage.machine(node).drives()[0].contents().autopsy();
+    autopsy.stat(&stage.store_key(KEY)).expect("it has the key").version
+}
+
+/// The commit of a conditional put reaches only A, which is then away. The others finish it later.
+async fn finish_a_write_without_a(stage: &Stage) -> Result<Cut, Violation> {
+    let before = stage.client(READER).get(KEY).await.expect("all are well").expect("it was put");
+    let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY));
+    let _lost = stage.network.hold(move |it: &Message| {
+        it.from == WRITER && [B, C].contains(&it.to) && (it.text)().starts_with(&commit)
+    });
+    let old = version_at(stage, A);
+    let put = stage.client(WRITER).put_if(KEY, 1000, Condition::Is(before.id));
+    until("A has it", || version_at(stage, A) > old).await?;
+    let (away, first) = (stage.isolate(A), version_at(stage, A));
+    stage.restart(WRITER);
+    assert!(put.await.is_err());
+    stage.fence().await;
+    until("it is finished", || [B, C].iter().all(|&it| version_at(stage, it) > first)).await?;
+    assert!(version_at(stage, B).is_same_write(first));
+    Ok(away)
+}
+
+/// A's copy is whole, or has another gap than theirs. It is above the floor, or below.
+#[test]
+fn a_disk_that_has_left_mends_a_conditional_write_that_was_finished_again_without_it() {
+    for (is_whole, is_old) in [(true, false), (true, true), (false, false), (false, true)] {
+        holds_uncached(async move |stage| {
+            let away = finish_a_write_without_a(&stage).await?;
+            stage.add_newcomer().await?;
+            replace_a(&stage).await?;
+            if is_old {
+                stage.raise_the_floor().await?;
+            }
+            rot_byte(&stage, if is_whole { &[] } else { &[A] }, 100).await;
+            rot_byte(&stage, &[B, C, D], 900).await;
+            drop(away);
+            until_it_is_mended(&stage).await
+        });
+    }
+}
+
+#[test]
+fn members_pool_the_blocks_of_a_conditional_write_that_was_finished_twice() {
+    holds_uncached(async |stage| {
+        let away = finish_a_write_without_a(&stage).await?;
+        rot_byte(&stage, &[A], 100).await;
+        rot_byte(&stage, &[B, C], 900).await;
+        drop(away);
+        until_it_is_mended(&stage).await
+    });
+}
+
+/// No disk has the first block when A catches up, so a record of the loss takes the place of its copy.
+#[test]
+fn a_member_keeps_its_blocks_when_it_copies_the_loss_of_the_same_write() {
+    holds_uncached(async |stage| {
+        let away = finish_a_write_without_a(&stage).await?;
+        rot_byte(&stage, &[A], 100).await;
+        rot_bytes(&stage, &[B], &[100, 900]).await;
+        let pass = rot_for_a_while(&stage, C, 100, 900).await;
+        drop(away);
+        until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
+        pass();
+        until_it_is_mended(&stage).await
+    });
+}
+
+/// Every machine has lost an acknowledged put, unrecorded. Two backups have it, each with a gap.
+#[test]
+fn backups_pool_the_blocks_of_a_write_that_no_member_lists() {
+    holds_uncached(async |stage| {
+        stage.let_reports_pass().await;
+        let backups = [A, B, C].map(|node| (node, stage.back_up(node)));
+        let unreported = stage.hold_reports();
+        stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+        futures::join!(rot_byte(&stage, &[A], 100), rot_byte(&stage, &[B], 900));
+        let with_it = [A, B].map(|node| (node, stage.snapshot(node)));
+        backups.into_iter().for_each(|(node, backup)| stage.restore(node, backup));
+        drop(unreported);
+        [A, B, C].into_iter().for_each(|node| stage.machine(node).start());
+        for (node, image) in with_it {
+            sleep(ms(1000)).await;
+            stage.until_whole().await?;
+            stage.bring_back(node, image);
+        }
+        until_it_is_mended(&stage).await
+    });
+}
+
+/// The members have lost a later put, so the value that A and B have between them is to be salvaged.
+#[test]
+fn disks_that_have_left_pool_the_blocks_of_a_value_that_is_salvaged() {
+    for is_old in [false, true] {
+        holds_uncached(async move |stage| {
+            let away = leave_with_a_block_each(&stage).await?;
+            stage.client(WRITER).put(KEY, 200).await.expect("all are there");
+            if is_old {
+                stage.raise_the_floor().await?;
+            }
+            rot_byte(&stage, &[C, D, E], 100).await;
+            assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
+            drop(away);
+            let have_handed_over = || [A, B].iter().all(|&it| stage.disk(it).leftover.is_empty());
+            until("both have handed over", have_handed_over).await?;
+            let found = stage.client(READER).get_salvaged(KEY).await;
+            assert_eq!(found.map(|it| it.map(|it| it.size_bytes)), Ok(Some(1000)));
+            Ok(())
         });
     }
 }

@@ -159,8 +159,7 @@ fn a_get_that_is_writing_back_to_a_silent_member_goes_on_once_the_end_of_a_move_
 /// With B silent, an answer must be written back to D. D's first copy stands for one from a source
 /// that fell silent meanwhile.
 #[test]
-#[should_panic(expected = "the get waits behind another copy")]
-fn known_issue_a_get_during_a_move_waits_behind_a_copy_from_a_silent_member() {
+fn a_get_during_a_move_does_not_wait_behind_a_copy_from_a_silent_member() {
     holds(async |stage| {
         stage.add_newcomer().await?;
         let _rounds = stage.hold_rounds(D);

@@ -1,132 +1,112 @@
-//! Filling the gaps in a damaged copy that is being handed over.
+//! Handing over a copy that has gaps.
 //!
-//! Each of its intact blocks may be the last. So it may be erased only once the members have been
-//! given the whole, or every other disk that may have the key has said that it lacks some piece too.
-//! That goes for former members, and for those that are given up. The map forgets lost disks, so
-//! every node is asked about those, and one that is silent is not waited for.
+//! Each of its intact pieces may be the last. So it may be erased only once the members have been
+//! given the whole, or each piece that they lack as a [scrap](crate::pieces). Whichever disk comes
+//! last finds the rest there, however long it has been away.
 
 use bytes::Bytes;
-use cairn_disk::Priority;
-use cairn_map::{Disk, DiskId, NodeId};
-use cairn_store::{Block, Error, Handle, Key, Piece, Span, Stat};
+use cairn_map::Disk;
+use cairn_store::{Block, Header, Key, Reader, Stat};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::silent::Silent;
-use crate::key;
-use crate::message::{Answer, Question, Refusal};
-use crate::upkeep::Host;
+use super::HandOver;
+use crate::message::{Content, LeaseId, Op, Refusal, Source, length};
+use crate::route::{Route, Seat};
+use crate::{key, pieces};
 
-impl Host {
-    /// What [`Question::Piece`] gives, from any disk but `own`. `Damaged` means that none has it.
+/// What is done about disks that may have the key, are not lost, and do not answer.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Absentees {
+    Awaited,
+    /// For a write that may have failed, or a member that others are waiting for.
+    PassedOver,
+}
+
+impl HandOver<'_> {
+    /// A piece of `value` from any other disk that has had its partition. `Damaged` if none has it.
     pub(super) async fn fill_gap(
         &self,
-        (own, silent): (DiskId, &Silent),
-        key: &Key,
-        value: Stat,
+        (key, value): (&Key, Stat),
         offset: Option<u64>,
+        absentees: Absentees,
     ) -> Result<Bytes, Refusal> {
-        let map = self.node.map();
+        let map = self.host.node.map();
         let id = key::partition(&map, key).ok_or(Refusal::Unreachable)?;
-        let question = |disk| Question::Piece { disk, key: key.clone(), value, offset };
-        let ask_disk = async |it: &Disk| {
-            let call = async {
-                match self.ask(it.node, question(Some(it.id))).await {
-                    Some(Answer::Piece(piece)) => piece,
-                    _ => Err(Refusal::Unreachable),
-                }
-            };
-            silent.call(self, it.id, call).await.map_err(|_| it.id.to_string())
-        };
-        let ask_node = async |node: NodeId| {
-            let ask = async {
-                self.ask_briefly(node, Question::Probe).await?;
-                self.ask(node, question(None)).await
-            };
-            match ask.await {
-                Some(Answer::Piece(piece)) => piece.map_err(|_| format!("a disk of {node}")),
-                _ => Ok(None),
-            }
-        };
         let may_have_it = |it: &&Disk| it.partitions.contains(id) || it.leftover.contains(id);
-        let others = map.disks().filter(may_have_it).filter(|it| it.id != own && !it.is_lost());
-        let found = match first_piece(others.map(ask_disk).collect()).await {
-            Ok(None) => first_piece(map.nodes().map(|it| ask_node(it.id)).collect()).await,
-            found => found,
-        };
-        let found = found.map_err(|unheard| {
-            tracing::warn!(
-                path = "block-awaits-absentee",
-                "{unheard} may have the rest of {key:?}; bring it back, or declare it lost"
-            );
-            Refusal::Unreachable
-        });
-        let (bytes, sum) = found?.ok_or(Refusal::Damaged)?;
-        (checksum(&bytes) == sum).then_some(bytes).ok_or(Refusal::Unreachable)
+        let others =
+            map.disks().filter(may_have_it).filter(|it| it.id != self.disk && !it.is_lost());
+        let ask = async |it: &Disk| (it.id, self.ask_for_piece(it, (key, value), offset).await);
+        let (mut answers, mut unheard) = (FuturesUnordered::from_iter(others.map(ask)), None);
+        while let Some((disk, answer)) = answers.next().await {
+            match answer {
+                Ok(Some(bytes)) => return Ok(bytes),
+                Ok(None) => {}
+                Err(_) => unheard = Some(disk),
+            }
+        }
+        let unheard =
+            unheard.filter(|_| absentees == Absentees::Awaited).ok_or(Refusal::Damaged)?;
+        tracing::warn!(
+            path = "block-awaits-absentee",
+            "{unheard} may have the rest of {key:?}; bring it back, or declare it lost"
+        );
+        Err(Refusal::Unreachable)
     }
 
-    /// Answers [`Question::Piece`].
-    pub(in crate::upkeep) async fn read_piece(
+    /// Gives the member in `seat` each piece of an object that `reader` can read and it cannot.
+    pub(super) async fn leave_scraps(
         &self,
-        disk: Option<DiskId>,
-        key: Key,
-        value: Stat,
+        route: &Route,
+        seat: Seat,
+        key: &Key,
+        reader: &Reader,
+    ) -> Result<(), Refusal> {
+        let (map, value) = (self.host.node.map(), *reader.stat());
+        if !key::is_object(key) || value.is_lost() {
+            return Ok(());
+        }
+        let member = map.disk(route.disks[seat].disk).ok_or(Refusal::Unreachable)?;
+        let mut offset = None;
+        loop {
+            let mut piece = self.ask_for_piece(member, (key, value), offset).await?;
+            if piece.is_none() {
+                piece = pieces::read_from(reader, offset).await?;
+                if let Some(bytes) = piece.clone() {
+                    let scrap = pieces::scrap((key, value), offset, bytes, route.epoch);
+                    self.give_scrap(route, seat, scrap).await?;
+                }
+            }
+            offset = pieces::next(reader, offset, piece.as_ref())?;
+            if offset.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn give_scrap(
+        &self,
+        route: &Route,
+        seat: Seat,
+        (Header { key, version, attributes, metadata }, blocks): (Header, Vec<Block>),
+    ) -> Result<(), Refusal> {
+        let (lease, size_bytes) = (LeaseId(self.host.node.env.runtime.random()), length(&blocks));
+        let append = Op::Append { lease, size_bytes, offset: 0, home: false, blocks };
+        self.ask_once(route, seat, append).await?;
+        let content = Content::Object { attributes, metadata, body: Source::Streamed(lease) };
+        self.ask_once(route, seat, Op::HandOver { key, version, content }).await?;
+        tracing::debug!(path = "scrap-left");
+        Ok(())
+    }
+
+    async fn ask_for_piece(
+        &self,
+        disk: &Disk,
+        value: (&Key, Stat),
         offset: Option<u64>,
-    ) -> Found<Refusal> {
-        let read = async |store: &Handle| {
-            let reader = store.open(key.clone()).await?;
-            let reader = reader.filter(|it| is_same_value(*it.stat(), value));
-            let Some(reader) = reader else { return Ok(None) };
-            let range = offset.map_or(0..0, |it| it..it.saturating_add(1));
-            let span = Span { range, metadata: offset.is_none(), priority: Priority::Bulk };
-            let piece = reader.read(span).await?;
-            Ok(offset.map_or(piece.metadata.clone(), |offset| rest_of_block(&piece, offset)))
-        };
-        let read = async |store: &Handle| match read(store).await {
-            Err(Error::Damaged(_) | Error::Unknown) => Ok(None),
-            bytes => Ok(bytes?.map(|it| (it.clone(), checksum(&it)))),
-        };
-        if let Some(disk) = disk {
-            return read(&self.replica(disk).ok_or(Refusal::Unreachable)?.store).await;
-        }
-        let id = key::partition(&self.node.map(), &key).ok_or(Refusal::Unreachable)?;
-        let read_at = async |path: String| match self.store_at(&path, id).await? {
-            Some(store) => read(&store).await,
-            None => Ok(None),
-        };
-        first_piece(self.disks().into_iter().map(|(path, _)| read_at(path)).collect()).await
+    ) -> Result<Option<Bytes>, Refusal> {
+        let timeout = self.host.upkeep.work_timeout();
+        let call = self.host.node.ask_for_piece(timeout, (disk.node, disk.id), value, offset);
+        self.silent.call(self.host, disk.id, call).await
     }
-}
-
-/// A piece and its checksum; or that there is none; or why that is not known.
-type Found<E> = Result<Option<(Bytes, u64)>, E>;
-
-async fn first_piece<E>(mut answers: FuturesUnordered<impl Future<Output = Found<E>>>) -> Found<E> {
-    let mut outcome = Ok(None);
-    while let Some(answer) = answers.next().await {
-        match answer {
-            Ok(Some(_)) => return answer,
-            Ok(None) => {}
-            Err(_) => outcome = answer,
-        }
-    }
-    outcome
-}
-
-/// The bytes of the first block of `piece`, from `offset` on. Copies need not be cut into blocks alike.
-pub(super) fn rest_of_block(piece: &Piece, offset: u64) -> Option<Bytes> {
-    let (block, skipped) = (piece.blocks.first()?.bytes(), offset.checked_sub(piece.offset)?);
-    (skipped < block.len() as u64).then(|| block.slice(skipped as usize..))
-}
-
-/// Whether pieces of the two may be put together. A dispute changes no byte.
-fn is_same_value(one: Stat, other: Stat) -> bool {
-    let identity =
-        |it: Stat| (it.version.disputed(), it.object.map(|it| (it.size_bytes, it.attributes)));
-    identity(one) == identity(other)
-}
-
-/// Metadata may be longer than a block.
-fn checksum(bytes: &Bytes) -> u64 {
-    Block::split(bytes.clone()).fold(0, |sum, block| sum.rotate_left(1) ^ block.checksum())
 }

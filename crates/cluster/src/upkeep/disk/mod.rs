@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use cairn_disk::Device;
 use cairn_map::{Disk, DiskId, Map, PartitionId};
-use cairn_store::{Geometry, Handle};
+use cairn_store::Geometry;
 use futures::future::select;
 
 use self::fence::Fence;
@@ -113,8 +113,6 @@ pub(super) struct Slot {
     is_second_copy: bool,
     /// What it has yet to hand over, if that disk is lost and can be read.
     handing_over: Option<Pending>,
-    /// Its store, during a pass of that.
-    lent: Option<Handle>,
     /// The device, if that disk has been left alone. It may yet come to have the last copy.
     spare: Option<DiskSpec>,
     /// Outlasts tasks and devices, since another device here may be the same drive.
@@ -279,7 +277,6 @@ impl Host {
                     label: None,
                     is_second_copy: false,
                     handing_over: None,
-                    lent: None,
                     spare: None,
                     fence: slots.get(&spec.path).map(|it| it.fence.clone()).unwrap_or_default(),
                     has_task: true,
@@ -371,7 +368,6 @@ impl Host {
         }
         self.update_slot(&spec.path, |slot| {
             (slot.examined, slot.label, slot.has_task) = (true, None, false);
-            slot.lent = None;
             slot.spare = slot.handing_over.is_some().then(|| spec.clone());
         });
     }

@@ -1,0 +1,149 @@
+//! Single pieces of a value of which no disk has a whole copy.
+//!
+//! A disk that must part with a damaged copy leaves its intact pieces with the members, each as a
+//! *scrap* under a key of its own. A scrap has the version and the attributes of its object, but is
+//! born when it is left. It is never a value by itself: it only fills a gap in a copy that some disk lists.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_disk::Priority;
+use cairn_map::{DiskId, Epoch, NodeId};
+use cairn_store::{Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version};
+
+use crate::message::{Answer, Question, Refusal};
+use crate::{Node, key};
+
+const PAGE_ENTRIES: usize = 16;
+
+impl Node {
+    /// What [`read`] gives on `disk`.
+    pub(crate) async fn ask_for_piece(
+        self: &Arc<Self>,
+        timeout: Duration,
+        (node, disk): (NodeId, DiskId),
+        (key, value): (&Key, Stat),
+        offset: Option<u64>,
+    ) -> Result<Option<Bytes>, Refusal> {
+        let question = Question::Piece { disk, key: key.clone(), value, offset };
+        match self.ask_within(timeout, node, question).await {
+            Some(Answer::Piece(None)) => Ok(None),
+            Some(Answer::Piece(Some((bytes, sum)))) if checksum(&bytes) == sum => Ok(Some(bytes)),
+            _ => Err(Refusal::Unreachable),
+        }
+    }
+}
+
+/// The bytes of `value` from `offset` to the end of their block, or else its metadata: from the copy
+/// in `store`, or from a scrap. `None` if it has no such piece intact.
+pub(crate) async fn read(
+    store: &Handle,
+    key: &Key,
+    value: Stat,
+    offset: Option<u64>,
+) -> Result<Option<Bytes>, Error> {
+    let own = read_at(store, key, |it| is_same_value(key, it, value), offset).await?;
+    if own.is_some() || !key::is_object(key) {
+        return Ok(own);
+    }
+    let scraps = key::scraps_around(key, offset);
+    let mut next = Some(scraps.start);
+    while let Some(start) = next {
+        let page = store.scan_readable(start, Some(scraps.end.clone()), PAGE_ENTRIES).await?;
+        for (scrap, stat) in page.entries {
+            let Some((_, end)) = key::scrap_of(&scrap).filter(|(of, _)| of == key) else {
+                continue;
+            };
+            let within = offset.map(|it| it.checked_sub(end.checked_sub(stat.size_bytes())?));
+            if is_scrap_of(stat, value) && within != Some(None) {
+                let is_it = |it: Stat| it.version == stat.version;
+                if let found @ Some(_) = read_at(store, &scrap, is_it, within.flatten()).await? {
+                    return Ok(found);
+                }
+            }
+        }
+        next = page.next;
+    }
+    Ok(None)
+}
+
+async fn read_at(
+    store: &Handle,
+    key: &Key,
+    is_wanted: impl Fn(Stat) -> bool,
+    offset: Option<u64>,
+) -> Result<Option<Bytes>, Error> {
+    match store.open(key.clone()).await {
+        Ok(Some(reader)) if is_wanted(*reader.stat()) => read_from(&reader, offset).await,
+        Ok(_) | Err(Error::Unknown) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// The same from one copy.
+pub(crate) async fn read_from(
+    reader: &Reader,
+    offset: Option<u64>,
+) -> Result<Option<Bytes>, Error> {
+    let range = offset.map_or(0..0, |it| it..it.saturating_add(1));
+    match reader.read(Span { range, metadata: offset.is_none(), priority: Priority::Bulk }).await {
+        Ok(piece) => Ok(offset.map_or(piece.metadata.clone(), |it| rest_of_block(&piece, it))),
+        Err(Error::Damaged(_) | Error::Unknown) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Where the piece after the one at `offset` begins, if there is one. That one was `found`, or not.
+pub(crate) fn next(
+    reader: &Reader,
+    offset: Option<u64>,
+    found: Option<&Bytes>,
+) -> Result<Option<u64>, Error> {
+    let next = match (offset, found) {
+        (None, _) => Some(0),
+        (Some(offset), Some(bytes)) => Some(offset + bytes.len() as u64),
+        (Some(offset), None) => reader.end_of_block(offset)?,
+    };
+    Ok(next.filter(|&it| it < reader.stat().size_bytes()))
+}
+
+/// The scrap for the piece at `offset`. It is born in `epoch`, which no floor must have passed.
+pub(crate) fn scrap(
+    (key, value): (&Key, Stat),
+    offset: Option<u64>,
+    bytes: Bytes,
+    epoch: Epoch,
+) -> (Header, Vec<Block>) {
+    let (metadata, body) =
+        if offset.is_some() { (Bytes::new(), bytes) } else { (bytes, Bytes::new()) };
+    let (start, version) = (offset.unwrap_or(0), Version { born: epoch.0, ..value.version });
+    let key = key::scrap(key, start..start + body.len() as u64, version);
+    let attributes = value.object.map(|it| it.attributes).unwrap_or_default();
+    (Header { key, version, attributes, metadata }, Block::split(body).collect())
+}
+
+/// The bytes of the first block of `piece`, from `offset` on. Copies need not be cut into blocks alike.
+pub(crate) fn rest_of_block(piece: &Piece, offset: u64) -> Option<Bytes> {
+    let (block, skipped) = (piece.blocks.first()?.bytes(), offset.checked_sub(piece.offset)?);
+    (skipped < block.len() as u64).then(|| block.slice(skipped as usize..))
+}
+
+/// Whether pieces of the two may be put together. A dispute changes no byte, nor does whoever finishes
+/// an object's conditional write again. Two such writes on one value differ in their attributes.
+pub(crate) fn is_same_value(key: &Key, one: Stat, other: Stat) -> bool {
+    is_scrap_of(one, other)
+        && one.size_bytes() == other.size_bytes()
+        && (key::is_object(key) || one.version.born_in() == other.version.born_in())
+}
+
+pub(crate) fn is_scrap_of(scrap: Stat, value: Stat) -> bool {
+    let both = scrap.object.zip(value.object);
+    scrap.version.is_same_write(value.version)
+        && both.is_some_and(|(one, other)| one.attributes == other.attributes)
+}
+
+/// Metadata may be longer than a block.
+pub(crate) fn checksum(bytes: &Bytes) -> u64 {
+    Block::split(bytes.clone()).fold(0, |sum, block| sum.rotate_left(1) ^ block.checksum())
+}
