@@ -1,6 +1,6 @@
 # An object can be neither read nor repaired if a different block rots in each copy
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: fixed.
 
 **How it showed.** One bit was flipped in each copy, in three different blocks of one window. Gets gave 500 or broke off, and a scrub mended nothing, though each block was intact on two disks.
 
@@ -22,19 +22,33 @@ That disk found that it had no whole copy to give, and erased the only good copy
 Pieces must agree in version, size and attributes, and travel with a checksum. One block is held at a time.
 
 Attacked: the first fix asked only the members, and passed over one that was given up. So a disk still erased its blocks if the rest was on a second former member, on a lost disk, or on a member that was away.
-All of those are now asked. The map forgets a lost disk, so as a last resort every node is asked, and such a disk answers during its own passes.
+Those that are not lost are now asked. For a lost one, see below.
 
 **Test.** The tests in `crates/sim/tests/cluster/handing_over.rs` that have `mends` or `pool` in their names, and `the_wait_for_a_block_ends_…`.
 
-**Cost.** One more question between nodes. Giving up an object takes two calls to every node, and a second if one is silent (reasoned). A disk with a rotten copy that nobody at hand can complete waits for every absent disk that has had the partition, even one that is given up, and its log names that disk.
+**Cost.** One more question between nodes. A disk with a rotten copy that nobody at hand can complete waits for every absent disk that has had the partition, even one that is given up, and its log names that disk.
 Meanwhile it keeps its keys of that partition, and does not hand over the later ones. So it cannot be removed, and `accept-survivors` may wait for it. That ends when the absent disk returns or is declared lost, or the key is deleted or put again.
 
-## What is left
+## The blocks were erased if the rest could not be had at that moment
 
-A lost disk whose node does not answer is not waited for, as nothing waits for those. If it has the only good copy of a block, the disk that hands over erases its own blocks,
-and the object stays damaged when the lost disk is back. Staged, on 24 seeds of 24: `known_issue_a_disk_erases_its_blocks_while_a_lost_disk_that_has_the_rest_is_away`. No fix has been tried.
+**How it showed.** Staged. Each block was intact on some disk throughout, and the object was lost all the same if:
 
-Nor are copies pooled that differ in the epoch in which a conditional write was finished,
-or those of a write that no member lists while there is no doubt, which counts as a put that failed. These two were read in the code, and not staged.
+- the rest was on a lost disk whose node was away;
+- the copies differed in the epoch in which a conditional write was finished. Even a whole copy was then only salvaged;
+- no member listed the write, or it was given as salvage or as disputed. Those gifts filled no gaps;
+- a member's fault passed after the hand-over;
+- a member copied the record of the loss over its own blocks of the same write.
 
-Second reading: the pooling in a hand-over held, by reading only. It does not cover a copy that is given as salvage beside a newer loss, as disputed below the floor, or through a claim (`Gaps::Fail`).
+**Cause.** A disk could give only a whole copy. So it had to meet every other holder at once, or wait for ever, or erase.
+
+**Fix.** One rule: a damaged copy of an object goes only once its intact pieces are with the members. Each piece that a member lacks is left there as a *scrap*, under a key of its own (`pieces.rs`).
+Hand-overs, repairs and gets fill gaps from scraps, so whichever disk comes last completes the object. Every gift fills its gaps, and copies of one write are pooled whatever their `born`.
+The sweep deletes a scrap when its object is whole or has been replaced. One of a write that no member lists goes when the floor has passed it. Asking every node about its lost disks is no longer needed, and is gone.
+
+Two other ways were weighed. To keep the copy where it is fails for a disk that is to be formatted or taken out. To write it over a member's copy would destroy blocks whose fault may pass.
+
+**Test.** In `handing_over.rs`: `a_disk_loses_none_of_its_blocks_…`, and the tests from `lost_disks_that_are_never_there_together_…` on. For a disputed gift, `Survivor::Both` in `forgotten_floors.rs`.
+
+**Cost.** A new kind of key, and a changed question between nodes. Up to one more copy of a damaged object on each member, for as long as it is damaged; a hand-over waits for that room as for any gift.
+The scraps of a put that failed and rotted stay until the key is written or the floor rises. A get or a repair that finds no copy makes one more call to each member.
+Parts of open uploads are pooled as before, and leave no scraps.

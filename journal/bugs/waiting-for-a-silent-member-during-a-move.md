@@ -1,6 +1,6 @@
 # While a partition moves, a request waits for a silent member that it could do without
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: fixed.
 
 ## How it showed
 
@@ -21,18 +21,20 @@ partitions move to a newcomer. In 12 of 300 runs, a request through a healthy no
 
 None of this changes who makes a quorum.
 
-## What is left
+## A get behind another copy
 
-A disk makes one copy of a key at a time. If the joining disk is copying from a member that falls silent, a get that needs that disk waits until the copy times out. This showed in one of 2,000 runs. No fix has been tried.
+A disk made one read repair of a key at a time. If the joining disk was copying from a member that fell silent, a get that needed that disk waited until the copy timed out. This showed in one of 2,000 runs.
+Now a copy takes its turn only once its source has answered. From then on it goes to another member if that one falls silent. The turn only saves work, so no answer depends on it.
 
 ## Test
 
 In `crates/sim/tests/cluster/no_majority.rs`: `a_get_that_is_writing_back_to_a_silent_member_goes_on_once_the_end_of_a_move_is_ratified`,
 `a_streamed_put_whose_call_to_a_member_fails_waits_for_the_end_of_a_move_to_be_ratified`, `a_streamed_put_that_a_move_overtakes_does_not_wait_for_a_silent_member`,
-and for what is left `known_issue_a_get_during_a_move_waits_behind_a_copy_from_a_silent_member`.
+and `a_get_during_a_move_does_not_wait_behind_a_copy_from_a_silent_member`.
 
 ## Cost
 
 While a ratification does not come, a streamed put that has lost a member fails after five seconds and not at once. On slow disks, a joining disk may get a copy a little before its round would have brought it.
+Gets that ask for the same read repair at once each have its first window read, though only one writes it.
 
 Second reading: it held, by reading only. No test of a quorum has changed: a get only starts again, and a streamed body is still committed under a quorum of its own.
