@@ -214,6 +214,6 @@ Each cause of a broken promise was among the README's [known issues](../README.m
 [other advice]: bugs/advice-that-misleads-an-operator.md
 [slow backup]: bugs/a-slow-backup-lacks-objects.md
 [too large]: bugs/a-refused-delete-has-happened.md#what-is-left
-[rotten blocks]: bugs/a-different-block-rots-in-each-copy.md#what-is-left
+[rotten blocks]: bugs/a-different-block-rots-in-each-copy.md
 [no scrub]: bugs/the-scrub-never-reaches-the-end.md
 [nearly full]: bugs/a-nearly-full-member-is-not-asked.md
