@@ -48,6 +48,7 @@ The sweep deletes a scrap when its object is whole or has been replaced. One of 
 Two other ways were weighed. To keep the copy where it is fails for a disk that is to be formatted or taken out. To write it over a member's copy would destroy blocks whose fault may pass.
 
 **Test.** In `handing_over.rs`: `a_disk_loses_none_of_its_blocks_…`, and the tests from `lost_disks_that_are_never_there_together_…` on. For a disputed gift, `Survivor::Both` in `forgotten_floors.rs`.
+The oracle counts intact scraps when it asks whether copies make a whole.
 
 **Cost.** A new kind of key, and a changed question between nodes. Up to one more copy of a damaged object on each member, for as long as it is damaged; a hand-over waits for that room as for any gift.
 The scraps of a put that failed and rotted stay until the key is written or the floor rises. A get or a repair that finds no copy makes one more call to each member.

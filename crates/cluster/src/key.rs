@@ -215,7 +215,7 @@ fn scraps_ending_at(object: &[u8], end: u64) -> Key {
 }
 
 /// The object that `scrap` is a piece of, and where in that it ends.
-pub(crate) fn scrap_of(scrap: &[u8]) -> Option<(Key, u64)> {
+pub fn scrap_of(scrap: &[u8]) -> Option<(Key, u64)> {
     let (object, tail) = scrap.split_last_chunk::<SCRAP_TAIL_BYTES>()?;
     Some((as_kind(object, Kind::Object), (&tail[1..]).get_u64()))
 }

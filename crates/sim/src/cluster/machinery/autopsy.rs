@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_disk::{Device, Io, Priority, SimDisk, Sink};
 use cairn_store::{Config, Handle, Key, OpenError, Opened, Span, Start, Stat, Version};
 use parking_lot::Mutex;
@@ -107,14 +108,32 @@ impl Autopsy {
             let span = Span { range, metadata, priority: Priority::Foreground };
             store.bench.finish(reader.read(span)).ok()
         };
+        let scraps = Vec::from_iter(stores.iter().flat_map(|it| it.scraps(key, entry)));
         let mut offset = 0;
         while offset < entry.size_bytes() {
             let piece = stores.iter().find_map(|it| read(it, offset..offset + 1, false));
-            let Some(piece) = piece else { return false };
-            offset =
-                piece.offset + piece.blocks.iter().map(|it| it.bytes().len() as u64).sum::<u64>();
+            let end = piece.map(|piece| {
+                piece.offset + piece.blocks.iter().map(|it| it.bytes().len() as u64).sum::<u64>()
+            });
+            let scrap = scraps.iter().find(|it| it.contains(&offset));
+            let Some(end) = end.or(scrap.map(|it| it.end)) else { return false };
+            offset = end;
         }
-        stores.iter().any(|it| read(it, 0..0, true).is_some())
+        scraps.contains(&(0..0)) || stores.iter().any(|it| read(it, 0..0, true).is_some())
+    }
+
+    /// The bytes of `entry` that it has intact as scraps. The metadata is `0..0`.
+    fn scraps(&self, key: &Key, entry: Stat) -> Vec<std::ops::Range<u64>> {
+        let attributes = |it: &Stat| it.object.map(|it| it.attributes);
+        let range = |(scrap, stat): (&Key, &Stat)| {
+            Parsed::of(scrap).filter(|it| it.kind == Kind::Scrap)?;
+            let (object, end) = key::scrap_of(scrap)?;
+            let is_of_it = object == key
+                && stat.version.is_same_write(entry.version)
+                && attributes(stat) == attributes(&entry);
+            (is_of_it && self.read(scrap).is_some()).then(|| end - stat.size_bytes()..end)
+        };
+        self.entries.iter().filter_map(range).collect()
     }
 
     /// The metadata and the body under `key`, if there is an object and all of it can be read.
