@@ -26,7 +26,7 @@ Hence the withholding, and a seal of its own for each void. `a_failed_put_that_a
 **How it showed.** Staged. The put had failed on two disks. The second was lost or rolled back, and came back with it while the first was making it void.
 It saw the put listed there, and so gave it to the members without a claim. A get showed it, and the void then brought back the value before.
 
-**Fix.** A write that only one member lists, and whose bytes that has discarded, is handed over as one that nobody lists: by a claim, which takes its turn with the void (`is_discarded` in `hand_over.rs`).
+**Fix.** A write that only one member lists, and as damaged, is handed over as one that nobody lists: by a claim, which takes its turn with the void (`may_be_made_void` in `hand_over.rs`).
 
 **Test.** `a_failed_put_that_a_former_member_has_too_…` and `a_failed_put_that_a_restored_member_has_too_…`, in `returning_disks.rs`.
 

@@ -21,7 +21,7 @@ pub(crate) struct Damage {
 }
 
 impl Damage {
-    pub(super) fn withholds(&self, key: &Key, stat: &Stat) -> bool {
+    pub fn withholds(&self, key: &Key, stat: &Stat) -> bool {
         stat.is_damaged() && self.withheld.lock().get(key) == Some(&stat.version)
     }
 }

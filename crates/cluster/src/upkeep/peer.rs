@@ -57,6 +57,14 @@ impl Host {
             }
             Question::Piece { disk, key, value, offset } => {
                 let replica = self.replica(disk).ok_or(Refusal::Unreachable)?;
+                if replica
+                    .store
+                    .stat(key.clone())
+                    .await?
+                    .is_some_and(|it| replica.damage.withholds(&key, &it))
+                {
+                    return Ok(Answer::Piece(None));
+                }
                 let piece = pieces::read(&replica.store, &key, value, offset).await?;
                 Ok(Answer::Piece(piece.map(|it| (it.clone(), pieces::checksum(&it)))))
             }
