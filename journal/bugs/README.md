@@ -22,11 +22,11 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
+| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
 | [With buffered I/O, what a failed flush left in the page cache is acknowledged later](a-failed-flush-leaves-writes-in-the-page-cache.md) | fixed |
 | [A former member hands a failed put over as a delete](a-failed-put-is-handed-over-as-a-delete.md) | fixed |
@@ -94,7 +94,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
-| [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | **partly fixed** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
 | [A flood of downloads or copies takes a node over its memory for clients](a-flood-of-downloads-overshoots.md) | fixed |
@@ -139,6 +138,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`status` does not say which lost disk the members are waiting for](the-awaited-disk-is-not-named.md) | fixed |
 | [The scrub starts again whenever a disk is opened, and is too slow for a full one](the-scrub-never-reaches-the-end.md) | fixed |
 | [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
+| [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
 
 ## Security
