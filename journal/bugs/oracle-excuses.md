@@ -16,17 +16,17 @@ Each was added to let a run pass in which Cairn seemed unable to do better.
 | | Now |
 |---|---|
 | 1 | Removed, with [the restored registry's](a-restored-registry-is-believed.md) fix. The third limit could still hide that fault where two machines went back. It is now withheld if they went back together with the registry, and a member has the write. |
-| 2 | Narrowed. Harmed drives may hide only a write that a client has sent. An answer is bound by every higher version that an earlier answer named, and no longer only by acknowledged ones. It still lapses with any seen write that explains it, as a scene in `excuses.rs` needs that; such a write is no lower than any that was named before. |
+| 2 | Narrowed. A 404 or an unmet condition lapses only with a write that explains it and that a drive or its [twin](#a-false-report-a-wrecked-drive-that-rotted-again) is seen to have flushed. So do tags that were overtaken, and an upload's ending. An answer is bound by every higher version that an earlier answer named. And no read is excused by its own lapse: each must have been possible when it was answered. The rest is sound: where two writes explain an answer, it may have shown either. |
 | 3 | Removed. A damaged entry on a member is a record of the write, whether or not that member has been away. |
 | 4 | Narrowed. A disk that is reported as failed holds the write for as long as an autopsy finds it there. One that is reported as blank has lost it only if a fault really took that disk off its drive, after the write and before the report. What is put back later is a backup, and counts under the first limit. |
 | 5 | Narrowed. A disk that was declared lost is not given up if it has been in reach since just before two members last had the write. Any absence still counts if the disk was harmed or the registry was lost. |
-| 6 | Narrowed. A write binds again once it is read while two members have it, except during a move. Tags are versions of their object, so that covers them. |
+| 6 | Narrowed. A put or a delete binds later gets and conditions again once it is read while every quorum has it: two members, and during a move two of the next as well. Tags are versions of their object, so that covers them. The rest is sound: while some quorum lacks the write, the limit still applies. |
 | 7 | Narrowed. An autopsy lists the keys beyond a lost leaf, so their erasure is checked. So is that of damaged entries, of salvaged values, and of what a store erases while its drive would not open; [see below](#what-is-erased-beside-damage). |
 | 8 | Narrowed. Two members must have had the copy, so [no single loss takes the last](erasing-on-one-members-word.md). They must have had it since the disk began the pass in which it asked them. They need not have had it at the same time, which is sound: no disk can know of a fault that follows an answer. A member whose log is cut short by rot is no longer believed; [its copy is read](#a-false-report-a-wrecked-drive-that-rotted-again). |
-| 9 | Narrowed. A harmed drive is believed to have flushed a later write only if an answer named that, or no autopsy can see the drive's last flush. The rest is sound: what is erased had been replaced on two drives. |
+| 9 | Narrowed. A harmed drive is believed to have flushed a later write only if its twin has that, or an answer has named it. The rest is sound: what is erased had been replaced on two drives. |
 | 10 | Narrowed. An upload's record counts as named once its creation is acknowledged, and two drives must have flushed it by then. Tags are named as versions of their object. What is left is sound: if a 404 or an unmet condition showed a write, the history holds later answers to that. |
 | 11 | Sound. A store cannot know what was put under it while it ran, and the excuse ends when it opens again. |
-| 12 | Narrowed. Only the drives that have had a seat for the key count as harmed. Two members that were declared lost excuse nothing. |
+| 12 | Narrowed. Only the drives that have had a seat for the key count as harmed. However many are, the value before must be served if two members list it as set aside and one has it intact, or if a node wrote the record of the loss over it and none set it aside. What is left is an error where faults have destroyed it, or only one member lists it; and no node may erase that. |
 | 13 | Narrowed. In a bucket that has come back in doubt, the check of marks covers each write that began after the last map which had it removed. Erasing is sound, as the bucket was empty. |
 
 The check of marks has also lost its excuse for a conditional write whose tombstone was dropped first.
@@ -38,26 +38,25 @@ Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgo
 
 ## What is left
 
-A second reader, who wrote none of it, found each changed rule at least as strict as the one before. Two excuses are removed (1, 3), one is sound (11), and ten are narrowed.
-What remains of 4, 5, 7, 8, 10 and 13 was judged sound. What remains of the other four **could still hide a fault**, though none is known, so this bug is only partly fixed:
+Two excuses are removed (1, 3), one is sound (11), and ten are narrowed to what is judged sound. **The check of acknowledgements** still believes that a harmed drive has flushed a write, unless its running store denies it. A campaign counts those apart.
+The test is `known_issue_harmed_drives_are_believed_to_have_flushed_whatever_is_acknowledged`.
+Asking the twins was tried, and is five lines. It agreed with 5,800 acknowledgements, and then refused `forks` seed 16: tags were acknowledged while one of the two flushed copies was marked as damaged, its medium having been swapped.
+Whether that should count as a flush is undecided, so the change was taken out.
 
-| | What would pass |
-|---|---|
-| 2 | A wrong answer that names no version, if a write that explains it has lapsed, or may lie unseen on two harmed drives. |
-| 6 | A wrong answer: a lapsed write that is read during a move, and then missed again. |
-| 9 | Lost data: an erasure for a later write that is only supposed, on a drive whose last flush no autopsy can see. The check of acknowledgements believes such a drive too, unless its running store denies it. The twin could settle both, and is not yet used there. |
-| 12 | Lost data: the value before a spoiled put is not served, where any two of the key's drives were harmed in any way. Its erasure is caught. |
+These are not checked either:
 
-Under 7, the intact blocks of a salvaged value that has itself rotted are not checked, nor are blocks that make a whole only with a lost disk's.
+- The intact blocks of a salvaged value that has itself rotted, and blocks that make a whole only with a lost disk's (7).
+- That a salvaged value which only one member lists is served (12). No run of 56,000 with thick faults ended so.
+- Bytes that a store overwrites by mistake on a harmed drive, while their entry says nothing of it. That is for the store's own simulator.
 
 Attacked: two rules knew nothing of blocks that are spread over several disks. A damaged copy could be erased though it made a whole with another former member's,
 and [Cairn did that](a-different-block-rots-in-each-copy.md#a-disk-that-had-left-erased-the-missing-block). And the finale gave up any object that no single drive had intact. Both now try to put the blocks together.
-A planted erasure tests the first. Nothing is planted for the second.
+A planted erasure tests the first, and `an_object_is_beyond_repair_only_if_some_block_has_rotted_in_every_copy` the second.
 
 ## Test
 
-Every random run and every scene is judged by the narrower oracle. `planted_faults.rs` plants a wrong answer or an erasure beside each of 1, 2, 4 to 10 and 13, and demands that it is caught. In 24,306 runs that were thick with restores and harmed drives, the narrowings of 2, 5, 6, 9, 10 and 13 found no fault of Cairn's.
-Narrowing 7 found [one](a-different-block-rots-in-each-copy.md#a-disk-that-had-left-erased-the-missing-block). `returning_disks.rs` plants two losses beside a veto; none tries a veto in a doubt.
+Every random run and every scene is judged by the narrower oracle. `planted_faults.rs` plants a wrong answer or an erasure beside each of 1, 2, 4 to 10, 12 and 13, and demands that it is caught. In 24,306 runs that were thick with restores and harmed drives, the narrowings of 2, 5, 6, 9, 10 and 13 found no fault of Cairn's.
+Narrowing 7 found [one](a-different-block-rots-in-each-copy.md#a-disk-that-had-left-erased-the-missing-block). `returning_disks.rs` plants three losses beside a veto, one of them in a doubt.
 
 In the other direction, two of those runs were false alarms. A write had failed on its way to a second drive, and was rightly dropped below the floor, but a harmed drive passed for a second holder. A value that no answer has named now needs a second holder that is seen, as one that was passed over already did
 (`a_failed_put_on_one_drive_may_be_dropped_below_the_floor_though_the_others_were_harmed`).
@@ -71,6 +70,7 @@ A check of an erasure looks at a second member, and a harmed drive is simulated 
 
 - **A damaged copy** counts as a good one if it and the members' copies make a whole, and theirs alone do not.
 - **Any other damaged entry** has no bytes to lose, but keeps an older value from being served. If an answer has named it, it may go only as a good copy might, with members that list it; or in a doubt; or if a limit applies and the map says that the others have every write. It then looks like a put that failed.
+- **Bytes that are discarded while the entry stays** are held to the rule for an erasure, if they were a good copy or had a block that the members lack. They may also go if no answer has named the write, a limit has applied to it, or a copy was on its way.
 - **A salvaged value** may be deleted only once some drive has had a later value intact. It may be forgotten if the members have it.
 - **A drive that would not open** is searched through the eyes of its running store. With no such store, nothing of Cairn's can read it, and formatting it destroys nothing more.
 
@@ -96,4 +96,15 @@ When a fault strikes under a running store, the simulator keeps a twin of the dr
 
 `a_disk_may_hand_over_to_members_whose_drives_would_not_open_and_have_rotted_again` plays the case, and demands that the twin was needed. With the twin switched off, it fails with that false report. `nor_are_they_if_no_autopsy_can_see_what_the_members_flush` shows that a copy which a later fault destroyed is refused.
 
-Second reading: `had_the_missing_piece` and the pooling in `is_beyond_repair` only add ways to fail. No rule looks at bytes that a node discards while it keeps the entry, if a fault has struck that drive.
+Second reading: `had_the_missing_piece` and the pooling in `is_beyond_repair` only add ways to fail.
+
+## Three more that the twin has settled
+
+These showed in 56,000 runs that all harmed several drives, many times as often as usual. The first two are false reports that the older oracle would have made too.
+
+- Two drives lost an acknowledged delete, one of them unrecorded. That one had been wrecked, and was struck again between its flush and the answer, so the oracle took it never to have had the delete.
+  It now asks the twin: `a_put_may_be_lost_unrecorded_by_wrecked_drives_that_were_harmed_again_before_the_answer`.
+- A failed put rotted on two drives. The second was wrecked when it took the put, and opened again only once that was marked as damaged. The oracle saw one holder, and so demanded the value before.
+  It now asks the twin: `a_failed_put_that_rots_on_two_drives_may_give_errors_though_no_autopsy_saw_it_reach_the_second`.
+- The twin itself missed 14 of 2,222 acknowledged writes that no autopsy found. A medium that is swapped takes the cached writes with it, so the next flush changed only the twin, and no state was kept.
+  One is kept now, and the twin has found all of the next 5,800.

@@ -33,7 +33,7 @@ pub use healing::{Affliction, Ailment, simulate_healing};
 pub use large::simulate_large;
 pub use layout::{Layout, NEVER, WINDOW_BYTES, ms};
 pub use machine::{Crash, Life, Machine};
-pub use oracle::{Excuse, History};
+pub use oracle::{Excuse, History, check_acknowledgement, is_beyond_repair};
 pub use storm::Storm;
 pub use value::Value;
 pub use workload::Workload;

@@ -3,21 +3,24 @@
 use cairn_bench::history::Condition;
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Operation};
-use cairn_disk::Image;
+use cairn_disk::{Image, Priority};
 use cairn_map::registry::State;
 use cairn_map::{Change, Loss, NodeId};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::trace;
-use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
-use cairn_store::{Key, Version};
+use cairn_sim::cluster::machinery::{Message, trace};
+use cairn_sim::cluster::{
+    Crash, Layout, Value, check_acknowledgement, is_beyond_repair, ms, until, until_nothing,
+};
+use cairn_store::{Header, Key, Span, Version};
 
 use crate::excuses::{
-    drop_a_failed_put_beside_harmed_drives, pass_over_a_put_that_awaited_a_harmed_member, undo,
-    undo_a_put, wreck,
+    drop_a_failed_put_beside_harmed_drives, fail_a_delete_and_read_it,
+    pass_over_a_put_that_awaited_a_harmed_member, undo, undo_a_put, wreck,
 };
 use crate::handing_over::{leave_with_a_block_each, leave_with_a_put, rot_byte};
 use crate::regressions::{lose_a_put_that_may_have_been_acknowledged, rot_at};
+use crate::returning_disks::make_unreadable_at_a;
 use crate::stage::*;
 
 fn as_in_production(layout: &mut Layout) {
@@ -62,8 +65,13 @@ pub async fn plant_a_tombstone(stage: &Stage, node: NodeId, key: &Key) {
     store.flush().await.expect("it is well");
 }
 
+async fn delete(stage: &Stage) -> Played {
+    stage.client(WRITER).delete(KEY).await.expect("all are well");
+    Ok(())
+}
+
 /// Has the oracle count the drive of `node` as harmed, and changes none of its bytes.
-fn touch(stage: &Stage, node: NodeId) {
+pub fn touch(stage: &Stage, node: NodeId) {
     let same = stage.snapshot(node);
     stage.machine(node).drives()[0].disk().swap_medium(same);
 }
@@ -104,11 +112,7 @@ fn two_machines_that_go_back_with_the_registry_are_not_the_third_limit() {
 #[test]
 fn a_lost_delete_does_not_excuse_a_404_after_a_later_value_was_read() {
     is_caught("is not linearizable", async |stage, plants| {
-        let delete = async {
-            stage.client(WRITER).delete(KEY).await.expect("all are well");
-            Ok(())
-        };
-        undo(&stage, &[A, B, C], false, delete).await?;
+        undo(&stage, &[A, B, C], false, delete(&stage)).await?;
         stage.probe().await;
         let _commits = stage.hold(WRITER, [B, C], "Commit");
         assert!(stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 200).await.is_err());
@@ -122,18 +126,104 @@ fn a_lost_delete_does_not_excuse_a_404_after_a_later_value_was_read() {
     });
 }
 
+/// The conditional put sorts below the lost delete.
+#[test]
+fn nor_after_a_conditional_put_was_acknowledged() {
+    is_caught("is not linearizable", async |stage, plants| {
+        undo(&stage, &[A, B, C], false, delete(&stage)).await?;
+        stage.probe().await;
+        stage.client(WRITER).put_if(KEY, 200, Condition::Present).await.expect("all are well");
+        if plants {
+            make_up_an_answer(&stage, None);
+        }
+        Ok(())
+    });
+}
+
+/// Only the 404 tells of the delete. A and B were harmed before they flushed it, and A restarts with it.
+#[test]
+fn a_404_does_not_lapse_with_a_delete_that_harmed_drives_are_only_supposed_to_have_lost() {
+    is_caught("is not linearizable", async |stage, plants| {
+        let old = object_at(&stage, A).await;
+        [A, B].into_iter().for_each(|node| touch(&stage, node));
+        fail_a_delete_and_read_it(&stage).await;
+        stage.restart(A);
+        sleep(ms(10)).await;
+        if plants {
+            make_up_an_answer(&stage, old);
+        }
+        Ok(())
+    });
+}
+
+/// A and B lose `write` unrecorded, and are believed while C is away. Then C gives it back to them.
+/// Gives the object from before.
+async fn lose_and_regain(
+    stage: &Stage,
+    write: impl Future<Output = Played>,
+) -> Result<Option<ObjectInfo>, Violation> {
+    let old = object_at(stage, A).await;
+    let no_rounds = [A, B].map(|node| stage.cut(C, [node]));
+    undo(stage, &[A, B], false, write).await?;
+    let away = stage.isolate(C);
+    stage.probe().await;
+    drop((no_rounds, away));
+    until_nothing(async || {
+        let has_old = object_at(stage, A).await == old || object_at(stage, B).await == old;
+        has_old.then(|| "the write is not back".into())
+    })
+    .await?;
+    stage.until_whole().await.map(|()| old)
+}
+
 #[test]
 fn a_lapsed_put_binds_again_once_it_is_back_and_has_been_read() {
     is_caught("went back on", async |stage, plants| {
-        let old = object_at(&stage, A).await;
-        let no_rounds = [A, B].map(|node| stage.cut(C, [node]));
-        undo_a_put(&stage, &[A, B], false).await?;
-        let away = stage.isolate(C);
+        let old = lose_and_regain(&stage, stage.put()).await?;
         stage.probe().await;
-        drop((no_rounds, away));
-        stage.until_whole().await?;
-        stage.probe().await;
-        assert_ne!(object_at(&stage, A).await, old);
+        if plants {
+            make_up_an_answer(&stage, old);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn so_it_does_if_it_is_read_during_a_move() {
+    is_caught("went back on", async |stage, plants| {
+        let old = lose_and_regain(&stage, stage.put()).await?;
+        let _rounds = stage.hold_rounds(D);
+        stage.add_newcomer().await?;
+        stage.order(Operation::Drain(vec![stage.disk(A).id])).await?;
+        until("D is joining", || stage.disk(D).partitions.contains(PARTITION)).await?;
+        stage.client(READER).get(KEY).await.expect("all are well");
+        assert_eq!(stage.map().moving().count(), 1);
+        if plants {
+            make_up_an_answer(&stage, old);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn so_it_does_for_a_condition() {
+    is_caught("went back on", async |stage, plants| {
+        lose_and_regain(&stage, stage.put()).await?;
+        let found = stage.client(READER).get(KEY).await.expect("all are well");
+        let Value { id, .. } = found.expect("it was put");
+        if plants {
+            let start = stage.history.begin_read(KEY);
+            stage.history.unmet(READER, &stage.store_key(KEY), start, Condition::Is(id));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn so_does_a_lapsed_delete() {
+    is_caught("went back on", async |stage, plants| {
+        let old = lose_and_regain(&stage, delete(&stage)).await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
         if plants {
             make_up_an_answer(&stage, old);
         }
@@ -197,6 +287,43 @@ fn drives_that_were_harmed_and_hide_nothing_have_not_flushed_a_delete() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn nor_have_drives_that_no_autopsy_can_open() {
+    is_caught("which the members lack", async |stage, plants| {
+        let record = begin_an_upload(&stage).await;
+        let _apart = [stage.cut(A, [B, C]), stage.cut(B, [C])];
+        let before = stage.snapshot(A);
+        plant_a_tombstone(&stage, A, &record).await;
+        stage.roll_back(A, 0, Image::default());
+        [B, C].into_iter().for_each(|node| wreck(&stage, node));
+        match plants {
+            true => {
+                erase(&stage, B, &record).await;
+                erase(&stage, C, &record).await;
+            }
+            false => stage.bring_back(A, before),
+        }
+        Ok(())
+    });
+}
+
+/// Nobody has sent that version. B and C are down by then, so their stores cannot be asked.
+#[test]
+#[should_panic(expected = "no run has caught it")]
+fn known_issue_harmed_drives_are_believed_to_have_flushed_whatever_is_acknowledged() {
+    let summary = play(as_in_production, async |stage| {
+        [B, C].into_iter().for_each(|node| touch(&stage, node));
+        stage.put().await?;
+        let put = object_at(&stage, A).await.expect("it was put").version;
+        [B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        let version = Version { counter: put.counter + 1, ..put };
+        check_acknowledgement(&stage, &stage.store_key(KEY), version);
+        Ok(())
+    });
+    assert!(!summary.violations.is_empty(), "no run has caught it");
+    assert!(summary.violations.iter().all(|it| it.1.0.contains("before two flushed")), "{summary}");
 }
 
 #[test]
@@ -319,7 +446,7 @@ fn the_value_before_a_lost_put_may_be_neither_erased_nor_deleted() {
         is_caught("which the members lack", async move |stage, plants| {
             lose_a_put_that_may_have_been_acknowledged(&stage).await?;
             sleep(ms(100)).await;
-            // With two harmed drives the finale does not ask for that value.
+            // With two harmed drives the finale asks for that value only while the members have it.
             touch(&stage, B);
             let salvage = key::as_kind(&stage.store_key(KEY), Kind::Salvage);
             for node in [A, B, C].into_iter().filter(|_| plants) {
@@ -328,6 +455,102 @@ fn the_value_before_a_lost_put_may_be_neither_erased_nor_deleted() {
                     false => erase(&stage, node, &salvage).await,
                 }
             }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_value_before_a_lost_put_must_be_served_though_two_drives_were_harmed() {
+    is_caught("all that is left of", async |stage, plants| {
+        lose_a_put_that_may_have_been_acknowledged(&stage).await?;
+        touch(&stage, B);
+        if plants {
+            let salvage = format!("{:?}", key::as_kind(&stage.store_key(KEY), Kind::Salvage));
+            let asks_for_it = move |it: &Message| {
+                let text = (it.text)();
+                (text.starts_with("Open") || text.starts_with("Stat")) && text.contains(&salvage)
+            };
+            // It must outlast the scene.
+            std::mem::forget(stage.network.hold(asks_for_it));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_may_the_record_of_a_loss_be_written_over_it_before_it_is_set_aside() {
+    is_caught("all that is left of", async |stage, plants| {
+        let put = object_at(&stage, A).await.expect("it was put").version;
+        let _apart = [stage.cut(A, [B, C]), stage.cut(B, [C])];
+        [A, B].into_iter().for_each(|node| touch(&stage, node));
+        let (key, version) = (stage.store_key(KEY), Version { counter: put.counter + 1, ..put });
+        for node in [A, B, C].into_iter().filter(|_| plants) {
+            let store = stage.machine(node).replicas()[0].store.clone();
+            let (attributes, metadata) = Default::default();
+            let header = Header { key: key.clone(), version, attributes, metadata };
+            store.put_lost(header, 100).await.expect("it has room");
+        }
+        Ok(())
+    });
+}
+
+/// Has the store of `node` read its copy of [`KEY`], which is then marked as damaged.
+pub async fn notice_rot(stage: &Stage, node: NodeId) -> Version {
+    let store = stage.machine(node).replicas()[0].store.clone();
+    let reader = store.open(stage.store_key(KEY)).await.expect("it is well").expect("it has it");
+    let range = 0..reader.stat().size_bytes();
+    let span = Span { range, metadata: true, priority: Priority::Foreground };
+    assert!(reader.read(span).await.is_err());
+    reader.stat().version
+}
+
+async fn discard_at_a(stage: &Stage, version: Version) {
+    let store = stage.machine(A).replicas()[0].store.clone();
+    store.discard_damaged(stage.store_key(KEY), version).await.expect("it is well");
+}
+
+/// The fault at A passes.
+#[test]
+fn the_bytes_of_the_last_good_copy_may_not_be_discarded_though_its_entry_stays() {
+    is_caught("which the members lack", async |stage, plants| {
+        let _away = leave_with_a_put(&stage, 200).await?;
+        rot_byte(&stage, &[B, C, D], 100).await;
+        let mend = make_unreadable_at_a(&stage).await;
+        let version = notice_rot(&stage, A).await;
+        mend();
+        if plants {
+            discard_at_a(&stage, version).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_may_those_of_a_damaged_copy_that_has_a_block_which_the_members_lack() {
+    is_caught("which the members lack", async |stage, plants| {
+        let _away = leave_with_a_put(&stage, 1000).await?;
+        rot_byte(&stage, &[A], 100).await;
+        rot_byte(&stage, &[B, C, D], 900).await;
+        let version = notice_rot(&stage, A).await;
+        if plants {
+            discard_at_a(&stage, version).await;
+        }
+        Ok(())
+    });
+}
+
+/// The finale would otherwise delete an object that the nodes have failed to put together.
+#[test]
+fn an_object_is_beyond_repair_only_if_some_block_has_rotted_in_every_copy() {
+    for (offset_at_a, is_lost) in [(100, false), (900, true)] {
+        holds_uncached(async move |stage| {
+            stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+            sleep(ms(100)).await;
+            let _apart = [stage.cut(A, [B, C]), stage.cut(B, [C])];
+            rot_byte(&stage, &[A], offset_at_a).await;
+            rot_byte(&stage, &[B, C], 900).await;
+            assert_eq!(is_beyond_repair(&stage, &stage.store_key(KEY)), is_lost);
             Ok(())
         });
     }

@@ -39,6 +39,7 @@ pub struct Contents {
     in_use: Mutex<Option<Weak<Autopsy>>>,
     autopsy: Mutex<Option<Weak<Autopsy>>>,
     outline: OnceLock<Outline>,
+    outline_in_use: OnceLock<Outline>,
 }
 
 /// The little of an autopsy that is kept for the whole run. Most keys are in few of a drive's states,
@@ -51,6 +52,11 @@ pub struct Outline {
 }
 
 impl Outline {
+    fn of(autopsy: &Autopsy) -> Self {
+        let keys = autopsy.is_complete.then(|| autopsy.entries.keys().map(|it| xxh3_64(it)));
+        Self { opened: autopsy.opened.as_ref().ok().copied(), keys: keys.map(Vec::from_iter) }
+    }
+
     /// False only if the index certainly has nothing under `key`.
     pub fn may_have(&self, key: &Key) -> bool {
         self.keys.as_ref().is_none_or(|keys| keys.contains(&xxh3_64(key)))
@@ -69,6 +75,7 @@ impl Contents {
             in_use: None.into(),
             autopsy: None.into(),
             outline: OnceLock::new(),
+            outline_in_use: OnceLock::new(),
         }
     }
 
@@ -96,14 +103,15 @@ impl Contents {
 
     /// Takes one autopsy at most, however often it is asked.
     pub fn outline(&self) -> &Outline {
-        self.outline.get_or_init(|| {
-            let autopsy = self.autopsy();
-            let keys = autopsy.is_complete.then(|| autopsy.entries.keys().map(|it| xxh3_64(it)));
-            Outline {
-                opened: autopsy.opened.as_ref().ok().copied(),
-                keys: keys.map(Vec::from_iter),
-            }
-        })
+        self.outline.get_or_init(|| Outline::of(&self.autopsy()))
+    }
+
+    /// The same of what is [in use](Self::in_use).
+    pub fn outline_in_use(&self) -> &Outline {
+        match self.twin {
+            Some(_) => self.outline_in_use.get_or_init(|| Outline::of(&self.in_use())),
+            None => self.outline(),
+        }
     }
 
     /// Whether a fault has just changed it, or a write has gone astray by now.

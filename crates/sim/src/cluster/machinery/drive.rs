@@ -282,7 +282,14 @@ impl Cable {
         let mut completion = {
             let mut state = self.drive.0.lock();
             let completion = state.disk.complete(io.id);
-            state.twin.iter_mut().for_each(|twin| drop(twin.complete(io.id)));
+            let has_flushed = |twin: &mut SimDisk| {
+                let before = twin.revision();
+                twin.complete(io.id).result.is_ok() && twin.revision() != before
+            };
+            // A medium that is swapped takes the cached writes with it, so only the twin changes.
+            if state.twin.as_mut().is_some_and(has_flushed) && completion.result.is_ok() {
+                state.past.1 = u64::MAX;
+            }
             state.record(false);
             completion
         };

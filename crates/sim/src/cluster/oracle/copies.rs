@@ -87,7 +87,22 @@ impl Timeline {
         self.machine.writes_on_after_harm(&self.drive, time)
     }
 
-    /// The same, but a further fault does not undo that it had flushed something unseen.
+    /// The states of `key` as its running stores had flushed them, where rot hides that from an autopsy.
+    fn with_twins(&self, key: &Key) -> Self {
+        let mut states = self.states.to_vec();
+        for (state, contents) in states.iter_mut().zip(self.drive.past()) {
+            if contents.store().is_some()
+                && contents.outline_in_use().may_have(key)
+                && let Some(entry) = contents.in_use().stat(key)
+                && !state.shows(entry.version)
+            {
+                state.entry = Some(entry);
+            }
+        }
+        Self { states: states.into(), ..self.clone() }
+    }
+
+    /// Whether it may have flushed something unseen by `time`, which a further fault does not undo.
     fn may_have_hidden(&self, time: Duration) -> bool {
         let last_write = self.until(time).iter().rfind(|state| !state.by_fault);
         match self.at(time).by_fault {
@@ -99,6 +114,15 @@ impl Timeline {
     /// The highest version that its states show up to `time`.
     fn highest(&self, time: Duration) -> Option<Version> {
         self.until(time).iter().filter_map(|it| Some(it.entry?.version)).max()
+    }
+
+    /// Whether a node gave it a good copy of that very write after `time`.
+    pub fn receives(&self, version: Version, time: Duration) -> bool {
+        let has_it = |it: &State| {
+            it.is_intact && it.entry.is_some_and(|it| it.version.is_same_write(version))
+        };
+        let mut steps = self.states.windows(2).filter(|it| it[1].since >= time && !it[1].by_fault);
+        steps.any(|it| !has_it(&it[0]) && has_it(&it[1]))
     }
 
     /// Whether it had flushed `version` or a higher one by `time`.
@@ -139,6 +163,11 @@ impl Copies {
         Self(timelines.clone())
     }
 
+    /// The same, with what harmed drives hide. That takes a second autopsy of each of their states.
+    pub fn with_twins(&self, key: &Key) -> Self {
+        Self(self.0.iter().map(|it| it.with_twins(key)).collect())
+    }
+
     /// Every entry that any drive had flushed by `time`, many times over.
     pub fn entries(&self, time: Duration) -> impl Iterator<Item = Stat> {
         self.0.iter().flat_map(move |it| it.until(time)).filter_map(|state| state.entry)
@@ -150,13 +179,8 @@ impl Copies {
         states.filter(|state| state.shows(version)).map(|state| state.since).min()
     }
 
-    /// The highest tombstone that an answer can have rested on, if it was asked for at `asked` and
-    /// given at `time`.
-    pub fn tombstone_on_two(&self, asked: Duration, time: Duration) -> Option<Version> {
-        let highest = self.highest_on_two_during(asked, time);
-        if highest == Some(UNSEEN) {
-            return highest;
-        }
+    /// The highest tombstone that any drive had flushed by `time`, of those no higher than `highest`.
+    pub fn tombstone_up_to(&self, highest: Option<Version>, time: Duration) -> Option<Version> {
         let tombstones = self.entries(time).filter(|it| it.object.is_none()).map(|it| it.version);
         tombstones.filter(|&version| Some(version) <= highest).max()
     }
@@ -174,16 +198,6 @@ impl Copies {
             let changes = it.until(time).iter().map(|state| state.since).filter(|&at| at > asked);
             changes.chain([asked, time]).any(|at| it.may_have_hidden(at))
         };
-        self.second_highest(|it| if hides(it) { Some(UNSEEN) } else { it.highest(time) })
-    }
-
-    /// As [`highest_on_two`](Self::highest_on_two), but only drives that are `blind` may hide theirs.
-    pub fn highest_on_two_if(
-        &self,
-        blind: impl Fn(&Drive) -> bool,
-        time: Duration,
-    ) -> Option<Version> {
-        let hides = |it: &Timeline| it.may_have_hidden(time) && blind(&it.drive);
         self.second_highest(|it| if hides(it) { Some(UNSEEN) } else { it.highest(time) })
     }
 

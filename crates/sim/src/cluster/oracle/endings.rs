@@ -59,14 +59,16 @@ impl Ending {
     /// Why it no longer binds, if a limit has applied to everything that it wrote. A completion may
     /// be acknowledged before the upload's record is deleted.
     fn excuses(self, world: &World, record: &Key, told: Duration) -> Option<Vec<Excuse>> {
-        let tombstone = Limits::of(world, record).copies.tombstone_on_two(told, told);
+        let limits = Limits::of(world, record);
+        let (copies, highest) = limits.copies_behind(told, told);
+        let tombstone = copies.tombstone_up_to(highest, told);
         let mut writes = Vec::from_iter(tombstone.map(|version| (record.clone(), version)));
         if let Self::Completed(version) = self {
             writes.push((key::object_of(record), version));
         }
         let excuse = |(key, version): &(Key, Version)| {
             let limits = Limits::of(world, key);
-            let began = limits.copies.first_flush(*version).unwrap_or(told);
+            let began = limits.copies_behind(told, told).0.first_flush(*version).unwrap_or(told);
             Some(limits.lapse(Write { version: *version, began, told })?.1)
         };
         writes.iter().map(excuse).collect::<Option<_>>().filter(|_| !writes.is_empty())

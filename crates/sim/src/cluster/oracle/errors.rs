@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use cairn_cluster::{Operation, key};
+use cairn_cluster::Operation;
+use cairn_cluster::key::{self, Kind};
 use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
-use cairn_store::Key;
+use cairn_store::{Key, Stat};
 
 use super::Excuse;
-use super::copies::{Copies, Timeline};
+use super::copies::{Copies, State, Timeline};
 use crate::cluster::World;
 use crate::cluster::machinery::{Autopsy, Drive, Revision, executor};
 
@@ -76,6 +77,7 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
         [] => copies.0.iter().any(|it| it.drive.is_harmed()),
         [only] if acknowledged != Some(newest) => {
             world.registry.maps_since(only).iter().any(|map| has_no_witness(map))
+                || copies.with_twins(key).0.iter().filter_map(arrival).count() > 1
         }
         _ => true,
     };
@@ -95,6 +97,41 @@ pub fn harmed_drives_of(world: &World, key: &Key) -> usize {
     let own = Vec::from_iter(seated.map(|disk| world.drive(disk)));
     let harmed = world.drives().filter(|(machine, drive)| machine.is_dead() || drive.is_harmed());
     harmed.filter(|(_, drive)| own.contains(drive)).count()
+}
+
+/// Whether two members list a value as set aside for `key`, one has it intact, and none has a later
+/// entry. Every quorum then finds it.
+pub fn has_value_set_aside(world: &World, key: &Key) -> bool {
+    let (map, salvage) = (world.map(), key::as_kind(key, Kind::Salvage));
+    let members = world.members_for(&map, key).into_iter();
+    let stores = Vec::from_iter(members.map(|it| world.drive(it).contents().in_use()));
+    let newest = stores.iter().filter_map(|it| it.stat(&salvage)).max_by_key(|it| it.version);
+    let Some(newest) = newest else { return false };
+    let listing = Vec::from_iter(stores.iter().filter(|it| it.shows(&salvage, newest.version)));
+    let is_good = |store: &Autopsy| {
+        store.holds(&salvage, newest.version)
+            && store.stat(&salvage).is_some_and(|it| !it.is_damaged())
+    };
+    newest.object.is_some() && listing.len() > 1 && listing.iter().any(|it| is_good(it))
+}
+
+/// Whether a node wrote the record of a loss over a good copy of the last acknowledged value of `key`,
+/// and no drive has ever set that aside.
+pub fn was_buried(world: &World, key: &Key) -> bool {
+    let Some(last) = world.history.newest_acknowledged().remove(key) else { return false };
+    let is_good = |it: Stat| it.version == last.version && it.object.is_some() && !it.is_damaged();
+    let buries_it = |[before, after]: &[State; 2]| {
+        before.holds(last.version)
+            && before.entry.is_some_and(is_good)
+            && after.entry.is_some_and(|it| it.is_lost() && !it.version.is_same_write(last.version))
+            && after.shows(last.version)
+            && !after.by_fault
+            && before.disk.is_some_and(|(disk, count)| after.disk == Some((disk, count + 1)))
+    };
+    let (now, salvage) = (executor::now(), key::as_kind(key, Kind::Salvage));
+    let is_set_aside = |it: &Timeline| it.had_flushed(last.version, now);
+    Copies::of(world, key).0.iter().any(|it| it.until(now).array_windows().any(buries_it))
+        && !Copies::of(world, &salvage).with_twins(&salvage).0.iter().any(is_set_aside)
 }
 
 /// Whether the registry was rebuilt from a copy that lacked a floor which had been ratified.

@@ -4,16 +4,17 @@
 //! [`Limits::lapse`] says from which moment that promise no longer holds for one write, going by what
 //! the drives held then. A read that asks for "possibly stale" is not in the history at all.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cairn_cluster::Operation;
-use cairn_map::{Change, Loss, REPLICAS};
+use cairn_cluster::{Operation, key};
+use cairn_map::{Change, Loss};
 use cairn_store::{Key, Version};
 
 use super::Excuse;
-use super::copies::{Copies, State, Timeline};
-use crate::cluster::machinery::{Drive, Revision, executor};
+use super::copies::{Copies, State, Timeline, UNSEEN};
+use crate::cluster::machinery::{Drive, Revision, executor, trace};
 use crate::cluster::{Machine, World};
 
 /// A command of an operator's.
@@ -38,6 +39,7 @@ pub(super) struct Limits<'a> {
     world: &'a World,
     key: &'a Key,
     pub copies: Copies,
+    with_twins: OnceCell<Copies>,
     /// The few that lose a disk or accept a survivor. They are gone through at every moment.
     revisions: Vec<Revision>,
 }
@@ -58,7 +60,19 @@ impl<'a> Limits<'a> {
             |it: &Change| matches!(it, Change::LoseDisk { .. } | Change::AcceptSurvivor { .. });
         let mut revisions = world.registry.revisions();
         revisions.retain(|it| it.changes.iter().any(matters));
-        Self { world, key, copies: Copies::of(world, key), revisions }
+        Self { world, key, copies: Copies::of(world, key), with_twins: OnceCell::new(), revisions }
+    }
+
+    /// The copies that an answer can have rested on, if it was asked for at `asked` and given at `time`,
+    /// and the highest version that it can have shown. Where two drives may hide theirs, the twins tell.
+    pub fn copies_behind(&self, asked: Duration, time: Duration) -> (&Copies, Option<Version>) {
+        let highest = self.copies.highest_on_two_during(asked, time);
+        if highest != Some(UNSEEN) {
+            return (&self.copies, highest);
+        }
+        trace::count("answers that were traced through twins");
+        let copies = self.with_twins.get_or_init(|| self.copies.with_twins(self.key));
+        (copies, copies.highest_seen_on_two(time))
     }
 
     /// The same, for a write that came back after any survivor that was accepted before `time`.
@@ -69,11 +83,16 @@ impl<'a> Limits<'a> {
         since
     }
 
-    /// Whether every quorum had `write` when it was told.
+    /// Whether every quorum had `write` when it was told. During a move that takes two of the previous
+    /// members, and two of the next.
     pub fn is_back(&self, write: Write) -> bool {
         let map = self.world.registry.map_at(write.told);
-        self.world.disks_for(&map, self.key).len() == REPLICAS
-            && self.is_on_two_members(write, write.told)
+        let holders = self.holders(write, write.told).filter_map(|it| it.at(write.told).disk);
+        let holders = Vec::from_iter(holders.map(|(disk, _)| disk));
+        let has_it = |disk: &&_| holders.contains(*disk) && !map.seated(**disk).is_lost();
+        key::partition(&map, self.key).and_then(|id| map.partition(id)).is_some_and(|it| {
+            [it.seats, it.next_seats()].iter().all(|it| it.iter().filter(has_it).count() > 1)
+        })
     }
 
     fn is_on_two_members(&self, write: Write, time: Duration) -> bool {
@@ -182,8 +201,16 @@ impl<'a> Limits<'a> {
     /// that: no damaged entry, and no higher flush count in its node's folder or in the registry.
     fn lost_silently(&self, timeline: &Timeline, write: Write, now: Duration) -> bool {
         let last_with_it = timeline.until(now).iter().rfind(|it| it.shows(write.version)).copied();
-        let flushed =
-            last_with_it.or(timeline.may_hide(write.told).then(|| timeline.at(write.told)));
+        // A further fault may strike between the flush and the answer.
+        let had_it_unseen = || {
+            let since = write.began.min(write.told);
+            let mut states = timeline.drive.between(since, write.told).into_iter();
+            timeline.at(write.told).by_fault
+                && states
+                    .any(|it| it.store().is_some() && it.in_use().shows(self.key, write.version))
+        };
+        let hides_it = || timeline.may_hide(write.told) || had_it_unseen();
+        let flushed = last_with_it.or_else(|| hides_it().then(|| timeline.at(write.told)));
         let Some(flushed) = flushed.filter(|_| timeline.drive.is_harmed()) else { return false };
         let mut starts = timeline.machine.starts();
         starts.retain(|it| it.at >= flushed.since && it.at <= now);
@@ -252,7 +279,7 @@ impl<'a> Limits<'a> {
     fn survivor_was_accepted(&self, write: Write, now: Duration) -> bool {
         let orders = self.world.orders();
         self.revisions.iter().filter(|it| write.began < it.at && it.at <= now).any(|revision| {
-            let partition = cairn_cluster::key::partition(&revision.map, self.key);
+            let partition = key::partition(&revision.map, self.key);
             let accepts = |partition| Change::AcceptSurvivor { partition };
             let asks_for_it = |it: &&Order| match it.operation {
                 Operation::AcceptSurvivor(id) => Some(id) == partition,

@@ -19,7 +19,8 @@ use std::rc::Rc;
 pub use copies::Timelines;
 pub use endings::{Ending, Endings};
 pub use errors::{
-    harmed_drives_of, is_beyond_repair, is_rightly_disputed, is_rightly_doubted, may_be_in_doubt,
+    harmed_drives_of, has_value_set_aside, is_beyond_repair, is_rightly_disputed,
+    is_rightly_doubted, may_be_in_doubt, was_buried,
 };
 pub use flushed::check_acknowledgement;
 pub use history::History;
