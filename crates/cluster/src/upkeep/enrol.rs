@@ -42,6 +42,8 @@ pub(super) enum Unenrolled {
          disk, or if it is gone for good run `cairn admin give-up {name}`"
     )]
     LacksDisk { name: String, address: String, disk: DiskId },
+    #[error("the registry restarted or went back while this node watched for its namesake")]
+    WatchInterrupted,
 }
 
 impl Enrolment {
@@ -102,6 +104,7 @@ impl Host {
             let reports = env.registry.reports(Some(known.id)).await;
             reports.map(|reports| reports.first().map(|report| report.revision))
         };
+        let run = env.registry.run().await?.id;
         let before = last_report().await?;
         self.sleep(self.upkeep.silent_after).await;
         // It may be cut off from the registry only. Or another node may have its address by now.
@@ -112,13 +115,20 @@ impl Host {
             }
             _ => false,
         };
-        if serves || last_report().await? != before {
-            let (name, address) = (known.name.clone(), known.address.clone());
-            let duplicate = IdentityLost::Duplicate { name, address };
-            self.follower().give_up_identity(duplicate.clone());
-            return Err(Unenrolled::IdentityLost(duplicate));
+        if !serves {
+            let after = last_report().await?;
+            if after == before {
+                return Ok(());
+            }
+            // A restore changes the report too. That shows neither a twin nor silence.
+            if after < before || env.registry.check_run().await?.id != run {
+                return Err(Unenrolled::WatchInterrupted);
+            }
         }
-        Ok(())
+        let (name, address) = (known.name.clone(), known.address.clone());
+        let duplicate = IdentityLost::Duplicate { name, address };
+        self.follower().give_up_identity(duplicate.clone());
+        Err(Unenrolled::IdentityLost(duplicate))
     }
 
     async fn require_disks(

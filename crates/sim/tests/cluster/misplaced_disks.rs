@@ -113,15 +113,20 @@ fn leave_to_format_ends_with_the_attempt_that_is_refused() {
 /// Starts a process with A's name and address, an empty folder, and `image` on its drive. Calls to A
 /// still reach A. The flag is set when the clone ends itself.
 fn start_clone(stage: &Stage, image: Option<Image>) -> (Process, Arc<AtomicBool>) {
-    launch_clone(stage, image, false)
+    launch_clone(stage, image, Address::Shared)
 }
 
-/// The same, but if it `takes_the_address`, calls to A reach the clone from then on.
-fn launch_clone(
-    stage: &Stage,
-    image: Option<Image>,
-    takes_the_address: bool,
-) -> (Process, Arc<AtomicBool>) {
+/// What a clone has of A's address.
+#[derive(Clone, Copy, PartialEq)]
+enum Address {
+    Shared,
+    /// Calls to A reach the clone from its start on.
+    Taken,
+    /// It knows that the address does not lead to it, as a node that has moved does.
+    Left,
+}
+
+fn launch_clone(stage: &Stage, image: Option<Image>, claim: Address) -> (Process, Arc<AtomicBool>) {
     let (process, map) = (Process::start("clone".into()), stage.map());
     let Layout { geometry, timing, store, upkeep, config, .. } = stage.layout.clone();
     let drive = Drive::new(geometry.disk_bytes, geometry.sector_bytes as usize, timing);
@@ -134,7 +139,7 @@ fn launch_clone(
         name,
         zone,
         address,
-        holds_address: true,
+        holds_address: claim != Address::Left,
         disks,
         absent: Vec::new(),
         upkeep,
@@ -149,7 +154,7 @@ fn launch_clone(
     let (flag, network) = (has_ended.clone(), stage.network.clone());
     process.spawn(async move {
         let host = Host::start(env, config, setup).await.expect("the map is readable");
-        if takes_the_address {
+        if claim == Address::Taken {
             network.listen(A, process, host.node().clone());
         }
         host.until_identity_is_lost().await;
@@ -316,7 +321,7 @@ async fn lose_the_address(stage: &Stage, image: Option<Image>) -> Result<Process
     let calls = stage.network.hold(|it| it.to == A && it.from != REGISTRY);
     stage.restart(A);
     until("A serves", || !stage.machine(A).replicas().is_empty()).await?;
-    let (clone, _) = launch_clone(stage, image, true);
+    let (clone, _) = launch_clone(stage, image, Address::Taken);
     sleep(ms(200)).await;
     drop(calls);
     Ok(clone)
@@ -350,7 +355,7 @@ async fn start_beside_a_usurper(
     stage.restart(A);
     stage.until_caught(&question, 1).await?;
     meanwhile.await;
-    let clone = launch_clone(stage, image, true);
+    let clone = launch_clone(stage, image, Address::Taken);
     sleep(ms(30)).await;
     question.release();
     Ok(clone)
@@ -501,7 +506,7 @@ fn an_old_clone_that_has_taken_the_address_does_not_stop_a_node_that_has_had_cal
     holds_with(as_in_production, async |stage| {
         let image = old_image(&stage).await?;
         let (reopening, reports) = (stage.hold_change(A, "OpenDisk"), stage.cut(REGISTRY, [A]));
-        let (clone, _) = launch_clone(&stage, image, true);
+        let (clone, _) = launch_clone(&stage, image, Address::Taken);
         sleep(ms(700)).await;
         drop(reports);
         sleep(ms(2000)).await;
@@ -658,6 +663,54 @@ fn an_original_that_has_seen_a_later_map_does_not_hand_over_until_the_registry_i
         stage.machine(A).crash(Crash::Power);
         stage.roll_back(A, 1, Image::default());
         stage.machine(A).start();
+        Ok(())
+    });
+}
+
+/// Whether a process that has A's name elsewhere ends itself, if `meanwhile` comes during its wait.
+/// It has no disk, so it can never take A's place.
+async fn ends_as_a_twin(stage: &Stage, meanwhile: impl FnOnce()) -> bool {
+    let silent_after = stage.layout.upkeep.silent_after;
+    let (process, has_ended) = launch_clone(stage, None, Address::Left);
+    sleep(silent_after / 2).await;
+    meanwhile();
+    sleep(silent_after * 4).await;
+    process.kill();
+    has_ended.load(SeqCst)
+}
+
+#[test]
+fn a_node_that_has_moved_takes_no_restore_of_the_registry_for_a_twin() {
+    for event in ["wiped", "restored", "turned back", "restored to a later backup"] {
+        holds(async move |stage| {
+            stage.let_reports_pass().await;
+            let earlier = stage.registry.backup();
+            stage.let_reports_pass().await;
+            stage.machine(A).crash(Crash::Power);
+            sleep(ms(100)).await;
+            let later = stage.registry.backup();
+            if event == "restored to a later backup" {
+                stage.registry.restore(earlier.clone());
+            }
+            let has_ended = ends_as_a_twin(&stage, || match event {
+                "wiped" => stage.registry.restore(Default::default()),
+                "restored" => stage.registry.restore(earlier),
+                "turned back" => stage.registry.turn_back(earlier),
+                _ => stage.registry.restore(later),
+            });
+            assert!(!has_ended.await, "it found a twin in a registry that was {event}");
+            stage.machine(A).start();
+            Ok(())
+        });
+    }
+}
+
+/// The original answers no probe, so only its reports show it.
+#[test]
+fn a_twin_at_another_address_ends_though_the_registry_restarts_during_its_wait() {
+    holds(async |stage| {
+        let _unanswered = stage.hold(WRITER, [A], "Probe");
+        assert!(ends_as_a_twin(&stage, || stage.registry.restart()).await, "the twin runs on");
         Ok(())
     });
 }
