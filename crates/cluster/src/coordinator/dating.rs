@@ -9,23 +9,25 @@ use smallvec::SmallVec;
 
 use super::calls::Calls;
 use crate::Node;
+use crate::node::clock::{MAX_LEAD_MS, is_wild};
 use crate::route::{MAX_SEATS, Seat};
 
 /// Clients see dates in whole seconds.
 const SECOND_MS: u64 = 1000;
-/// How far ahead of the clocks a key's writes may push its date. S3 allows clocks this much skew.
-const MAX_LEAD_MS: u64 = 15 * 60 * SECOND_MS;
 
 /// What is known for dating a write.
 #[derive(Debug, Default, Clone, Copy)]
 pub(super) struct Dating {
     /// The wall clocks of other nodes.
     clocks_ms: [Option<u64>; MAX_SEATS],
+    /// The last date that each voter knows the key to have had.
+    dates_ms: [u64; MAX_SEATS],
     replaced_ms: u64,
 }
 
 impl Dating {
-    pub fn note_clock(&mut self, calls: &Calls, seat: Seat, wall_ms: u64) {
+    pub fn note_vote(&mut self, calls: &Calls, seat: Seat, wall_ms: u64, modified_ms: u64) {
+        self.dates_ms[seat] = self.dates_ms[seat].max(modified_ms);
         if calls.route.disks[seat].node != calls.node.id {
             self.clocks_ms[seat] = Some(wall_ms);
         }
@@ -36,7 +38,7 @@ impl Dating {
         self.replaced_ms = self.replaced_ms.max(modified_ms);
     }
 
-    /// The median of the clocks, or later if the object that is replaced is.
+    /// The median of the clocks, or later if the key's last object was.
     pub async fn date_ms(self, node: &Arc<Node>) -> u64 {
         let own_ms = node.env.runtime.wall_ms();
         let mut clocks_ms: SmallVec<[u64; MAX_SEATS + 1]> =
@@ -50,7 +52,9 @@ impl Dating {
         {
             now_ms = time.latest_ms;
         }
-        date_after(self.replaced_ms, now_ms)
+        // A voter's date may be that of another key, so a wild one must have no effect.
+        let dates_ms = self.dates_ms.into_iter().filter(|&it| !is_wild(it, now_ms));
+        date_after(dates_ms.fold(self.replaced_ms, u64::max), now_ms)
     }
 }
 

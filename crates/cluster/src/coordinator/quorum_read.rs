@@ -475,8 +475,7 @@ impl<'a> QuorumRead<'a> {
             Ok(Reply::Stat(holding)) => self.tally.record(seat, holding),
             Ok(Reply::Reserved { highest, wall_ms, modified_ms }) => {
                 self.tally.record(seat, Some(Stat { version: highest, object: None }));
-                self.dating.note_clock(&self.calls, seat, wall_ms);
-                self.dating.note_replaced(modified_ms);
+                self.dating.note_vote(&self.calls, seat, wall_ms, modified_ms);
             }
             Ok(Reply::Opened(holding, contents)) => {
                 self.tally.record(seat, holding);

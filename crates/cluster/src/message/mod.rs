@@ -256,7 +256,7 @@ pub(crate) enum Reply {
         highest: Version,
         /// What the voter's wall clock shows.
         wall_ms: u64,
-        /// The date of the object that it has, or 0.
+        /// The date of the object that it has, or a bound on those of the ones that it has deleted.
         modified_ms: u64,
     },
     Unfinished(Box<Unfinished>),

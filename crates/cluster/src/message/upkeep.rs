@@ -68,6 +68,8 @@ pub(crate) enum Question {
     Piece { disk: DiskId, key: Key, value: Stat, offset: Option<u64> },
     /// Reach this epoch, finish what was accepted before, and [look up](Self::LookUp) these keys.
     LookUpAfter { disk: DiskId, epoch: Epoch, keys: Vec<Key> },
+    /// The latest date of any object that the disk has deleted. Gives [`Answer::Second`].
+    DeletedDate(DiskId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,6 +104,8 @@ pub(crate) enum Answer {
     },
     /// With its checksum. `None` if the disk has no such piece intact.
     Piece(Option<(Bytes, u64)>),
+    /// Since 1970.
+    Second(u64),
 }
 
 impl Question {

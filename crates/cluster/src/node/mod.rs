@@ -1,7 +1,7 @@
 //! The lowest layer of a node: its map, its way to the other nodes, and the memory that its parts
 //! share. It knows nothing of the coordinator, the replicas or upkeep, which are built on it.
 
-mod clock;
+pub(crate) mod clock;
 mod load;
 mod members;
 

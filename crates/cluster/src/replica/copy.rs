@@ -98,7 +98,10 @@ impl Replica {
             }
             let submit = |_: &Route| staged.take().map(|(_, submit)| submit(&self.store));
             match handler.admit(key, submit).await {
-                Ok(written) => return Ok(written.ok_or(Refusal::Missing)?.await.map(drop)?),
+                Ok(written) => {
+                    written.ok_or(Refusal::Missing)?.await?;
+                    return self.note_deleted_date(key).await;
+                }
                 Err(Refusal::Stale(_)) => {}
                 Err(refusal) => return Err(refusal),
             }

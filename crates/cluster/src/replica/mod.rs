@@ -2,6 +2,7 @@
 
 mod copy;
 mod damage;
+mod dates;
 mod dispute;
 mod fence;
 mod leases;
@@ -44,6 +45,7 @@ pub struct Replica {
     pub(crate) catalog: Catalog,
     pub(crate) floors: FloorNotes,
     vow: DiskVow,
+    date_note: dates::DateNote,
     fence: fence::Fence,
     noted_flush_count: AtomicU64,
     copy_throttle: CopyThrottle,
@@ -76,6 +78,7 @@ impl Replica {
             node: node.clone(),
             guard: guard.clone(),
             vow: DiskVow::default(),
+            date_note: dates::DateNote::default(),
             fence: fence::Fence::new(),
             noted_flush_count: AtomicU64::new(0),
             copy_throttle: CopyThrottle::default(),

@@ -8,13 +8,13 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use cairn_map::Rule;
-use cairn_store::{Key, Version};
+use cairn_store::{Key, Stat, Version};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Handler;
 use crate::key::{self, Kind, Parsed};
-use crate::message::{Reply, Reservation, Response};
+use crate::message::{Refusal, Reply, Reservation, Response};
 use crate::route::Route;
 
 /// Keys that share a slot share its counter. That costs a write a second round trip if another key
@@ -103,12 +103,30 @@ impl Handler<'_> {
         if write.is_some_and(|version| version <= written) {
             self.replica.unfinished.finish(&key, written);
         }
+        let modified_ms = self.last_date_ms(&key, held).await?;
         let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
         Ok(Reply::Reserved {
             highest: written.max(Version { epoch, counter, ..Version::default() }),
             wall_ms: self.node.env.runtime.wall_ms(),
-            modified_ms: held.and_then(|it| it.object).map_or(0, |it| it.attributes.modified_ms),
+            modified_ms,
         })
+    }
+
+    /// What an object must not be dated before, if it is written under `key` or through that claim.
+    async fn last_date_ms(&self, key: &Key, held: Option<Stat>) -> Result<u64, Refusal> {
+        let kind = Parsed::of(key).map(|it| it.kind);
+        let (key, held) = if kind == Some(Kind::Claim) {
+            let key = key::as_kind(key, Kind::Object);
+            let held = self.replica.store.stat_with(key.clone(), self.prompt_sight()).await?;
+            (key, held)
+        } else {
+            (key.clone(), held)
+        };
+        match held.and_then(|it| it.object) {
+            Some(object) => Ok(object.attributes.modified_ms),
+            None if key::is_object(&key) => self.replica.deleted_date_ms(&key).await,
+            None => Ok(0),
+        }
     }
 }
 

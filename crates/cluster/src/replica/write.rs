@@ -124,7 +124,8 @@ impl Handler<'_> {
         self.refresh_cache(&key, version, &content);
         let Content::Object { attributes, metadata, body } = content else {
             let delete = |store: &Handle| Some(store.delete(key.clone(), version));
-            return self.write(&key, version, delete).await;
+            self.write(&key, version, delete).await?;
+            return self.replica.note_deleted_date(&key).await.map(|()| Reply::Done);
         };
         let header = Header { key: key.clone(), version, attributes, metadata };
         let response = match body {

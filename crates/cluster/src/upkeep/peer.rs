@@ -52,6 +52,9 @@ impl Host {
                 disk.replica.drain().await?;
                 disk.look_up(&keys).await.map(Answer::Stats)
             }
+            Question::DeletedDate(disk) => {
+                serving(disk)?.replica.noted_date_s().await.map(Answer::Second)
+            }
             Question::Verify { disk, key, offset } => {
                 serving(disk)?.verify(key, offset).await.map(Answer::Verified)
             }

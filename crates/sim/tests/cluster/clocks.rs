@@ -1,14 +1,17 @@
 //! One node's wall clock is days out.
 
 use cairn_bench::history::Condition;
-use cairn_cluster::Error;
+use cairn_cluster::{Error, Runtime};
 use cairn_map::NodeId;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::ms;
+use cairn_sim::cluster::{ms, until, until_nothing};
+use cairn_store::Stat;
 
 use crate::stage::*;
 
 const EIGHT_DAYS_MS: i64 = 8 * 24 * 3600 * 1000;
+const TEN_MINUTES_MS: i64 = 600 * 1000;
 
 pub fn set_clock(stage: &Stage, node: NodeId, error_ms: i64) {
     stage.machine(node).life().expect("it runs").runtime.set_wall_error_ms(error_ms);
@@ -57,9 +60,44 @@ fn a_replica_whose_clock_is_ahead_expires_nothing_when_only_one_other_clock_answ
 
 /// The date that B has for the key.
 async fn date_ms(stage: &Stage) -> u64 {
-    let (replica, key) = (stage.machine(B).replicas().remove(0), stage.store_key(KEY));
+    entry(stage, KEY)
+        .await
+        .and_then(|it| it.object)
+        .expect("it has an object")
+        .attributes
+        .modified_ms
+}
+
+async fn entry(stage: &Stage, name: &str) -> Option<Stat> {
+    let (replica, key) = (stage.machine(B).replicas().remove(0), stage.store_key(name));
     let stat = stage.machine(B).perform(move |_| replica.store.stat(key)).await;
-    stat.and_then(|stat| stat.ok()??.object).expect("it has an object").attributes.modified_ms
+    stat.expect("it runs").expect("its disk is well")
+}
+
+fn set_clocks(stage: &Stage, error_ms: i64) {
+    [A, B, C, WRITER].into_iter().for_each(|node| set_clock(stage, node, error_ms));
+}
+
+/// Puts the key while the clocks are ahead, and gives its date.
+async fn put_ahead(stage: &Stage, error_ms: i64) -> Result<u64, Violation> {
+    set_clocks(stage, error_ms);
+    stage.put().await?;
+    set_clocks(stage, 0);
+    Ok(date_ms(stage).await)
+}
+
+async fn expect_a_later_second(stage: &Stage, old_ms: u64) {
+    sleep(ms(100)).await;
+    assert!(date_ms(stage).await / 1000 > old_ms / 1000, "the new object passes for the old");
+}
+
+async fn restart_members(stage: &Stage) -> Played {
+    for node in [A, B, C] {
+        stage.restart(node);
+    }
+    until("they serve", || [A, B, C].iter().all(|&it| !stage.machine(it).replicas().is_empty()))
+        .await?;
+    stage.until_whole().await
 }
 
 /// With the settings of physical machines, a member may hear only one other clock.
@@ -94,16 +132,114 @@ fn an_object_is_dated_rightly_through_a_node_whose_clock_is_wrong() {
 #[test]
 fn an_object_that_wrong_clocks_dated_in_the_future_is_replaced_by_one_of_a_later_second() {
     holds(async |stage| {
-        let set_all = |error_ms| [A, B, C, WRITER].map(|node| set_clock(&stage, node, error_ms));
-        set_all(60_000);
-        stage.put().await?;
-        set_all(0);
-        let first_ms = date_ms(&stage).await;
+        let first_ms = put_ahead(&stage, 60_000).await?;
         stage.put().await?;
         let second_ms = date_ms(&stage).await;
         stage.client(WRITER).put_if(KEY, 100, Condition::Present).await.expect("all are well");
         let seconds = [first_ms, second_ms, date_ms(&stage).await].map(|it| it / 1000);
         assert!(seconds.is_sorted_by(|a, b| a < b), "{seconds:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_object_is_dated_after_one_that_was_deleted() {
+    holds(async |stage| {
+        let client = stage.client(WRITER);
+        let mut old_ms = put_ahead(&stage, TEN_MINUTES_MS).await?;
+        for kind in ["plain", "conditional", "completion"] {
+            let deleted = match kind {
+                "conditional" => client.delete_if(KEY, Condition::Present).await,
+                _ => client.delete(KEY).await,
+            };
+            deleted.expect("all are well");
+            let written = match kind {
+                "plain" => client.put(KEY, 100).await,
+                "conditional" => client.put_if(KEY, 100, Condition::Absent).await,
+                _ => {
+                    let mut upload = client.create_upload(KEY, 10).await.expect("all are well");
+                    client.put_part(&mut upload, 10).await.expect("all are well");
+                    client.complete(upload).await
+                }
+            };
+            written.expect("all are well");
+            expect_a_later_second(&stage, old_ms).await;
+            old_ms = date_ms(&stage).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_deleted_date_outlasts_its_tombstone_a_restart_and_clocks_that_go_back() {
+    holds(async |stage| {
+        let old_ms = put_ahead(&stage, 0).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        stage.raise_the_floor().await?;
+        until_nothing(async || entry(&stage, KEY).await.map(|_| "the tombstone stays".into()))
+            .await?;
+        restart_members(&stage).await?;
+        set_clocks(&stage, -TEN_MINUTES_MS);
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}
+
+/// The wild date is deleted while the clocks are still wild, so the disks note it.
+#[test]
+fn a_deleted_date_drags_no_other_key_and_a_wild_one_hides_no_sound_one() {
+    holds(async |stage| {
+        let client = stage.client(WRITER);
+        let expect_no_drag = async |name| {
+            client.put(name, 100).await.expect("all are well");
+            sleep(ms(100)).await;
+            let object = entry(&stage, name).await.and_then(|it| it.object).expect("it was put");
+            let now_ms = stage.machine(READER).life().expect("it runs").runtime.wall_ms();
+            assert!(object.attributes.modified_ms <= now_ms, "{name} is dated in the future");
+        };
+        put_ahead(&stage, EIGHT_DAYS_MS).await?;
+        set_clocks(&stage, EIGHT_DAYS_MS);
+        client.delete(KEY).await.expect("all are well");
+        set_clocks(&stage, 0);
+        restart_members(&stage).await?;
+        set_clock(&stage, A, EIGHT_DAYS_MS);
+        expect_no_drag("second").await;
+
+        let old_ms = put_ahead(&stage, TEN_MINUTES_MS).await?;
+        client.delete(KEY).await.expect("all are well");
+        expect_no_drag("third").await;
+        restart_members(&stage).await?;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_deleted_date_outlasts_the_disks_that_held_the_object() {
+    holds(async |stage| {
+        let old_ms = put_ahead(&stage, TEN_MINUTES_MS).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        for node in [A, B, C] {
+            let old = stage.disk(node).id;
+            stage.wipe(node);
+            until("it is replaced", || !stage.holders(KEY).contains(&old)).await?;
+            stage.until_whole().await?;
+        }
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the new object passes for the old")]
+fn known_issue_an_object_dated_over_15_minutes_ahead_is_replaced_by_an_earlier_one() {
+    holds(async |stage| {
+        let old_ms = put_ahead(&stage, 2 * TEN_MINUTES_MS).await?;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
         Ok(())
     });
 }

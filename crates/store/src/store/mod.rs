@@ -17,6 +17,7 @@ mod gc;
 mod holds;
 mod operation;
 mod read;
+mod removed;
 pub mod replaced;
 mod reverse_index;
 mod scrub;
@@ -126,6 +127,7 @@ pub struct Store {
     index_stream: IndexStream,
     holds: Holds,
     replacements: Replacements,
+    pub removed_dates: removed::RemovedDates,
     queues: Queues,
     walks: Walks,
     checkpoints: Checkpoints,
@@ -175,6 +177,7 @@ impl Store {
             index_stream: recovered.index_stream,
             holds: Holds::default(),
             replacements: Replacements::new(),
+            removed_dates: removed::RemovedDates::default(),
             queues: Queues::default(),
             walks: Walks::default(),
             checkpoints: Checkpoints::new(&opened, recovered.generation, settled),

@@ -230,6 +230,11 @@ impl Store {
         new: Option<Entry>,
         answer: T,
     ) -> (T, Dependency) {
+        if let Some(Entry { object: Some(old), .. }) = &found.entry
+            && new.as_ref().is_none_or(|new| new.object.is_none())
+        {
+            self.removed_dates.note(key, old.attributes.modified_ms);
+        }
         let update = |store: &mut Self| store.update(key, found.entry.as_ref(), new.as_ref());
         let logged = self.replace(key, found, new.as_ref().map(|new| new.version), update);
         self.acknowledge(answer, logged)

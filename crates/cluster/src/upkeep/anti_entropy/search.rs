@@ -52,7 +52,24 @@ impl Pull<'_> {
                 (depth, at_first) = (first_depth, count(&left));
             }
         }
-        self.take_all(left).await
+        let shortfalls = self.take_all(left).await?;
+        self.inherit_date(partitions).await.map(|()| shortfalls)
+    }
+
+    /// A disk that is new to a partition, or was rolled back, must know the dates of what has been
+    /// deleted there. It asks last, as the source may delete an object before it is copied.
+    async fn inherit_date(&self, partitions: &[PartitionId]) -> Option<()> {
+        let disk = self.map.disk(self.disk.id())?;
+        let is_new = |&id: &PartitionId| {
+            disk.rolled_back.contains(id) || self.map.settled_members(id).all(|it| it != disk.id)
+        };
+        if !partitions.iter().any(is_new) {
+            return Some(());
+        }
+        match self.ask(Question::DeletedDate(self.source)).await? {
+            Answer::Second(date_s) => self.disk.replica.inherit_date(date_s).await.ok(),
+            _ => None,
+        }
     }
 
     /// Whether the last `depth` writes are worth a try. What is being rebuilt is mostly old.
