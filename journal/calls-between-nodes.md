@@ -34,7 +34,7 @@ Yielding saved CPU in a crowd (12.6 against 15.5 µs at 16 callers), but cost a 
 caller most of the time. We do not yield. The same arithmetic says where the next gain lies: in fewer
 wake-ups for a lone call, not in larger batches.
 
-A turn encrypts or reads at most 256 KiB. With 64 KiB, calls of 16 KiB ran at 1,040 MB/s against 1,700;
+A step encrypts or reads at most 256 KiB, and a turn now has [several](bugs/puts-starve-on-a-node-short-of-processors.md). With 64 KiB, calls of 16 KiB ran at 1,040 MB/s against 1,700;
 calls of 1 MiB did not differ.
 
 ## Two connections, not priorities within one

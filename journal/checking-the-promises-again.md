@@ -44,7 +44,7 @@ and a report that had vanished passed for a new one (`upkeep/enrol.rs`). It happ
 
 Overloaded with objects of 800 KiB on hard disks, a node served all the gets that it usually can, and 4 to 7 puts a second of about 80. That was in 3 runs of 4, beside other clusters; c8219df failed 2 of 3.
 Five later runs passed. With the nodes' priority lowered far as the flood began, it failed again, so it seems to take a shortage of processors.
-The likely cause is that a long queue of commits keeps out only writes (`AdmissionControl::admits`), and gets take the processors. No answer was wrong.
+No answer was wrong. We suspected admission control, but the cause was [in the connections between nodes](bugs/puts-starve-on-a-node-short-of-processors.md), and has been fixed since.
 
 ## The verdicts
 

@@ -130,6 +130,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [On well-filled disks, moves wait for each other for ever](moves-wait-for-each-other.md) | fixed |
 | [One id on two drives of a node stops the roll call](one-id-on-two-drives.md) | fixed |
 | [Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas](overload-with-large-objects.md) | fixed |
+| [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | fixed |
 | [A node with no disks aborts when given one, and three bad settings pass](settings-that-crash-a-node.md) | fixed |
 | [A signal ends a node with nothing in its log, and SIGHUP is one of them](silent-death.md) | fixed |
 | [A slow get is cut off when its key is overwritten](slow-get-cut-off-by-an-overwrite.md) | fixed |

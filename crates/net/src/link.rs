@@ -15,20 +15,24 @@ use tokio::net::TcpStream;
 
 use crate::frame::{Decoder, Encoder, Frame};
 
-/// The most that is encrypted, written or read in one turn.
-const TURN_BYTES: usize = 256 << 10;
+/// The most that is encrypted, written or read in one step.
+const STEP_BYTES: usize = 256 << 10;
+
+/// After so many steps that only send, the thread's other tasks have their turn. On a node that is
+/// short of processors the next turn is long in coming, and many requests wait for this one task.
+const STEPS_PER_TURN: usize = 16;
 
 /// The kernel gives up on bytes that the peer has not taken by then. It is what frees a server of a
 /// client that vanished or stopped reading.
 const STUCK_WRITE: Duration = Duration::from_secs(30);
 
 thread_local! {
-    /// Emptied within each turn, so all the connections of a thread can share it.
-    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; TURN_BYTES]);
+    /// Emptied within each step, so all the connections of a thread can share it.
+    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; STEP_BYTES]);
 }
 
-pub(crate) struct Link {
-    socket: TcpStream,
+pub(crate) struct Link<S = TcpStream> {
+    socket: S,
     tls: rustls::Connection,
     encoder: Encoder,
     decoder: Decoder,
@@ -38,9 +42,14 @@ impl Link {
     pub(crate) fn new(socket: TcpStream, tls: impl Into<rustls::Connection>) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK_WRITE))?;
-        let mut tls = tls.into();
-        tls.set_buffer_limit(Some(TURN_BYTES));
-        Ok(Self { socket, tls, encoder: Encoder::default(), decoder: Decoder::default() })
+        Ok(Self::over(socket, tls.into()))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Link<S> {
+    fn over(socket: S, mut tls: rustls::Connection) -> Self {
+        tls.set_buffer_limit(Some(STEP_BYTES));
+        Self { socket, tls, encoder: Encoder::default(), decoder: Decoder::default() }
     }
 
     /// Queues a frame for [`exchange`](Self::exchange) to send.
@@ -64,14 +73,19 @@ impl Link {
         max_backlog_bytes: usize,
     ) -> io::Result<()> {
         poll_fn(|cx| {
-            if self.poll_send(cx)?.is_ready() && self.can_encrypt() {
-                // The rest waits for another turn, so that sending cannot starve receiving.
-                cx.waker().wake_by_ref();
+            // The two alternate, so that neither can starve the other.
+            for _ in 0..STEPS_PER_TURN {
+                let can_send_more = self.poll_send(cx)?.is_ready() && self.can_encrypt();
+                let received = match self.backlog_bytes() > max_backlog_bytes {
+                    true => Poll::Pending,
+                    false => self.poll_receive(cx, frames),
+                };
+                if received.is_ready() || !can_send_more {
+                    return received;
+                }
             }
-            if self.backlog_bytes() > max_backlog_bytes {
-                return Poll::Pending;
-            }
-            self.poll_receive(cx, frames)
+            cx.waker().wake_by_ref();
+            Poll::Pending
         })
         .await
     }
@@ -133,12 +147,12 @@ impl Link {
 }
 
 /// Lets rustls, which expects blocking I/O, write to the socket from within a poll.
-struct SocketWriter<'a, 'b> {
-    socket: &'a mut TcpStream,
+struct SocketWriter<'a, 'b, S> {
+    socket: &'a mut S,
     cx: &'a mut Context<'b>,
 }
 
-impl Write for SocketWriter<'_, '_> {
+impl<S: AsyncWrite + Unpin> Write for SocketWriter<'_, '_, S> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_vectored(&[IoSlice::new(bytes)])
     }
@@ -152,5 +166,106 @@ impl Write for SocketWriter<'_, '_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::pin::pin;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::task::{Wake, Waker};
+
+    use rustls::{ClientConnection, ServerConnection};
+    use tokio::io::{DuplexStream, duplex};
+
+    use super::*;
+    use crate::frame::{CallId, Kind};
+    use crate::{Credentials, Message, Secret, WINDOW_BYTES};
+
+    /// One end of a connection in memory, whose task runs only when the test gives it a turn.
+    struct End {
+        link: Link<DuplexStream>,
+        received: Vec<Frame>,
+    }
+
+    struct Woken(AtomicBool);
+
+    impl Wake for Woken {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Relaxed);
+        }
+    }
+
+    impl End {
+        fn pair(buffer_bytes: usize) -> [Self; 2] {
+            let Credentials { client, server } = Credentials::new(&Secret::generate(), &[]);
+            let client = ClientConnection::new(client, Ipv4Addr::LOCALHOST.into()).unwrap();
+            let server = ServerConnection::new(server).unwrap();
+            let (near, far) = duplex(buffer_bytes);
+            let mut ends = [Link::over(near, client.into()), Link::over(far, server.into())]
+                .map(|link| Self { link, received: Vec::new() });
+            while ends.iter().any(|end| end.link.is_handshaking()) {
+                ends.iter_mut().for_each(|end| _ = end.take_turn());
+            }
+            ends
+        }
+
+        fn queue(&mut self, count: usize, size_bytes: usize) {
+            let message = Message::new(vec![0; size_bytes]);
+            let frame = Frame { kind: Kind::Request, call: CallId::default(), message };
+            (0..count).for_each(|_| self.link.push(frame.clone()));
+        }
+
+        /// Says whether it has asked for another at once.
+        fn take_turn(&mut self) -> bool {
+            let woken = Arc::new(Woken(AtomicBool::new(false)));
+            let waker = Waker::from(woken.clone());
+            let mut cx = Context::from_waker(&waker);
+            while let Poll::Ready(result) =
+                pin!(self.link.exchange(&mut self.received, usize::MAX)).poll(&mut cx)
+            {
+                result.unwrap();
+            }
+            woken.0.load(Relaxed)
+        }
+    }
+
+    /// A node that is short of processors may give each task four turns a second. It lets a hundred
+    /// puts of this size wait for their commits, and gives those ten seconds.
+    #[test]
+    fn a_node_whose_turns_are_rare_sends_its_puts_before_they_time_out() {
+        let [mut starved, mut peer] = End::pair(4 << 20);
+        starved.queue(100, 800 << 10);
+        for _ in 0..4 * 10 {
+            starved.take_turn();
+            peer.take_turn();
+        }
+        assert_eq!(peer.received.len(), 100, "the rest time out");
+    }
+
+    #[test]
+    fn a_long_backlog_leaves_the_thread_to_others_and_asks_for_it_back() {
+        let [mut end, _peer] = End::pair(2 * WINDOW_BYTES);
+        end.queue(WINDOW_BYTES >> 20, 1 << 20);
+        let mut turns = 1;
+        while end.take_turn() {
+            turns += 1;
+        }
+        assert_eq!(end.link.backlog_bytes(), 0);
+        assert!(turns >= WINDOW_BYTES / (4 << 20), "it took only {turns} turns");
+    }
+
+    #[test]
+    fn what_has_arrived_waits_for_one_step_of_a_long_backlog() {
+        let [mut end, mut peer] = End::pair(WINDOW_BYTES);
+        peer.queue(1, 10);
+        peer.take_turn();
+        end.queue(8, 1 << 20);
+        let before = end.link.backlog_bytes();
+        futures::executor::block_on(end.link.exchange(&mut end.received, usize::MAX)).unwrap();
+        assert_eq!(end.received.len(), 1);
+        assert!(before - end.link.backlog_bytes() <= STEP_BYTES);
     }
 }
