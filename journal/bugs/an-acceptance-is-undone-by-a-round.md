@@ -12,3 +12,6 @@ Older keys went on giving errors after the acceptance.
 **Test.** `witnesses_that_have_no_seat_in_the_rebuilt_map_pass_their_floor_on` and `so_do_witnesses_that_the_rebuilt_map_has_never_heard_of`, which are unchanged.
 
 **Cost.** That doubt is later than the command, which is therefore refused and must be repeated.
+
+Attacked: it held, mostly by reading. The awaited round is of a member that is up and has a mark, and recording it clears that mark, so the wait ends. What holds up such a round, as a full disk or a lost one that has yet to hand over, held up the command before.
+`members_that_have_left_cast_no_second_doubt_when_they_restart` accepts after a restart of every node.

@@ -72,17 +72,30 @@ It goes by its stamp too, which each opening and round raises, and only when it 
 The tests are `nor_does_one_from_long_after_the_removal` and `nor_does_that_if_the_disk_serves_through_both_restores`.
 
 **The members are [turned back with their memory](machines-turned-back-with-their-memory.md)** to before the removal, and take a put before they reach the registry. They cannot refuse it, but they can keep it.
-A removal follows a listing in which two members had no value. So before a member sweeps a value away, it asks the others. If all have one, it revives the bucket. Until one is seen to lack it, the bucket's keys stay.
+A removal follows a listing in which two members had no value. So before a member sweeps a value away, it asks the others. If all that answer have one, it revives the bucket. While none answers, the bucket's keys stay.
 The tests are `machines_that_are_turned_back_with_their_memory_revive_the_bucket_that_they_took_a_put_into` and `they_keep_that_put_while_one_of_them_is_away`.
 
 **Cost.** One new message, `LookUpAfter`, which only a disk with a value of a removed bucket sends. With no restore at all, a removed bucket can now come back, private and in doubt, in two ways:
 
-- A disk missed its deletes and its removal, and opens 32,768 epochs or more after its last round.
-- A failed put was copied to both other members between the last listing and the removal.
+- A disk missed its deletes and its removal, and was away for 32,768 epochs, or for as few as half of that.
+- A failed put was copied to another member between the last listing and the removal, and the third has it too or does not answer.
+
+So it can if one member missed the deletes, a second is an old copy, and the third does not answer.
+
+Attacked: each rule had a hole.
+
+| What went wrong | The rule now | Test |
+|---|---|---|
+| With no restore, a disk that had needed no round for 32,768 epochs was away for a moment, and brought back a bucket that was removed meanwhile | A disk that serves raises its stamp every 16,384 epochs | `a_disk_that_has_long_needed_no_round_revives_no_bucket_after_a_short_absence` |
+| Two members kept the put and waited for the third. It was replaced by a disk that copied nothing of the bucket, so they swept the put away | They revive the bucket once the question has timed out | `they_keep_that_put_if_one_of_them_is_replaced_while_it_is_away` |
+| With no restore, a member that hung held up the sweep for one timeout for each question, though the other's answer had settled it | That answer ends the wait | `a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_hangs` |
+
+The rest held: `they_keep_that_put_while_two_of_them_are_away` and
+`what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_removed_again`. That return was judged a smaller harm than a lost put, as its reads give errors.
 
 ## What is left
 
-The put is still lost if other disks have taken the seats of those that are turned back:
+The put is still lost if other disks had taken the seats of those that are turned back. By reading, one such disk is enough, as it is seen to lack the put. With three, the test is
 `known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket`.
 
 Compare a run in which the three take the put first, and are then cut off and replaced. Their successors delete the key and remove the bucket. The three return with the same keys in both runs, and the successors have none.

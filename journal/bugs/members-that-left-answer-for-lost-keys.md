@@ -51,6 +51,11 @@ Those fixes showed the fourth: [an acceptance could be undone at once](an-accept
 **Cost.** After a partition's seats change, the first write to each of its disks may wait for one save of the map. That was not timed.
 Members that have gone back to before their notes now cast the needless doubt too. So `so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks` now accepts the survivors, and checks that the last put is served.
 To ask first whether the successor has lost anything would spare that, and would miss a disk that goes back, or fails to open, a moment later.
+That test's old expectation is kept as `known_issue_a_rebuild_needs_an_acceptance_if_only_the_successors_know_that_two_have_left`.
+
+Attacked: a node that was stopped before it had said who has left saved the rebuilt map over its own, and the old value was served. It now saves no map that lacks what it has yet to say (`untold_leavings`).
+The test is `nor_does_it_if_those_are_stopped_before_they_have_said_so`. These held: `nor_does_it_if_those_crash_before_they_have_said_so`, `members_that_have_left_cast_no_second_doubt_when_they_restart`
+and `puts_and_a_move_go_on_while_the_folder_of_another_member_hangs_or_fails`.
 
 ## What is left
 

@@ -307,6 +307,12 @@ impl Map {
         self.rebuilt_at <= epoch && self.epoch.0.saturating_sub(epoch.0) >= TRAIL_EPOCHS as u64
     }
 
+    /// Whether this map is halfway to [outrunning](Self::has_outrun) `epoch`, or its last rebuild if
+    /// that is later.
+    pub fn is_outrunning(&self, epoch: Epoch) -> bool {
+        self.epoch.0.saturating_sub(epoch.max(self.rebuilt_at).0) >= TRAIL_EPOCHS as u64 / 2
+    }
+
     /// Whether this map has reached `landmark`, and by no other way.
     pub fn has_passed(&self, landmark: Landmark) -> bool {
         self.epoch >= landmark.epoch && self.trail.agrees_with(landmark)

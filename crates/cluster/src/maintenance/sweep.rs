@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use cairn_map::{BucketId, Map, REPLICAS};
 use cairn_store::{Key, Reader, Stat, Version};
-use futures::future::{join_all, try_join_all};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 
 use super::Maintenance;
 use crate::counters::Event;
@@ -104,11 +106,11 @@ impl Maintenance {
         Ok(())
     }
 
-    /// The removed buckets of those `objects` that no other member is seen to lack. If all have one,
-    /// its bucket is revived.
+    /// The removed buckets of those `objects` that no other member is seen to lack. If one is seen to
+    /// have it, the bucket is revived: the third may be replaced by a disk that copies none of them.
     ///
     /// The bucket was seen to be empty on two members. So machines that were turned back with their
-    /// memory have taken a put since, or a failed one was copied to both while it was closed.
+    /// memory have taken a put since, or a failed one was copied while it was closed.
     async fn buckets_to_spare(
         &self,
         map: &Arc<Map>,
@@ -139,13 +141,20 @@ impl Maintenance {
                     _ => None,
                 }
             };
-            let answers: Vec<_> =
-                join_all(peers.iter().map(ask)).await.into_iter().flatten().collect();
-            let is_on_all =
-                |at: usize| answers.iter().all(|it| it[at].is_some_and(|it| it.object.is_some()));
-            if (0..keys.len()).any(is_on_all) {
+            let mut asked: FuturesUnordered<_> = peers.iter().map(ask).collect();
+            let (mut on_all, mut is_answered) = (Vec::from_iter(0..keys.len()), false);
+            // A member that hangs is waited for only while its answer can matter.
+            while !on_all.is_empty()
+                && let Some(answer) = asked.next().await
+            {
+                if let Some(stats) = answer {
+                    on_all.retain(|&at| stats[at].is_some_and(|it| it.object.is_some()));
+                    is_answered = true;
+                }
+            }
+            if !on_all.is_empty() {
                 spared.insert(bucket);
-                if answers.len() == peers.len() {
+                if is_answered {
                     self.replica.catalog.revive_one(map.clone(), bucket).await?;
                 }
             }

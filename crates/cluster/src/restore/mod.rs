@@ -57,6 +57,8 @@ pub struct RestoreGuard {
     vowing: Mutex<()>,
     /// The epoch of the archived map. Held while it is saved.
     archived: Mutex<Epoch>,
+    /// The map that was archived when this node started, until the node has enrolled.
+    pub(crate) started_with: parking_lot::Mutex<Option<Map>>,
     /// Whether this node has lately failed to find a majority for a change.
     lacks_majority: AtomicBool,
     /// When the last confirmation began that succeeded. Held during one.
@@ -88,6 +90,7 @@ impl RestoreGuard {
             newest_node: vows::newest_node(map).into(),
             vowing: Mutex::default(),
             archived: Mutex::default(),
+            started_with: Some(map.clone()).into(),
             lacks_majority: AtomicBool::new(false),
             catalog_confirmed_at: Mutex::default(),
             has_confirmed_catalog: AtomicBool::new(false),

@@ -8,7 +8,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use cairn_map::registry::{Position, Snapshot};
-use cairn_map::{Epoch, Landmark, Map};
+use cairn_map::{Change, Epoch, Landmark, Map};
 
 use crate::message::Refusal;
 use crate::{Archive, RestoreGuard};
@@ -63,8 +63,19 @@ impl RestoreGuard {
         Ok(())
     }
 
+    /// The [leavings](Map::leavings_known_to) that `map` lacks, and the archived one may alone know of.
+    pub(crate) fn untold_leavings(&self, map: &Map) -> Vec<Change> {
+        match (&*self.started_with.lock(), map.node(self.node.id)) {
+            (Some(saved), Some(node)) => map.leavings_known_to(&node.name, saved),
+            _ => Vec::new(),
+        }
+    }
+
     pub(super) async fn save_map(&self, archived: &mut Epoch) -> Result<(), String> {
         let (position, map) = self.node.follower.head();
+        if !self.untold_leavings(&map).is_empty() {
+            return Err("the saved map knows of moves that the registry has yet to hear of".into());
+        }
         self.archive.save(Snapshot { position, map: map.encode() }).await?;
         *archived = position.epoch;
         self.secured.store(map.ratified().0, SeqCst);

@@ -71,11 +71,10 @@ impl Host {
         &self,
         enrolment: &Enrolment,
         devices: &[Arc<dyn Device>],
-        saved: &Map,
     ) -> Result<(), Unenrolled> {
         let map = self.follower().refresh().await?;
-        // First, as its disks then raise their stamps, and the saved map is replaced.
-        self.recall_leavings(saved).await?;
+        // First, as its disks then raise their stamps.
+        self.recall_leavings().await?;
         let known = map.node(self.id()).ok_or(Refusal::NoSuchNode(self.id()))?;
         if known.address != enrolment.address || !enrolment.holds_address {
             self.require_silence(known).await?;

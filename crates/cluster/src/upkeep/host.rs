@@ -171,7 +171,7 @@ impl Host {
         });
         let devices = disks.iter().map(|disk| disk.device.clone()).collect();
         disks.into_iter().for_each(|disk| host.add_disk(disk));
-        env.runtime.spawn(Box::pin(host.clone().run(enrolment, devices, archived)));
+        env.runtime.spawn(Box::pin(host.clone().run(enrolment, devices)));
         Ok(host)
     }
 
@@ -235,18 +235,13 @@ impl Host {
         self.phase.update(|phase| *phase = Phase::Stopped);
     }
 
-    async fn run(
-        self: Arc<Self>,
-        enrolment: Enrolment,
-        devices: Vec<Arc<dyn Device>>,
-        saved: Arc<Map>,
-    ) {
+    async fn run(self: Arc<Self>, enrolment: Enrolment, devices: Vec<Arc<dyn Device>>) {
         let work = async {
             let job = self.node.job("join", None, "times");
-            let enrol = || job.attempt(Blocker::Registry, self.enrol(&enrolment, &devices, &saved));
-            self.persist(enrol).await;
+            self.persist(|| job.attempt(Blocker::Registry, self.enrol(&enrolment, &devices))).await;
+            self.guard.started_with.lock().take();
             // A device that the node gives up must be closed, so that it can be pulled.
-            drop((devices, job, saved));
+            drop((devices, job));
             self.phase.update(|phase| *phase = Phase::Running.max(*phase));
             futures::join!(
                 self.keep_reporting(),

@@ -67,10 +67,10 @@ impl Host {
     }
 
     /// Done when a rebuilt map knows who has left this node's partitions, going by the map that it had
-    /// `saved` when it started. A rebuild does not ask a node that is unknown, or at a new address.
-    pub(super) async fn recall_leavings(&self, saved: &Map) -> Result<(), ProposeError> {
+    /// saved when it started. A rebuild does not ask a node that is unknown, or at a new address.
+    pub(super) async fn recall_leavings(&self) -> Result<(), ProposeError> {
         let map = self.node.map();
-        let changes = map.leavings_known_to(&self.name, saved);
+        let changes = self.guard.untold_leavings(&map);
         if changes.is_empty() {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use cairn_cluster::{Error, Operation, key};
+use cairn_cluster::{Error, ListQuery, Operation, key};
 use cairn_map::registry::{Call, Snapshot, State};
 use cairn_map::{AccessKey, Bucket, BucketId, Change, Epoch, Grant, Map, NodeId, Right, Rule};
 use cairn_sim::Violation;
@@ -664,8 +664,8 @@ fn nor_does_that_if_the_disk_serves_through_both_restores() {
 }
 
 /// The simulator cannot copy a process. Machines that hear nothing of a removal are in the state that
-/// they would be turned back to, so they stand in for those. Some may be `away` when the rest hear.
-async fn put_into_a_removed_bucket(stage: &Stage, away: &[NodeId]) -> Played {
+/// they would be turned back to, so they stand in for those. Some may go `away` before the rest hear.
+async fn put_unaware_of_a_removal(stage: &Stage, away: &[NodeId]) -> (BucketId, Value) {
     let bucket = create(stage).await;
     let client = stage.client(READER).in_bucket(bucket.clone());
     client.delete(KEY).await.expect("all is well");
@@ -675,9 +675,14 @@ async fn put_into_a_removed_bucket(stage: &Stage, away: &[NodeId]) -> Played {
     let value = client.put(KEY, 100).await.expect("puts need no registry");
     away.iter().for_each(|&node| stage.machine(node).crash(Crash::Power));
     drop(apart);
+    (bucket.id, value)
+}
+
+async fn put_into_a_removed_bucket(stage: &Stage, away: &[NodeId]) -> Played {
+    let (bucket, value) = put_unaware_of_a_removal(stage, away).await;
     sleep(stage.layout.config.sweep_every * 2).await;
     away.iter().for_each(|&node| stage.machine(node).start());
-    expect_revival(stage, bucket.id, value).await
+    expect_revival(stage, bucket, value).await
 }
 
 async fn expect_revival(stage: &Stage, bucket: BucketId, value: Value) -> Played {
@@ -696,7 +701,112 @@ fn they_keep_that_put_while_one_of_them_is_away() {
     holds(async |stage| put_into_a_removed_bucket(&stage, &[C]).await);
 }
 
-/// The same, but other disks have taken their seats since.
+#[test]
+fn they_keep_that_put_while_two_of_them_are_away() {
+    holds(async |stage| put_into_a_removed_bucket(&stage, &[B, C]).await);
+}
+
+/// A disk that joins copies nothing of a removed bucket, so what it lacks says nothing.
+#[test]
+fn they_keep_that_put_if_one_of_them_is_replaced_while_it_is_away() {
+    holds(async |stage| {
+        let (bucket, value) = put_unaware_of_a_removal(&stage, &[C]).await;
+        stage.add_newcomer().await?;
+        stage.give_up(C).await?;
+        stage.until_whole().await?;
+        // A question to C may have been lost with its power.
+        sleep(stage.layout.config.quorum_timeout).await;
+        expect_revival(&stage, bucket, value).await
+    });
+}
+
+/// Lets the registry make `epochs` changes, so slowly that the nodes which are up see them come.
+async fn let_epochs_pass(stage: &Stage, epochs: usize) {
+    let delta = Change::encode(&[]);
+    for _ in 0..epochs.div_ceil(1024) {
+        let mut head = stage.registry.backup().head().expect("it has a log");
+        for _ in 0..1024 {
+            let append = Call::Append { after: head, delta: delta.clone() };
+            stage.registry.execute(append).expect("that is its head");
+            head = head.after(&delta);
+        }
+        sleep(ms(100)).await;
+    }
+}
+
+/// Nothing is restored. C misses a delete and the removal, and is away for `epochs`.
+async fn remove_without_c(stage: &Stage, bucket: &Arc<Bucket>, epochs: usize) -> Played {
+    stage.machine(C).crash(Crash::Power);
+    let client = stage.client(WRITER).in_bucket(bucket.clone());
+    client.delete(KEY).await.expect("two members are well");
+    client.remove_bucket().await.expect("it is empty");
+    let_epochs_pass(stage, epochs).await;
+    stage.machine(C).start();
+    stage.until_whole().await?;
+    sleep(stage.layout.config.sweep_every * 2).await;
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_has_long_needed_no_round_revives_no_bucket_after_a_short_absence() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        stage.let_reports_pass().await;
+        let_epochs_pass(&stage, 1 << 15).await;
+        remove_without_c(&stage, &bucket, 0).await?;
+        assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
+        Ok(())
+    });
+}
+
+#[test]
+fn what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_removed_again() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        put_into(&stage, &bucket).await;
+        stage.let_reports_pass().await;
+        remove_without_c(&stage, &bucket, 1 << 15).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        assert_eq!(find(&stage, READER).await, Err(Error::NoSuchBucket));
+        assert_eq!(back.access, Default::default());
+        let client = stage.client(READER).in_bucket(back);
+        assert_eq!(client.get(KEY).await, Err(Error::PossiblyStale));
+        assert_eq!(client.get_tags(KEY).await, Err(Error::PossiblyStale));
+        assert_eq!(client.copy_onto_itself(KEY).await, Err(Error::PossiblyStale));
+        let listing = client.list(ListQuery { limit: 9, ..ListQuery::default() }).await;
+        assert_eq!(listing.err(), Some(Error::PossiblyStale));
+
+        client.delete(KEY).await.expect("all is well");
+        client.remove_bucket().await.expect("it is empty");
+        stage.restart(C);
+        stage.until_whole().await?;
+        assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
+        Ok(())
+    });
+}
+
+/// Nothing is restored. Only C has the value, as it missed the delete.
+#[test]
+fn a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_hangs() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        stage.let_reports_pass().await;
+        let name = key::object(&bucket, KEY).expect("it is short");
+        let unanswered = stage.hold(C, [A], "LookUpAfter");
+        remove_without_c(&stage, &bucket, 0).await?;
+        stage.until_caught(&unanswered, 1).await?;
+        let replica = stage.machine(C).replicas().remove(0);
+        let stat = stage.machine(C).perform(move |_| replica.store.stat(name)).await;
+        assert_eq!(stat, Some(Ok(None)), "the sweep waits");
+        assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
+        Ok(())
+    });
+}
+
+/// As in [`put_into_a_removed_bucket`], but other disks have taken their seats since.
 #[test]
 #[should_panic(expected = "the bucket is gone")]
 fn known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket()

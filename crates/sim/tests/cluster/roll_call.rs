@@ -183,6 +183,18 @@ fn a_node_that_only_the_disks_know_of_is_waited_for_though_the_operator_does_not
     wait_untold_and_accept(Knows::TheMembers);
 }
 
+#[test]
+fn so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks() {
+    wait_untold_and_accept(Knows::ALateDisk);
+}
+
+/// The two have gone back to before their notes, and their successors speak for them.
+#[test]
+#[should_panic(expected = "until an operator accepts the survivors")]
+fn known_issue_a_rebuild_needs_an_acceptance_if_only_the_successors_know_that_two_have_left() {
+    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::ALateDisk).await);
+}
+
 /// Nothing was lost, but nothing tells this from the next scene.
 #[test]
 #[should_panic(expected = "until an operator accepts the survivors")]
@@ -229,7 +241,7 @@ fn nor_do_members_that_have_gone_back_to_before_they_left() {
 
 /// A is down while D takes its seat. The moment that this is ratified, B and D take a put and go
 /// back to before it. Only their folders are not restored.
-async fn lose_a_put_just_after_a_move(stage: &Stage, unasked: &[NodeId]) -> Played {
+async fn go_back_just_after_a_move(stage: &Stage) -> Played {
     stage.add_newcomer().await?;
     stage.until_whole().await?;
     let mut backup = back_up(stage).await;
@@ -246,6 +258,11 @@ async fn lose_a_put_just_after_a_move(stage: &Stage, unasked: &[NodeId]) -> Play
     drop(rounds);
     restore(stage, backup);
     stage.bring_back(D, of_d);
+    Ok(())
+}
+
+async fn lose_a_put_just_after_a_move(stage: &Stage, unasked: &[NodeId]) -> Played {
+    go_back_just_after_a_move(stage).await?;
     stage.order(rebuild(unasked, unasked)).await?;
     expect_errors_and_a_doubt(stage).await
 }
@@ -259,6 +276,34 @@ fn nor_does_one_whose_move_had_only_just_ended() {
 #[test]
 fn nor_does_it_if_the_rebuild_could_not_ask_the_nodes_that_know() {
     holds_uncached(async |stage| lose_a_put_just_after_a_move(&stage, &[B, D]).await);
+}
+
+/// They have the rebuilt map by then, and must not save it over the one that knows better.
+async fn restart_before_naming_who_has_left(stage: &Stage, is_clean: bool) -> Played {
+    go_back_just_after_a_move(stage).await?;
+    let unnamed = [B, D].map(|node| stage.hold_change(node, "RecallLeaving"));
+    stage.order(rebuild(&[B, D], &[B, D])).await?;
+    stage.until_caught(&unnamed[1], 1).await?;
+    stage.let_reports_pass().await;
+    for machine in [B, D].map(|node| stage.machine(node)) {
+        if is_clean {
+            machine.stop().await;
+        }
+        machine.crash(Crash::Power);
+    }
+    drop(unnamed);
+    [B, D].into_iter().for_each(|node| stage.machine(node).start());
+    expect_errors_and_a_doubt(stage).await
+}
+
+#[test]
+fn nor_does_it_if_those_crash_before_they_have_said_so() {
+    holds_uncached(async |stage| restart_before_naming_who_has_left(&stage, false).await);
+}
+
+#[test]
+fn nor_does_it_if_those_are_stopped_before_they_have_said_so() {
+    holds_uncached(async |stage| restart_before_naming_who_has_left(&stage, true).await);
 }
 
 /// The value before the lost put is later than that doubt. Only A and B know that they have left.
@@ -292,9 +337,26 @@ fn members_that_have_left_cast_a_new_doubt_where_the_saved_maps_have_an_old_one(
     });
 }
 
+/// A new doubt would cover the put, and undo the acceptance.
 #[test]
-fn so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks() {
-    wait_untold_and_accept(Knows::ALateDisk);
+fn members_that_have_left_cast_no_second_doubt_when_they_restart() {
+    holds_uncached(async |stage| {
+        lose_the_put_of_the_successors(&stage, Knows::MembersThatHaveForgotten).await?;
+        until_nothing(async || stage.put().await.err().map(|it| it.0)).await?;
+        let doubt = || stage.map().partition(PARTITION).and_then(|it| it.doubt);
+        for accepts in [false, true] {
+            if accepts {
+                stage.order(Operation::AcceptSurvivors).await?;
+            }
+            let before = doubt();
+            stage.machines().iter().for_each(|machine| stage.restart(machine.id));
+            let get = async || Some(stage.client(READER).get(KEY).await.err()?.to_string());
+            until_nothing(get).await?;
+            stage.probe().await;
+            assert_eq!(doubt(), before);
+        }
+        Ok(())
+    });
 }
 
 /// Nothing that is left knows of them. The oracle sees the members vote without the put.
@@ -316,6 +378,31 @@ fn a_node_that_only_the_disks_know_of_can_be_given_up_at_once_or_later() {
             }
             stage.order(rebuild(&LATE, &[])).await?;
             until("nobody is awaited", || stage.map().unheard().next().is_none()).await
+        });
+    }
+}
+
+/// Writes wait for the seats to be saved, which C's node cannot do.
+#[test]
+fn puts_and_a_move_go_on_while_the_folder_of_another_member_hangs_or_fails() {
+    for hangs in [true, false] {
+        holds(async move |stage| {
+            stage.add_newcomer().await?;
+            stage.until_whole().await?;
+            let (leaving, machine) = (stage.disk(A).id, stage.machine(C));
+            stage.order(Operation::Drain(vec![leaving])).await?;
+            until("D is joining", || !stage.disk(D).partitions.is_empty()).await?;
+            machine.folder().set_hung(hangs);
+            machine.folder().set_failing(!hangs);
+            for _ in 0..20 {
+                stage.put().await?;
+                sleep(ms(50)).await;
+            }
+            until("the move has ended", || !stage.holders(KEY).contains(&leaving)).await?;
+            stage.put().await?;
+            machine.folder().set_hung(false);
+            machine.folder().set_failing(false);
+            Ok(())
         });
     }
 }

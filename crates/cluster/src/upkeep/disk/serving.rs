@@ -197,6 +197,7 @@ impl Host {
             self.keep_sealing(disk).boxed(),
             self.keep_collecting_garbage(disk).boxed(),
             self.keep_recalling_leaving(disk).boxed(),
+            self.keep_stamp_recent(disk).boxed(),
             self.keep_scrubbing(disk).boxed(),
             disk.replica.catalog.keep_synced().boxed(),
             self.keep_listing_nodes(disk).boxed(),
@@ -218,6 +219,15 @@ impl Host {
         let patience = self.upkeep.work_timeout();
         self.node.env.runtime.within(patience, self.follower().until(votes)).await;
         known_nodes::keep_level(&self.node, &disk.replica.store).await.ok();
+    }
+
+    /// A disk may need no round for months, and would then open as one that was away for so long.
+    async fn keep_stamp_recent(&self, disk: &ServingDisk) {
+        let mut raised_in = disk.opened_at;
+        loop {
+            raised_in = self.follower().until(|map| map.is_outrunning(raised_in)).await.epoch();
+            self.persist(|| disk.raise_stamp(&self.node)).await;
+        }
     }
 
     /// A disk serves on under a rebuilt map, if that has its opening.
