@@ -7,8 +7,11 @@ Kind: checks. Status: fixed.
 **Cause.** The registry locked its folder with `flock`, and left it to closing to end the lock. Other tests in that process start etcd. Between `fork` and `exec` a child shares every descriptor, and so keeps the lock.
 While one thread started `true` in a loop, another was refused 26,662 times in 30,000 opens. Alone it was never refused. A node starts no children, so only tests were affected.
 
-**Fix.** `StateFile` unlocks the folder when it is dropped. The same experiment then had no refusal. The locks on a disk and on a node's folder wait for their holder, and need no change.
+**Fix.** The folder is unlocked before it is closed. The same experiment then had no refusal. The locks on a disk and on a node's folder wait for their holder, and need no change.
 
 **Test.** `the_lock_ends_with_the_registry_though_a_child_process_has_its_descriptor`, in `crates/map/src/registry/embedded/file.rs`.
 
 **Cost.** None.
+
+Attacked: beside two threads that started children, none of 10,000 opens was refused, and no second registry got in. But an open that failed, as on a damaged file, still left the lock to closing:
+8,029 of 10,000 were then refused for the wrong reason. Now that ends it too (`so_it_does_if_the_registry_cannot_be_read`).

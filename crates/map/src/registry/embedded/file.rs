@@ -22,7 +22,7 @@ const SLACK_BYTES: usize = 256 << 10;
 
 pub(super) struct StateFile {
     folder: PathBuf,
-    lock: File,
+    lock: Lock,
     file: File,
     room_bytes: usize,
 }
@@ -30,8 +30,10 @@ pub(super) struct StateFile {
 impl StateFile {
     pub(super) fn open(folder: &Path) -> io::Result<(Self, State)> {
         fs::create_dir_all(folder)?;
-        let lock = File::open(folder)?;
-        lock.try_lock().map_err(|_| io::Error::other("another process is using it"))?;
+        Self::load(folder, Lock::take(folder)?)
+    }
+
+    fn load(folder: &Path, lock: Lock) -> io::Result<(Self, State)> {
         File::open(folder.join(".."))?.sync_all()?;
         let state = match fs::read(folder.join(NAME)) {
             Ok(bytes) => replay(&bytes).ok_or_else(|| {
@@ -44,7 +46,7 @@ impl StateFile {
             Err(error) => return Err(error),
         };
         // Starting afresh also cuts off a torn tail, and flushes what a killed process left cached.
-        let (file, room_bytes) = write_anew(folder, &lock, &state)?;
+        let (file, room_bytes) = write_anew(folder, &lock.0, &state)?;
         Ok((Self { folder: folder.to_owned(), lock, file, room_bytes }, state))
     }
 
@@ -63,15 +65,26 @@ impl StateFile {
 
     /// Makes `state` durable, whatever an earlier save that failed has left in the file.
     pub(super) fn save_whole(&mut self, state: &State) -> io::Result<()> {
-        (self.file, self.room_bytes) = write_anew(&self.folder, &self.lock, state)?;
+        (self.file, self.room_bytes) = write_anew(&self.folder, &self.lock.0, state)?;
         Ok(())
     }
 }
 
-impl Drop for StateFile {
+/// The folder, open and locked.
+struct Lock(File);
+
+impl Lock {
+    fn take(folder: &Path) -> io::Result<Self> {
+        let folder = File::open(folder)?;
+        folder.try_lock().map_err(|_| io::Error::other("another process is using it"))?;
+        Ok(Self(folder))
+    }
+}
+
+impl Drop for Lock {
     fn drop(&mut self) {
         // Closing is not enough: a child that another thread is starting shares the descriptor.
-        let _ = self.lock.unlock();
+        let _ = self.0.unlock();
     }
 }
 
@@ -185,9 +198,19 @@ mod tests {
     fn the_lock_ends_with_the_registry_though_a_child_process_has_its_descriptor() {
         let folder = tempfile::tempdir().unwrap();
         let (file, _) = StateFile::open(folder.path()).unwrap();
-        let _between_fork_and_exec = file.lock.try_clone().unwrap();
+        let _between_fork_and_exec = file.lock.0.try_clone().unwrap();
         assert!(StateFile::open(folder.path()).is_err());
         drop(file);
         StateFile::open(folder.path()).unwrap();
+    }
+
+    #[test]
+    fn so_it_does_if_the_registry_cannot_be_read() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(NAME), "rot").unwrap();
+        let lock = Lock::take(folder.path()).unwrap();
+        let _between_fork_and_exec = lock.0.try_clone().unwrap();
+        assert!(StateFile::load(folder.path(), lock).is_err());
+        Lock::take(folder.path()).unwrap();
     }
 }
