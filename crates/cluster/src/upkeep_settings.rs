@@ -40,7 +40,7 @@ pub struct Upkeep {
     /// The least time from the start of one scrub of a disk to the next.
     pub scrub_every: Duration,
     /// How long after a disk is opened its scrub goes on, to keep out of the way of catching up.
-    /// It counts from the first opening since a pass ended, so restarts cannot put the scrub off.
+    /// Each further opening before a pass has ended halves it, so restarts cannot put the scrub off.
     pub first_scrub_after: Duration,
     /// How fast a disk is scrubbed at most. Without it, as fast as `scrub_every` needs.
     pub scrub_bytes_per_second: Option<u64>,

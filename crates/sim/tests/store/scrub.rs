@@ -88,3 +88,19 @@ fn a_disk_that_never_stays_open_for_its_whole_index_still_has_its_objects_scrubb
     disk.flip(disk.find(&body(0, 10_000)[..100])[0]);
     assert!(finds_rot_between_power_cuts(&mut disk, 50_000));
 }
+
+/// Each saved place is a checkpoint, and those need room.
+#[test]
+fn a_full_disk_loses_nothing_when_its_power_is_cut_at_any_step_of_a_scrub() {
+    let mut disk = Fixture::new(64);
+    let count = (0..).take_while(|&n| disk.put(n, 1, &body(n, 10_000)).is_ok()).count() as u64;
+    for steps in 0..400 {
+        let _scrub = disk.store.scrub(u64::MAX);
+        (0..steps).take_while(|_| disk.rig.step()).count();
+        disk.restart(Crash::Power).unwrap();
+    }
+    disk.audit();
+    assert!(disk.events.lock().is_empty());
+    (0..count).for_each(|n| assert_eq!(disk.get(n), Ok(Some(body(n, 10_000)))));
+    (0..count).for_each(|n| assert!(disk.delete(n, 2).is_ok()));
+}

@@ -19,7 +19,7 @@ const STEP_BYTES: u64 = 1 << 20;
 /// with little on it is read at the least rate.
 const PLANNED_SHARE: f64 = 0.9;
 const LEAST_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
-/// The first wait is noted on the disk when one part in so many of it is over: a second, by default.
+/// An opening is noted on the disk when one part in so many of the wait is over: a second, by default.
 const NOTED_AFTER_SHARE: u32 = 300;
 
 /// When the steps of one pass are due.
@@ -58,7 +58,7 @@ impl Host {
             while let Ok(finished) = store.scrub(STEP_BYTES).await.inspect_err(|it| job.fail(it)) {
                 if finished {
                     self.node.counters.note(Event::Scrub);
-                    end_wait(store).await.ok();
+                    forget_openings(store).await.ok();
                     break;
                 }
                 job.add_bytes(STEP_BYTES);
@@ -71,37 +71,34 @@ impl Host {
         }
     }
 
-    /// The wait counts from the first opening since a pass ended, or a disk that is restarted often
-    /// would never be scrubbed. A jump of the clock can shorten it, or put it off once.
+    /// Each opening since a pass ended halves the wait, or a disk that is restarted often would never
+    /// be scrubbed. The time of day is of no use here: a machine may start with the same one each time.
     async fn wait_after_opening(&self, store: &Handle) {
         let (upkeep, runtime) = (&self.upkeep, &self.node.env.runtime);
         let wait = upkeep.first_scrub_after.min(upkeep.scrub_every);
-        let (due, opened_ms) = (runtime.now() + wait, runtime.wall_ms());
+        let opened = runtime.now();
         self.sleep(wait / NOTED_AFTER_SHARE).await;
-        if let Ok(began_ms) = begin_wait(store, opened_ms).await {
-            let waited = Duration::from_millis(opened_ms.abs_diff(began_ms));
-            self.sleep(due - (runtime.now() + waited.min(wait))).await;
+        if let Ok(earlier) = count_opening(store).await {
+            self.sleep(opened + wait / (1 << earlier.min(31)) - runtime.now()).await;
         }
     }
 }
 
-/// Of a tombstone, as those can be written to a full disk. Its counter is when the wait began.
-fn wait_key() -> Key {
+/// Of a tombstone, as those can be written to a full disk. Its counter is that of the openings.
+fn openings_key() -> Key {
     crate::key::local(b"scrub")
 }
 
-/// Gives when the wait began, which is `now_ms` unless one is under way.
-async fn begin_wait(store: &Handle, now_ms: u64) -> Result<u64, Error> {
-    if let Some(note) = store.stat(wait_key()).await? {
-        return Ok(note.version.counter);
-    }
-    let version = Version { counter: now_ms, ..Version::default() };
-    store.delete_when_full(wait_key(), version).await.map(|_| now_ms)
+/// Gives how many there were before this one, since a pass ended.
+async fn count_opening(store: &Handle) -> Result<u64, Error> {
+    let earlier = store.stat(openings_key()).await?.map_or(0, |note| note.version.counter);
+    let version = Version { counter: earlier + 1, ..Version::default() };
+    store.delete_when_full(openings_key(), version).await.map(|_| earlier)
 }
 
-async fn end_wait(store: &Handle) -> Result<(), Error> {
-    if let Some(note) = store.stat(wait_key()).await? {
-        store.forget(wait_key(), note.version).await?;
+async fn forget_openings(store: &Handle) -> Result<(), Error> {
+    if let Some(note) = store.stat(openings_key()).await? {
+        store.forget(openings_key(), note.version).await?;
     }
     Ok(())
 }
