@@ -14,3 +14,6 @@ A member that the map has as silent is still not asked: its drive may have hung,
 **Test.** In `crates/cluster/src/tests/puts.rs`: `a_put_is_taken_just_after_a_nearly_full_member_has_returned`, and the two after it, which show who waits.
 
 **Cost.** While a nearly full member hangs and the map has it as up, the puts that are refused for that are refused 0.2 s later (`behind_after`). No put that was taken before waits any longer.
+
+Attacked: the staging on real processes was run again, with full disks and twenty pauses of 0.6 s. Before the fix, puts failed after 11 of them, for up to 1.7 s. With it, they failed after none.
+About six puts fail during each pause, as they should while a nearly full member is silent. By reading, a changed map cannot fail the question, and asking again accepts nothing that one round of the same answers would refuse.
