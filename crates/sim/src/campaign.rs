@@ -145,8 +145,27 @@ impl Summary {
     /// For tests: the counters, if every run passed.
     #[track_caller]
     pub fn expect_no_violation(self) -> Counters {
-        assert!(self.violations.is_empty(), "{self}");
+        assert!(self.violations.is_empty(), "{self}\nall say: {}", self.common_words());
         self.counters
+    }
+
+    /// How every violation begins, without its time or place, and with `N` for each number. A test
+    /// that is expected to fail names this, so that its bug cannot hide another on some seeds.
+    fn common_words(&self) -> String {
+        let words = self.violations.iter().map(|(_, Violation(text))| {
+            let mut text = &text[..];
+            for lead in ["at ", "panicked at ", "assertion "] {
+                let rest = text.strip_prefix(lead).and_then(|it| it.split_once(": "));
+                text = rest.map_or(text, |(_, rest)| rest);
+            }
+            let mut chars = Vec::from_iter(text.chars());
+            chars.dedup_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit());
+            chars.into_iter().map(|it| if it.is_ascii_digit() { 'N' } else { it }).collect()
+        });
+        let common = |a: String, b: String| {
+            a.chars().zip(b.chars()).map_while(|(a, b)| (a == b).then_some(a)).collect()
+        };
+        words.reduce(common).unwrap_or_default()
     }
 
     fn record(&mut self, seed: u64, outcome: Result<Counters, Violation>) {
@@ -246,6 +265,18 @@ mod tests {
                 scope.spawn(|| Campaign::new(0, 64).run(run).expect_no_violation());
             }
         });
+    }
+
+    #[test]
+    fn one_seed_that_fails_for_another_reason_ends_the_common_words() {
+        let common = |texts: &'static [&str]| {
+            let seeds = Campaign::new(0, texts.len() as u64);
+            let campaign = Campaign { max_violations: usize::MAX, ..seeds };
+            campaign.run(move |run| Err(Violation(texts[run.seed as usize].into()))).common_words()
+        };
+        const ONE: &str = "at 1.5s: disk 1 is lost";
+        assert_eq!(common(&[ONE, "panicked at a.rs:1:2: disk 23 is lost"]), "disk N is lost");
+        assert_eq!(common(&[ONE, "stuck", ONE]), "");
     }
 
     #[test]

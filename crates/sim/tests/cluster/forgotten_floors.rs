@@ -991,7 +991,7 @@ fn nor_if_they_have_opened_again_since_the_last_saved_map() {
 }
 
 #[test]
-#[should_panic(expected = "and yet there is a doubt")]
+#[should_panic(expected = "all say: nothing was lost, and yet there is a doubt")]
 fn known_issue_a_rebuild_from_a_map_that_an_earlier_release_saved_needs_an_acceptance() {
     holds(async |stage| {
         stage.raise_the_floor().await?;

@@ -137,7 +137,7 @@ fn the_others_do_not_take_what_a_full_disk_that_is_away_could_never_copy() {
 }
 
 #[test]
-#[should_panic(expected = "only one node is away")]
+#[should_panic(expected = "all say: only one node is away, and a get gives Err(Unavailable)")]
 fn known_issue_a_disk_that_is_too_full_to_catch_up_gives_errors_with_one_node_away() {
     holds(async |stage| {
         fill(&stage, C, 0).await;
@@ -145,7 +145,10 @@ fn known_issue_a_disk_that_is_too_full_to_catch_up_gives_errors_with_one_node_aw
         stage.machine(A).crash(Crash::Power);
         let get = stage.client(READER).get("missed").await;
         assert!(get.is_ok(), "only one node is away, and a get gives {get:?}");
-        Ok(())
+        // C could never catch up with that value.
+        stage.machine(A).start();
+        until_nothing(async || Some(stage.client(READER).delete("missed").await.err()?.to_string()))
+            .await
     });
 }
 

@@ -405,7 +405,7 @@ fn one_call_keeps_a_node_that_is_starting_from_giving_way_to_an_old_clone() {
 }
 
 #[test]
-#[should_panic(expected = "the original gave way")]
+#[should_panic(expected = "all say: the original gave way")]
 fn known_issue_an_old_clone_that_takes_the_address_replaces_a_node_that_has_had_no_call() {
     holds_with(as_in_production, async |stage| {
         let image = old_image(&stage).await?;
@@ -414,11 +414,15 @@ fn known_issue_an_old_clone_that_takes_the_address_replaces_a_node_that_has_had_
 }
 
 #[test]
-#[should_panic(expected = "its healthy disk is lost")]
+#[should_panic(expected = "all say: its healthy disk is lost")]
 fn known_issue_a_blank_clone_has_the_disk_of_a_node_that_is_down_recorded_as_lost() {
     holds_with(as_in_production, async |stage| {
         let disk = stage.disk(A).id;
-        let (clone, _) = return_to_a_clone(&stage, false).await?;
+        stage.put_without(C).await?;
+        stage.machine(A).crash(Crash::Power);
+        let (clone, _) = start_clone(&stage, None);
+        sleep(ms(10_000)).await;
+        stage.machine(A).start();
         clone.kill();
         sleep(ms(6000)).await;
         assert!(stage.map().disk(disk).is_some_and(|it| !it.is_lost()), "its healthy disk is lost");
@@ -441,7 +445,7 @@ fn known_issue_a_node_gives_way_to_a_clone_that_came_first_while_a_partner_is_be
 
 /// The clone runs only while A is down, and not for long enough to record anything in the map.
 #[test]
-#[should_panic(expected = "its current disk was recorded as rolled back")]
+#[should_panic(expected = "all say: its current disk was recorded as rolled back")]
 fn known_issue_the_last_report_of_an_old_clone_has_a_current_disk_recorded_as_rolled_back() {
     holds_with(as_in_production, async |stage| {
         let image = old_image(&stage).await?;

@@ -298,7 +298,7 @@ fn a_drain_that_waits_for_a_majority_loses_nothing_if_a_disk_is_destroyed_meanwh
 }
 
 #[test]
-#[should_panic(expected = "three disks have the key")]
+#[should_panic(expected = "all say: three disks have the key, and a get gives Err(Unavailable)")]
 fn known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away() {
     holds(async |stage| {
         stage.add_newcomer().await?;

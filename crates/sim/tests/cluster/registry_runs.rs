@@ -480,7 +480,7 @@ fn a_rebuild_asks_again_when_a_call_to_a_node_that_is_starting_fails() {
 
 /// Nothing that is left knows of D.
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
+#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_a_restored_cluster_serves_without_a_node_that_joined_after_the_backup() {
     holds_uncached(async |stage| {
         let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[A, B, C]).await);
@@ -564,7 +564,7 @@ fn an_operator_can_end_the_wait_for_a_drive_that_fails() {
 
 /// But for A, all is as a power cut would have left it, after which the operator would be right.
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
+#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_a_restored_registry_is_believed_if_an_operator_says_that_it_was_not_restored() {
     holds_uncached(async |stage| {
         let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
@@ -578,7 +578,7 @@ fn known_issue_a_restored_registry_is_believed_if_an_operator_says_that_it_was_n
 
 /// It is as if only the nodes had lost power, after which they do not wait for A.
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
+#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_a_registry_that_is_turned_back_with_its_memory_is_believed() {
     holds_uncached(async |stage| {
         let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
@@ -592,7 +592,7 @@ fn known_issue_a_registry_that_is_turned_back_with_its_memory_is_believed() {
 }
 
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
+#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_a_value_returns_when_its_tombstones_are_destroyed_and_the_registry_is_restored() {
     holds_uncached(async |stage| {
         let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[]).await);
@@ -643,14 +643,14 @@ async fn turn_back_former_members(stage: Stage, registry_is_restored: bool) -> P
 }
 
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
+#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_former_members_that_are_turned_back_with_their_memory_serve_an_old_value() {
     holds_uncached(async |stage| turn_back_former_members(stage, false).await);
 }
 
 /// They seem to have run through a restart of the registry, so they do not wait.
 #[test]
-#[should_panic(expected = "went back on an acknowledged write")]
+#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_nodes_that_are_turned_back_with_their_memory_believe_a_restored_registry() {
     holds_uncached(async |stage| turn_back_former_members(stage, true).await);
 }

@@ -1,6 +1,7 @@
 //! A registry that is rebuilt from maps which are older than what the disks hold.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use cairn_cluster::{Error, Operation};
@@ -9,7 +10,7 @@ use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Presence};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{executor::sleep, trace};
-use cairn_sim::cluster::{Crash, Files, Machine, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Files, Machine, Value, ms, until, until_nothing};
 use futures::future::select;
 
 use crate::old_copies::delete_without_trace;
@@ -20,6 +21,8 @@ const SUPERBLOCK_AREA_BYTES: u64 = 8192;
 
 /// The folders of the first five nodes, and the drives of the three members.
 struct Backup(Vec<Files>, [Image; 3]);
+
+type Found = Result<Option<Value>, Error>;
 
 async fn back_up(stage: &Stage) -> Backup {
     stage.let_reports_pass().await;
@@ -143,10 +146,14 @@ async fn forget_two_nodes(stage: &Stage, knows: Knows) -> Result<[Image; 2], Vio
 async fn wait_untold_for_two_nodes(stage: &Stage, knows: Knows) -> Played {
     let old = stage.client(READER).get(KEY).await;
     forget_two_nodes(stage, knows).await?;
+    rebuild_and_expect_a_wait(stage, &old).await
+}
+
+async fn rebuild_and_expect_a_wait(stage: &Stage, old: &Found) -> Played {
     stage.order(REBUILD).await?;
     sleep(ms(4000)).await;
     let found = stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await;
-    assert_ne!(found, old, "the old value is served");
+    assert_ne!(&found, old, "the old value is served");
     assert!(stage.map().unheard().eq(LATE.map(Machine::name).iter()));
     LATE.into_iter().for_each(|node| stage.machine(node).start());
     Ok(())
@@ -154,7 +161,7 @@ async fn wait_untold_for_two_nodes(stage: &Stage, knows: Knows) -> Played {
 
 async fn rebuild_untold_of_two_nodes(stage: &Stage, knows: Knows) -> Played {
     wait_untold_for_two_nodes(stage, knows).await?;
-    stage.until_whole().await?;
+    stage.until_whole().await.map_err(|it| Violation(format!("after the rebuild, {it}")))?;
     stage.probe().await;
     Ok(())
 }
@@ -164,18 +171,22 @@ fn wait_untold_and_accept(knows: Knows) {
     holds_uncached(async move |stage| {
         let old = stage.client(READER).get(KEY).await;
         wait_untold_for_two_nodes(&stage, knows).await?;
-        stage.probe().await;
-        let is_in_doubt = || stage.map().doubted().eq([PARTITION]);
-        until("it is whole or in doubt", || is_in_doubt() || stage.trouble().is_none()).await?;
-        if is_in_doubt() {
-            stage.order(Operation::AcceptSurvivors).await?;
-        }
-        stage.until_whole().await?;
-        let found = stage.client(READER).get(KEY).await;
-        assert!(matches!(found, Ok(Some(_))) && found != old, "the put is lost: {found:?}");
-        stage.probe().await;
-        Ok(())
+        accept_and_expect_the_put(&stage, &old).await
     });
+}
+
+async fn accept_and_expect_the_put(stage: &Stage, old: &Found) -> Played {
+    stage.probe().await;
+    let is_in_doubt = || stage.map().doubted().eq([PARTITION]);
+    until("it is whole or in doubt", || is_in_doubt() || stage.trouble().is_none()).await?;
+    if is_in_doubt() {
+        stage.order(Operation::AcceptSurvivors).await?;
+    }
+    stage.until_whole().await?;
+    let found = stage.client(READER).get(KEY).await;
+    assert!(matches!(found, Ok(Some(_))) && found != *old, "the put is lost: {found:?}");
+    stage.probe().await;
+    Ok(())
 }
 
 #[test]
@@ -197,7 +208,9 @@ fn known_issue_a_rebuild_needs_an_acceptance_if_only_the_successors_know_that_tw
 
 /// Nothing was lost, but nothing tells this from the next scene.
 #[test]
-#[should_panic(expected = "until an operator accepts the survivors")]
+#[should_panic(
+    expected = "all say: after the rebuild, stuck since N.Ns: in N partitions two disks"
+)]
 fn known_issue_a_rebuild_that_seats_two_members_which_have_left_needs_an_acceptance() {
     holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::TheMembers).await);
 }
@@ -361,9 +374,21 @@ fn members_that_have_left_cast_no_second_doubt_when_they_restart() {
 
 /// Nothing that is left knows of them. The oracle sees the members vote without the put.
 #[test]
-#[should_panic(expected = "has no mark, and lacks")]
+#[should_panic(expected = "all say: disk N has no mark, and lacks")]
 fn known_issue_a_rebuild_does_not_wait_for_a_node_that_neither_the_operator_nor_a_disk_names() {
-    holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::NoDisk).await);
+    static REBUILDS: AtomicU64 = AtomicU64::new(0);
+    let summary = play(
+        |layout| layout.config.cache_bytes = 0,
+        async |stage| {
+            let old = stage.client(READER).get(KEY).await;
+            forget_two_nodes(&stage, Knows::NoDisk).await?;
+            REBUILDS.fetch_add(1, Relaxed);
+            rebuild_and_expect_a_wait(&stage, &old).await?;
+            accept_and_expect_the_put(&stage, &old).await
+        },
+    );
+    assert_eq!(REBUILDS.load(Relaxed), summary.runs, "some runs ended before the rebuild");
+    summary.expect_no_violation();
 }
 
 #[test]

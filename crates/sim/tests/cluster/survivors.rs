@@ -11,13 +11,13 @@ async fn expect_to_be_served(stage: &Stage) -> Played {
     sleep(ms(10_000)).await;
     match stage.client(READER).hanging_up_after(ms(5000)).get(KEY).await {
         Ok(_) => Ok(()),
-        Err(error) => Err(Violation(format!("a put that survives cannot be read: {error}"))),
+        Err(error) => Err(Violation(format!("a put that survives cannot be read: {error:?}"))),
     }
 }
 
 /// C has missed a write of another key.
 #[test]
-#[should_panic(expected = "a put that survives cannot be read")]
+#[should_panic(expected = "all say: a put that survives cannot be read: PossiblyStale")]
 fn known_issue_a_survivor_that_is_behind_serves_none_of_its_keys() {
     holds_uncached(async |stage| {
         let away = stage.isolate(C);
@@ -29,7 +29,7 @@ fn known_issue_a_survivor_that_is_behind_serves_none_of_its_keys() {
 }
 
 #[test]
-#[should_panic(expected = "a put that survives cannot be read")]
+#[should_panic(expected = "all say: a put that survives cannot be read: Unavailable")]
 fn known_issue_a_survivor_that_is_alone_serves_nothing_until_the_others_are_declared_lost() {
     holds_uncached(async |stage| {
         [A, B].into_iter().for_each(|node| stage.machine(node).die());
@@ -38,7 +38,7 @@ fn known_issue_a_survivor_that_is_alone_serves_nothing_until_the_others_are_decl
 }
 
 #[test]
-#[should_panic(expected = "a put that survives cannot be read")]
+#[should_panic(expected = "all say: a put that survives cannot be read: Unavailable")]
 fn known_issue_two_members_serve_nothing_while_the_third_and_the_registry_are_down() {
     holds_uncached(async |stage| {
         let _down = stage.isolate(REGISTRY);
