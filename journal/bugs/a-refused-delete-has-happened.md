@@ -1,6 +1,6 @@
 # A delete is told that its bucket does not exist, though it has deleted the object
 
-Kind: wrong answer. Status: partly fixed.
+Kind: wrong answer. Status: fixed.
 
 ## How it showed
 
@@ -34,10 +34,17 @@ Staged. One member flushes a put, the second is away, and the third is too small
 A conditional write or a completion still gets the 400, once its claim has been withdrawn. That costs one write and one round trip.
 The tests are `a_put_that_one_member_has_flushed_is_refused_as_too_large_only_if_it_has_no_effect` and `a_completion_that_is_too_large_for_every_disk_is_refused_and_its_upload_stays_open`.
 
-## What is left
+## A part was refused, and was in the object
 
-A part is written, a completion lists its ETag before it has been answered, and the part then finds its upload ended. It gets `404 NoSuchUpload`, though it is in the object.
-The object is the one that the completion asked for. The test is `known_issue_a_part_is_refused_though_a_completion_has_just_used_it`.
+**How it showed.** Staged. A part is written, a completion lists its ETag before it has been answered, and the part then finds its upload ended. It got `404 NoSuchUpload`, though it is in the object.
 
-Nothing records which versions of the parts a completion used, so the part cannot tell this from having come too late. The one answer that is right for both is a 503.
-That was tried, in `confirm_part`, and mends this scene. But every part that is overtaken by a completion or an abort then gets it, with no fault in the cluster, and the 404 only when it is repeated.
+**Cause.** Nothing records which parts a completion used, so the part could not tell this from having come too late. A 503 for both was tried, but a part would then get that with no fault in the cluster.
+
+**Fix.** A part is refused only before it is written, once it has settled the key's claim (`write_part` in `coordinator/multipart.rs`). If an ending overtakes it after that, it succeeds, as if it had come just before.
+That order is untrue only if a completion has used other bytes that the part replaced. So a part that replaces another ETag or size holds a turn in the key's queue, and no ending overtakes it.
+If it loses that turn through a fault and is overtaken, it gets a 503.
+
+**Test.** In `multipart.rs`: `a_part_is_not_refused_if_a_completion_has_just_used_it`, `a_part_that_overlaps_an_ending_comes_wholly_before_it_or_wholly_after`,
+`a_part_that_replaces_another_and_has_lost_its_turn_is_told_nothing_untrue` and `a_part_that_begins_after_the_object_has_been_shown_is_refused`.
+
+**Cost.** Four more round trips for each part, with no flush. Parts of one key that replace other bytes are committed one at a time, and one that waits five seconds for its turn gets `SlowDown`. No format changes.

@@ -12,9 +12,10 @@ use crate::policy::Cost;
 use crate::route::{Route, Seat, home_seat};
 use crate::{Coordinator, Error, Instant};
 
-/// Places at the head of members' queues, which are given up when this is dropped.
+/// Places at the head of members' queues, which are given up when the last clone of this is dropped.
+#[derive(Clone)]
 pub(super) struct Lock {
-    _held: Vec<oneshot::Sender<()>>,
+    _held: Arc<[oneshot::Sender<()>]>,
 }
 
 impl Coordinator {
@@ -38,7 +39,7 @@ impl Coordinator {
                 }
             }
         }
-        Ok(Lock { _held: held })
+        Ok(Lock { _held: held.into() })
     }
 
     /// `None` if the member does not answer.

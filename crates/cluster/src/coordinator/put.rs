@@ -254,11 +254,10 @@ impl Put {
     pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
         let _waiting = self.waits();
         let (key, body) = self.finish().await?;
-        let info =
-            self.coordinator.write_object(&key, etag, metadata, body, self.size_bytes).await?;
+        let Self { coordinator, size_bytes, .. } = &self;
         if Parsed::of(&key).is_some_and(|parsed| parsed.kind == Kind::Part) {
-            Box::pin(self.coordinator.confirm_part(&key)).await?;
+            return Box::pin(coordinator.write_part(&key, etag, metadata, body, *size_bytes)).await;
         }
-        Ok(info)
+        coordinator.write_object(&key, etag, metadata, body, *size_bytes).await
     }
 }

@@ -1,5 +1,3 @@
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytes::Bytes;
 use cairn_map::Change;
 use cairn_store::{Attributes, Block, Header, Stat, Version};
@@ -184,16 +182,18 @@ async fn a_completion_that_has_failed_does_not_undo_a_part_that_has_been_listed(
     for hops in 0..40 {
         let stage = Stage::new().await;
         let id = stage.begin("k").await;
-        stage.put_part(id, 1, body(1, 200)).await.unwrap();
+        let ObjectInfo { version, attributes, .. } =
+            stage.put_part(id, 1, body(1, 200)).await.unwrap();
         if !fails_unseen(&stage, id, hops).await {
             continue;
         }
-        // Two disks flush it, but the third cannot be recorded as behind.
-        stage.obstruct(&[(3, "Commit", Fate::Refused)]);
-        stage.world.registry_down.store(true, Relaxed);
-        stage.put_part(id, 1, body(2, 300)).await.unwrap_err();
-        stage.world.registry_down.store(false, Relaxed);
-        stage.obstruct(&[]);
+        // It was let in before the completion, and only now reaches two disks.
+        let key = key::part(&key::upload(&stage.bucket, "k", id).unwrap(), 1);
+        let version = Version { counter: version.counter + 1, ..version };
+        let header = Header { key, version, attributes, metadata: Bytes::new() };
+        for disk in [1, 2] {
+            stage.store(disk).put(header.clone(), vec![Block::new(body(2, 300))]).await.unwrap();
+        }
         let listed = stage.client.list_parts(&stage.bucket, "k", id, 0, 10).await;
         let listed = listed.map(|parts| parts[0].1.size_bytes);
         let (second, object) = (stage.complete(id, &[1]).await, stage.get("k").await);
@@ -586,8 +586,7 @@ async fn a_part_that_is_stored_is_not_told_that_there_was_no_bucket() {
 
 /// The completion names the part by its ETag, before the part has been answered.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the part was refused, and is in the object")]
-async fn known_issue_a_part_is_refused_though_a_completion_has_just_used_it() {
+async fn a_part_is_not_refused_if_a_completion_has_just_used_it() {
     let stage = Stage::new().await;
     let id = stage.begin("k").await;
     let mut part = stage.nodes[3].put_part(&stage.bucket, "k", id, 1, 10).await.unwrap();
@@ -600,7 +599,105 @@ async fn known_issue_a_part_is_refused_though_a_completion_has_just_used_it() {
     stage.calls("").await;
     stage.complete(id, &[1]).await.unwrap();
     assert_eq!(stage.get("k").await, Ok(body(1, 10)));
-    assert_ne!(part.await, Err(Error::NoSuchUpload), "the part was refused, and is in the object");
+    assert_eq!(part.await.err(), None, "the part was refused, and is in the object");
+}
+
+/// For how many hops a part runs before an ending begins, and for how many it then stalls.
+fn overlaps() -> impl Iterator<Item = (u32, u32)> {
+    (0..40).step_by(2).flat_map(|lead| (0..40).step_by(4).map(move |stall| (lead, stall)))
+}
+
+/// Has a part with the ETag 7 overlap a completion with the `listed` ETag, or an abort. Gives both
+/// answers.
+async fn race_a_part(
+    stage: &Stage,
+    replaced: Option<u8>,
+    listed: Option<u8>,
+    (lead, stall): (u32, u32),
+) -> [Result<(), Error>; 2] {
+    let (id, bucket) = (stage.begin("k").await, &stage.bucket);
+    let send = async |etag: u8| {
+        let mut part = stage.nodes[3].put_part(bucket, "k", id, 1, 10).await?;
+        part.write(body(etag.into(), 10)).await?;
+        part.commit([etag; 16], Bytes::new()).await.map(drop)
+    };
+    if let Some(etag) = replaced {
+        send(etag).await.unwrap();
+    }
+    let part = async {
+        let mut part = Box::pin(send(7));
+        if let Ok(answer) = tokio::time::timeout(lead * HOP, &mut part).await {
+            return answer;
+        }
+        sleep(stall * HOP).await;
+        part.await
+    };
+    let ending = async {
+        sleep(lead * HOP).await;
+        let Some(etag) = listed else { return stage.client.abort_upload(bucket, "k", id).await };
+        let (parts, metadata) = ([(1, [etag; 16])], |_| "metadata".into());
+        stage.client.complete_upload(bucket, "k", id, &parts, [0; 16], metadata).await.map(drop)
+    };
+    tokio::join!(part, ending).into()
+}
+
+/// With no fault, the answers are those of one of the two orders.
+#[tokio::test(start_paused = true)]
+async fn a_part_that_overlaps_an_ending_comes_wholly_before_it_or_wholly_after() {
+    for replaced in [None, Some(7), Some(1)] {
+        for listed in [None, Some(7), Some(1)] {
+            let ending = |held| match listed.is_none() || listed == held {
+                true => Ok(()),
+                false => Err(Error::InvalidPart(1)),
+            };
+            let late = ending(replaced).map_or(Ok(()), |()| Err(Error::NoSuchUpload));
+            let orders = [[late, ending(replaced)], [Ok(()), ending(Some(7))]];
+            let mut answers = Vec::new();
+            for hops in overlaps() {
+                let stage = Stage::new().await;
+                let answer = race_a_part(&stage, replaced, listed, hops).await;
+                assert!(orders.contains(&answer), "{replaced:?}, {listed:?}, {hops:?}: {answer:?}");
+                let object = listed.filter(|_| answer[1].is_ok()).map(|it| body(it.into(), 10));
+                assert_eq!(stage.get("k").await.ok(), object);
+                answers.push(answer);
+            }
+            assert!(orders.iter().all(|it| answers.contains(it)), "{replaced:?}, {listed:?}");
+        }
+    }
+}
+
+/// The queue is out of reach, so the completion does not wait for the part.
+#[tokio::test(start_paused = true)]
+async fn a_part_that_replaces_another_and_has_lost_its_turn_is_told_nothing_untrue() {
+    for listed in [1, 7] {
+        let mut unknown = 0;
+        for hops in overlaps() {
+            let stage = Stage::new().await;
+            stage.obstruct(&[1, 2, 3].map(|node| (node, "Lock", Fate::Refused)));
+            let [part, completion] = race_a_part(&stage, Some(1), Some(listed), hops).await;
+            let untrue = if listed == 1 { Ok(()) } else { Err(Error::NoSuchUpload) };
+            assert!(completion.is_err() || part != untrue, "{listed}, {hops:?}: {part:?}");
+            unknown += u32::from(part == Err(Error::Unavailable));
+        }
+        assert!(unknown > 0);
+    }
+}
+
+/// The completion has left its upload's record behind, as it does if it fails at its last step.
+#[tokio::test(start_paused = true)]
+async fn a_part_that_begins_after_the_object_has_been_shown_is_refused() {
+    let mut left_open = 0;
+    for hops in 0..40 {
+        let stage = Stage::new().await;
+        let id = stage.begin("k").await;
+        stage.put_part(id, 1, body(1, 200)).await.unwrap();
+        if !fails_unseen(&stage, id, hops).await && stage.get("k").await.is_ok() {
+            left_open +=
+                u32::from(stage.client.upload_metadata(&stage.bucket, "k", id).await.is_ok());
+            assert_eq!(stage.put_part(id, 2, body(2, 10)).await, Err(Error::NoSuchUpload));
+        }
+    }
+    assert!(left_open > 0);
 }
 
 /// The commit is on a disk that has left. The key's own object is from an upload too.
