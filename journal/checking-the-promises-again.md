@@ -213,7 +213,7 @@ Each cause of a broken promise was among the README's [known issues](../README.m
 [slow get]: bugs/waiting-for-a-silent-member-during-a-move.md
 [other advice]: bugs/advice-that-misleads-an-operator.md
 [slow backup]: bugs/a-slow-backup-lacks-objects.md
-[too large]: bugs/a-refused-delete-has-happened.md#what-is-left
 [rotten blocks]: bugs/a-different-block-rots-in-each-copy.md
+[too large]: bugs/a-refused-delete-has-happened.md#a-put-was-too-large-and-was-stored
 [no scrub]: bugs/the-scrub-never-reaches-the-end.md
 [nearly full]: bugs/a-nearly-full-member-is-not-asked.md

@@ -6,7 +6,7 @@ Kind: lost data. Status: fixed.
 
 **Cause.** The failed completion had left its claim, which the next proposer finished. A part looked only at the upload's record.
 
-**Fix.** A part settles the key's claim after it is written, and then reads the record (`confirm_part`). To settle it first would miss a completion that fails while the part's body is on its way.
+**Fix.** A part settles the key's claim after it is written, and then reads the record (`write_part`). To settle it only beforehand would miss a completion that fails while the part's body is on its way.
 
 **Test.** `a_completion_that_has_failed_does_not_undo_a_later_part` and `many_parts_at_once_do_not_each_wait_for_a_turn_and_a_flush`, in `crates/cluster/src/tests/multipart.rs`.
 
