@@ -21,6 +21,8 @@ A passing fault and one destroyed disk then lost it. Now they are discarded only
 Staged later: if the put's epoch had been sealed long before, the bytes went while a get was copying them. The get showed the put on the word of both disks, and one destroyed disk then lost it.
 Hence the withholding, and a seal of its own for each void. `a_failed_put_that_a_get_is_about_to_show_is_not_discarded` fails without them.
 
+Attacked: it held against a crash, a member that goes away and a stall, each at the seal, at the second census and after the discarding (`a_failed_put_is_either_kept_or_made_void_wherever_its_discarding_is_interrupted`).
+
 ## Another disk had the put too
 
 **How it showed.** Staged. The put had failed on two disks. The second was lost or rolled back, and came back with it while the first was making it void.

@@ -34,6 +34,8 @@ Staged. One member flushes a put, the second is away, and the third is too small
 A conditional write or a completion still gets the 400, once its claim has been withdrawn. That costs one write and one round trip.
 The tests are `a_put_that_one_member_has_flushed_is_refused_as_too_large_only_if_it_has_no_effect` and `a_completion_that_is_too_large_for_every_disk_is_refused_and_its_upload_stays_open`.
 
+Attacked: it held. The first test fails if the claim is not withdrawn. A get or a conditional delete that meets such a put copies it, and is not itself refused as too large.
+
 ## A part was refused, and was in the object
 
 **How it showed.** Staged. A part is written, a completion lists its ETag before it has been answered, and the part then finds its upload ended. It got `404 NoSuchUpload`, though it is in the object.

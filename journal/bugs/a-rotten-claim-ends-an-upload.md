@@ -81,6 +81,9 @@ For an earlier release's claim, `the_abort_of_an_earlier_releases_disputed_uploa
 **Cost.** A claim and a tombstone for each such abort. While the key is in doubt the abort gets `PossiblyStale`. No format changes: the id takes the place of the record's ETag, which was zero.
 An earlier release's claim does not say which commit is its own, so its veto holds against every earlier completion of that key which the members lack, but for the key's object.
 
+Attacked: it broke for a conditional completion that follows a conditional delete of an old object, on 24 seeds of 24. Its claim names the tombstone, but its version steps from the floor, so the returning disk looked for the veto under another id.
+A conditional completion that was not to replace the key's object now gets the wider veto too. The test is `a_disputed_upload_over_a_deleted_object_is_not_completed_after_its_abort`.
+
 ## What is left
 
 **A disputed upload cannot be completed**, so the client must send it again: `known_issue_an_upload_over_an_object_cannot_go_on_if_an_earlier_releases_claim_rots`.
