@@ -58,7 +58,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
-| [A delete is told that its bucket does not exist, though it has deleted the object](a-refused-delete-has-happened.md) | **partly fixed** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |
 | [Machines that are turned back with their memory can serve old values](machines-turned-back-with-their-memory.md) | **open** |
@@ -71,6 +70,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
 | [A listing shows a new part, and the object is then made of the old one](a-listed-part-is-undone.md) | fixed |
 | [A failed put is shown, and then the old value comes back](a-put-is-shown-and-then-made-void.md) | fixed |
+| [A delete is told that its bucket does not exist, though it has deleted the object](a-refused-delete-has-happened.md) | fixed |
 | [Members go on serving old values after they have learned that their registry was restored](a-restored-registry-bears-members-out.md) | fixed |
 | [A registry that is restored together with machines is believed, and old values are served](a-restored-registry-is-believed.md) | fixed |
 | [A failed put that a second restore brings back undoes an acknowledged conditional write](a-second-restore-brings-a-failed-put-back.md) | fixed |
