@@ -52,4 +52,13 @@ The oracle counts intact scraps when it asks whether copies make a whole.
 
 **Cost.** A new kind of key, and a changed question between nodes. Up to one more copy of a damaged object on each member, for as long as it is damaged; a hand-over waits for that room as for any gift.
 The scraps of a put that failed and rotted stay until the key is written or the floor rises. A get or a repair that finds no copy makes one more call to each member.
-Parts of open uploads are pooled as before, and leave no scraps.
+
+Attacked: three holes, all mended. The tests are in `handing_over.rs`, and the last in `pieces.rs`.
+
+- A part of an open upload left no scraps, and lost disks were no longer asked. So two lost disks with a gap each erased an acknowledged part. Parts now have scraps, under a kind of key of their own (`lost_disks_pool_the_blocks_of_a_part_…`).
+- For a write that at most one member lists, only the answer of the last member counted. So one full member could block the hand-over, and one member with the pieces was enough to erase the copy. It now takes any two (`a_damaged_copy_goes_once_two_members_…`).
+- Two conditional writes on one value could leave scraps with the same key and version, and other bytes. A repair could then have mixed them. The key now depends on the attributes too. Only the keys were compared; the mixing was not staged.
+
+Scraps also let a copy get round [a withheld put](a-put-is-shown-and-then-made-void.md#another-disk-had-the-put-too).
+They outlived rot, a destroyed member and a split, and went with a put, a delete and their bucket (`scraps_outlive_…`, `scraps_go_when_…`).
+By reading: no listing or export shows them, and one block is held at a time. A value that is already kept as salvage, and then rots in every copy, leaves no scraps.

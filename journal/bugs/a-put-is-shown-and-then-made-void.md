@@ -33,3 +33,7 @@ It saw the put listed there, and so gave it to the members without a claim. A ge
 **Test.** `a_failed_put_that_a_former_member_has_too_…` and `a_failed_put_that_a_restored_member_has_too_…`, in `returning_disks.rs`.
 
 **Cost.** One claim for such a key.
+
+Attacked: a former member with a damaged copy leaves [scraps](a-different-block-rots-in-each-copy.md). Another member took the metadata from those, and the body from the disk that was withholding it.
+A get showed the put, and the void undid it. A withheld put is now reported as discarded, which nobody puts together.
+The three tests named `a_failed_put_that_is_withheld_…` cover this, a copy piece by piece, and a hand-over that comes before the bytes are discarded.

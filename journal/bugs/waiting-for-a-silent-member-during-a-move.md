@@ -38,3 +38,5 @@ While a ratification does not come, a streamed put that has lost a member fails 
 Gets that ask for the same read repair at once each have its first window read, though only one writes it.
 
 Second reading: it held, by reading only. No test of a quorum has changed: a get only starts again, and a streamed body is still committed under a quorum of its own.
+
+Attacked: the later turn held, by reading only. A copy that has waited is still written only in the epoch in which its source had the value, and nothing that it waits for takes a turn.

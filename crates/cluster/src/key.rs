@@ -7,7 +7,8 @@
 //! salvage  bucket (8) | depth (1) | 3 | name
 //! tags     bucket (8) | depth (1) | 4 | name | 0 | the object's tags id (4) and version (32)
 //! claim    bucket (8) | depth (1) | 5 | name
-//! scrap    bucket (8) | depth (1) | 6 | name | 0 | end (8) | a hash of its start and version (16)
+//! scrap    bucket (8) | depth (1) | 6 | name | 0 | end (8) | a hash of its start and write (16)
+//!          bucket (8) | depth (1) | 7 | the rest of a part's key | 0 | the same
 //! local    zeros  (8) | anything
 //! ```
 //!
@@ -49,6 +50,8 @@ pub enum Kind {
     Claim = 5,
     /// One intact piece of an object of which no disk had a whole copy.
     Scrap = 6,
+    /// The same of a part.
+    PartScrap = 7,
 }
 
 /// Which of a key's objects some tags were set on.
@@ -99,6 +102,7 @@ impl<'a> Parsed<'a> {
             4 => (Kind::Tags, TAGS_TAIL_BYTES),
             5 => (Kind::Claim, 0),
             6 => (Kind::Scrap, SCRAP_TAIL_BYTES),
+            7 => (Kind::PartScrap, PART_TAIL_BYTES + SCRAP_TAIL_BYTES),
             _ => return None,
         };
         let (name, tail) = rest.split_at(rest.len().checked_sub(tail_bytes)?);
@@ -194,12 +198,23 @@ pub(crate) fn tagged_by(tags: &[u8]) -> Option<(Key, Tagged)> {
     Some((as_kind(object, Kind::Object), Tagged { id, version }))
 }
 
-/// Where the bytes in `range` of `object` are kept as a scrap of that `version`. Those of its metadata
-/// are `0..0`.
-pub(crate) fn scrap(object: &[u8], range: Range<u64>, version: Version) -> Key {
+/// Whether `key` is an object or a part, whose pieces may be kept as scraps.
+pub(crate) fn has_scraps(key: &[u8]) -> bool {
+    Parsed::of(key).is_some_and(|it| matches!(it.kind, Kind::Object | Kind::Part))
+}
+
+/// Where the bytes in `range` of `object` are kept as a scrap of one write. Those of its metadata are
+/// `0..0`. Two conditional writes on one value differ only in their attributes.
+pub(crate) fn scrap(
+    object: &[u8],
+    range: Range<u64>,
+    version: Version,
+    Attributes { etag, modified_ms, tags_id, .. }: Attributes,
+) -> Key {
     let Version { epoch, counter, writer, step, born } = version;
-    let fields = [range.start, epoch, counter, writer, step, born].map(u64::to_le_bytes);
-    let hash = xxh3_128(fields.as_flattened());
+    let tags_id = tags_id.map_or(0, |it| it.get().into());
+    let fields = [range.start, epoch, counter, writer, step, born, modified_ms, tags_id];
+    let hash = xxh3_128(&[fields.map(u64::to_le_bytes).as_flattened(), &etag].concat());
     [&scraps_ending_at(object, range.end)[..], &hash.to_be_bytes()].concat().into()
 }
 
@@ -211,13 +226,19 @@ pub(crate) fn scraps_around(object: &[u8], offset: Option<u64>) -> Range<Key> {
 }
 
 fn scraps_ending_at(object: &[u8], end: u64) -> Key {
-    as_kind(&[object, &[0], &end.to_be_bytes()].concat(), Kind::Scrap)
+    let kind = if is_object(object) { Kind::Scrap } else { Kind::PartScrap };
+    as_kind(&[object, &[0], &end.to_be_bytes()].concat(), kind)
 }
 
-/// The object that `scrap` is a piece of, and where in that it ends.
+/// The object or part that `scrap` is a piece of, and where in that it ends.
 pub fn scrap_of(scrap: &[u8]) -> Option<(Key, u64)> {
+    let kind = match Parsed::of(scrap)?.kind {
+        Kind::Scrap => Kind::Object,
+        Kind::PartScrap => Kind::Part,
+        _ => return None,
+    };
     let (object, tail) = scrap.split_last_chunk::<SCRAP_TAIL_BYTES>()?;
-    Some((as_kind(object, Kind::Object), (&tail[1..]).get_u64()))
+    Some((as_kind(object, kind), (&tail[1..]).get_u64()))
 }
 
 /// `key`, but of another kind.

@@ -44,7 +44,7 @@ pub(crate) async fn read(
     offset: Option<u64>,
 ) -> Result<Option<Bytes>, Error> {
     let own = read_at(store, key, |it| is_same_value(key, it, value), offset).await?;
-    if own.is_some() || !key::is_object(key) {
+    if own.is_some() || !key::has_scraps(key) {
         return Ok(own);
     }
     let scraps = key::scraps_around(key, offset);
@@ -118,8 +118,8 @@ pub(crate) fn scrap(
     let (metadata, body) =
         if offset.is_some() { (Bytes::new(), bytes) } else { (bytes, Bytes::new()) };
     let (start, version) = (offset.unwrap_or(0), Version { born: epoch.0, ..value.version });
-    let key = key::scrap(key, start..start + body.len() as u64, version);
     let attributes = value.object.map(|it| it.attributes).unwrap_or_default();
+    let key = key::scrap(key, start..start + body.len() as u64, version, attributes);
     (Header { key, version, attributes, metadata }, Block::split(body).collect())
 }
 
@@ -146,4 +146,27 @@ pub(crate) fn is_scrap_of(scrap: Stat, value: Stat) -> bool {
 /// Metadata may be longer than a block.
 pub(crate) fn checksum(bytes: &Bytes) -> u64 {
     Block::split(bytes.clone()).fold(0, |sum, block| sum.rotate_left(1) ^ block.checksum())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+
+    use cairn_store::{Attributes, ObjectStat};
+
+    use super::*;
+
+    /// Copies with one key and version are taken to be equal, and each mends the other.
+    #[test]
+    fn scraps_of_two_conditional_writes_on_one_value_have_different_keys() {
+        let [one, other] = [1, 2].map(|number: u8| {
+            let tags_id = NonZeroU32::new(number.into());
+            let attributes = Attributes { tags_id, ..Attributes::default() };
+            let object = ObjectStat { size_bytes: 2, attributes, damaged: true, position: 1 };
+            let version = Version { step: 1, born: number.into(), ..Version::default() };
+            let value = Stat { version, object: Some(object) };
+            scrap((&key::probe(0), value), Some(0), vec![number].into(), Epoch(3)).0.key
+        });
+        assert_ne!(one, other);
+    }
 }

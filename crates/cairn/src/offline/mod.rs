@@ -124,6 +124,7 @@ fn describe(key: &Key) -> String {
         Kind::Part => "a part of an open upload of ",
         Kind::Salvage => "the salvaged value of ",
         Kind::Scrap => "a piece of a damaged copy of ",
+        Kind::PartScrap => "a piece of a damaged part of an open upload of ",
         Kind::Tags => "the tags of ",
         Kind::Claim => "an unfinished conditional write of ",
     };

@@ -78,7 +78,7 @@ impl Maintenance {
                     if stat.object.is_some() {
                         self.review_salvage(&key, stat.version).await;
                     }
-                } else if parsed.kind == Kind::Scrap {
+                } else if matches!(parsed.kind, Kind::Scrap | Kind::PartScrap) {
                     if stat.object.is_some()
                         && self.is_needless_scrap(&key, stat).await == Some(true)
                     {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_store::{Handle, Key, Reader, Sight, Span, Version};
+use cairn_store::{Handle, Key, ObjectStat, Reader, Sight, Span, Stat, Version};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 
@@ -76,7 +76,9 @@ impl Handler<'_> {
             self.replica.report_damage(key.clone());
         }
         if self.replica.damage.withholds(&key, &stat) {
-            return Ok(Reply::Opened(Some(stat), None));
+            // As if it had been discarded, so that nobody puts it together from scraps either.
+            let object = Some(ObjectStat { position: 0, ..object });
+            return Ok(Reply::Opened(Some(Stat { object, ..stat }), None));
         }
         let range = range.clip(object.size_bytes);
         let priority = if background { Priority::Background } else { Priority::Foreground };

@@ -36,6 +36,18 @@ pub async fn fill(world: &World, node: NodeId, spare_bytes: u64) {
     world.machine(node).perform(|_| filling).await;
 }
 
+/// Undoes [`fill`].
+pub async fn unfill(world: &World, node: NodeId) {
+    let machine = world.machine(node);
+    let store = machine.replicas().remove(0).store.clone();
+    let emptying = async move {
+        for number in 0..1000_u32 {
+            store.forget(key::local(&number.to_be_bytes()), Version::default()).await.ok();
+        }
+    };
+    machine.perform(|_| emptying).await;
+}
+
 /// Puts new objects until twenty in a row are refused, and gives the names of the rest.
 async fn put_until_full(stage: &Stage, size_bytes: u64) -> Vec<String> {
     let (mut stored, mut refusals) = (Vec::new(), 0);
@@ -378,13 +390,7 @@ fn a_seat_that_fitted_nowhere_moves(make_room: impl AsyncFn(&World) + Copy + Syn
 /// Undoes [`fill`] on all but `FULL`.
 async fn empty_the_others(world: &World) {
     for machine in world.machines().into_iter().filter(|it| it.id != FULL) {
-        let store = machine.replicas().remove(0).store.clone();
-        let emptying = async move {
-            for number in 0..1000_u32 {
-                store.forget(key::local(&number.to_be_bytes()), Version::default()).await.ok();
-            }
-        };
-        machine.perform(|_| emptying).await;
+        unfill(world, machine.id).await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! A disk that is leaving gets rid of its keys in the end, and brings back nothing on the way.
 
 use cairn_bench::history::Condition;
-use cairn_cluster::key::{Kind, Parsed};
+use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{Error, Operation};
 use cairn_map::NodeId;
 use cairn_sim::Violation;
@@ -11,6 +11,7 @@ use cairn_sim::cluster::{Cut, Layout, Workload, ms, until, until_nothing};
 use cairn_store::{Key, Version};
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
+use crate::full_disks::{fill, unfill};
 use crate::old_copies::delete_without_trace;
 use crate::regressions::rot_at;
 use crate::returning_disks::{replace_a, rot_metadata_at};
@@ -167,17 +168,25 @@ pub async fn rot_byte(stage: &Stage, nodes: &[NodeId], offset: usize) {
 }
 
 async fn rot_bytes(stage: &Stage, nodes: &[NodeId], offsets: &[usize]) {
+    rot_bytes_of(stage, &stage.store_key(KEY), nodes, offsets).await;
+}
+
+async fn rot_bytes_of(stage: &Stage, key: &Key, nodes: &[NodeId], offsets: &[usize]) {
     // Until a later commit vouches for it, rot would look like a torn write.
     sleep(ms(1500)).await;
     for drive in nodes.iter().map(|&node| stage.machine(node).drives().remove(0)) {
-        places_of(stage, &drive, KEY, offsets).into_iter().for_each(|it| drive.disk().flip_bit(it));
-        assert!(drive.contents().autopsy().read(&stage.store_key(KEY)).is_none());
+        places_in(stage, &drive, key, offsets).into_iter().for_each(|it| drive.disk().flip_bit(it));
+        assert!(drive.contents().autopsy().read(key).is_none());
     }
 }
 
 /// Where `drive` has the bytes at `offsets` in the body of `name`.
 pub fn places_of(stage: &Stage, drive: &Drive, name: &str, offsets: &[usize]) -> Vec<u64> {
-    let (_, body) = drive.contents().autopsy().read(&stage.store_key(name)).expect("it is good");
+    places_in(stage, drive, &stage.store_key(name), offsets)
+}
+
+fn places_in(stage: &Stage, drive: &Drive, key: &Key, offsets: &[usize]) -> Vec<u64> {
+    let (_, body) = drive.contents().autopsy().read(key).expect("it is good");
     let image = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
     let is_hit = |it: &[u8]| offsets.iter().any(|&offset| it == &body[offset..][..32]);
     image.windows(32).enumerate().filter(|(_, it)| is_hit(it)).map(|(at, _)| at as u64).collect()
@@ -233,12 +242,16 @@ const E: NodeId = NodeId(7);
 pub async fn leave_with_a_block_each(stage: &Stage) -> Result<[Cut; 2], Violation> {
     stage.add_newcomer().await?;
     let a_is_away = leave_with_a_put(stage, 1000).await?;
+    leave_b_too(stage, &stage.store_key(KEY), a_is_away).await
+}
+
+async fn leave_b_too(stage: &Stage, key: &Key, a_is_away: Cut) -> Result<[Cut; 2], Violation> {
     let (leaver, b_is_away) = (stage.disk(B).id, stage.isolate(B));
     stage.give_up(B).await?;
     until("B has left", || !stage.holders(KEY).contains(&leaver)).await?;
-    rot_byte(stage, &[A], 100).await;
-    rot_byte(stage, &[B], 900).await;
-    rot_bytes(stage, &[C, D, E], &[100, 900]).await;
+    rot_bytes_of(stage, key, &[A], &[100]).await;
+    rot_bytes_of(stage, key, &[B], &[900]).await;
+    rot_bytes_of(stage, key, &[C, D, E], &[100, 900]).await;
     Ok([a_is_away, b_is_away])
 }
 
@@ -329,26 +342,140 @@ fn the_wait_for_a_block_ends_if_its_disk_is_declared_lost_or_the_object_is_delet
 /// How many scraps the disk of `node` has.
 async fn scraps_at(stage: &Stage, node: NodeId) -> usize {
     let page = stage.machine(node).replicas()[0].store.scan(Key::new(), None, 256).await;
-    let is_scrap = |key: &Key| Parsed::of(key).is_some_and(|it| it.kind == Kind::Scrap);
     let entries = page.expect("it is well").entries;
-    entries.iter().filter(|(key, it)| is_scrap(key) && it.object.is_some()).count()
+    entries.iter().filter(|(key, it)| key::scrap_of(key).is_some() && it.object.is_some()).count()
+}
+
+async fn until_no_scrap_is_at(stage: &Stage, node: NodeId) -> Played {
+    until_nothing(async || (scraps_at(stage, node).await > 0).then(|| "scraps stay".into())).await
+}
+
+/// Both are declared lost. A hands over, and is gone for good. Gives what keeps B away.
+async fn leave_the_scraps_of_a(
+    stage: &Stage,
+    [a_is_away, b_is_away]: [Cut; 2],
+) -> Result<Cut, Violation> {
+    stage.order(Operation::DeclareLost(vec![stage.disk(A).id, stage.disk(B).id])).await?;
+    drop(a_is_away);
+    until("A has handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+    stage.wipe(A);
+    Ok(b_is_away)
 }
 
 /// The floor rises between their visits, and the first is gone for good before the second comes.
 #[test]
 fn lost_disks_that_are_never_there_together_pool_their_blocks_and_no_scrap_stays() {
     holds_uncached(async |stage| {
-        let [a_is_away, b_is_away] = leave_with_a_block_each(&stage).await?;
-        stage.order(Operation::DeclareLost(vec![stage.disk(A).id, stage.disk(B).id])).await?;
-        drop(a_is_away);
-        until("A has handed over", || trace::counted("lost-disk-redundant") > 0).await?;
-        stage.wipe(A);
+        let away = leave_with_a_block_each(&stage).await?;
+        let b_is_away = leave_the_scraps_of_a(&stage, away).await?;
         stage.raise_the_floor().await?;
         drop(b_is_away);
         until_it_is_mended(&stage).await?;
-        until_nothing(async || (scraps_at(&stage, C).await > 0).then(|| "C has scraps".into()))
-            .await
+        until_no_scrap_is_at(&stage, C).await
     });
+}
+
+#[test]
+fn lost_disks_pool_the_blocks_of_a_part_and_no_scrap_stays() {
+    let patient = |layout: &mut Layout| {
+        (layout.config.cache_bytes, layout.config.upload_lifetime) = (0, ms(600_000));
+    };
+    holds_with(patient, async |stage| {
+        let client = stage.client(WRITER);
+        let mut upload = client.create_upload(KEY, 1000).await.expect("all are well");
+        client.put_part(&mut upload, 1000).await.expect("all are well");
+        stage.add_newcomer().await?;
+        let a_is_away = leave_with_a_put(&stage, 100).await?;
+        let autopsy = stage.machine(A).drives()[0].contents().autopsy();
+        let is_part = |key: &&Key| Parsed::of(key).is_some_and(|it| it.kind == Kind::Part);
+        let part = autopsy.entries.keys().find(is_part).expect("it was put");
+        let away = leave_b_too(&stage, part, a_is_away).await?;
+        drop(leave_the_scraps_of_a(&stage, away).await?);
+        let is_mended =
+            |node| stage.machine(node).drives()[0].contents().autopsy().read(part).is_some();
+        until("the part is mended", || {
+            [C, D, E].into_iter().filter(|&it| is_mended(it)).count() > 1
+        })
+        .await?;
+        let completed = client.complete(upload).await.expect("the part is whole");
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(completed)));
+        until_no_scrap_is_at(&stage, C).await
+    });
+}
+
+#[test]
+fn scraps_outlive_rot_the_loss_of_a_member_and_a_split() {
+    holds_uncached(async |stage| {
+        let away = leave_with_a_block_each(&stage).await?;
+        let b_is_away = leave_the_scraps_of_a(&stage, away).await?;
+        let hand_over = stage.hold(B, [A, C, D, E], "Append");
+        drop(b_is_away);
+        let autopsy = |node| stage.machine(node).drives()[0].contents().autopsy();
+        let scrap = || autopsy(C).entries.keys().find(|it| key::scrap_of(it).is_some()).cloned();
+        until("C has a scrap", || scrap().is_some()).await?;
+        let scrap = scrap().expect("it has come");
+        rot_bytes_of(&stage, &scrap, &[C], &[0]).await;
+        stage.order(Operation::Scrub).await?;
+        until("the scrap is mended", || autopsy(C).read(&scrap).is_some()).await?;
+        let destroyed = stage.disk(D).id;
+        stage.wipe(D);
+        until("D is replaced", || !stage.holders(KEY).contains(&destroyed)).await?;
+        stage.order(Operation::Split).await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert!(stage.map().partition_count() > 1);
+        assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
+        hand_over.release();
+        until_it_is_mended(&stage).await
+    });
+}
+
+#[test]
+fn scraps_go_when_their_object_is_deleted_or_put_again_and_keep_no_bucket_from_being_removed() {
+    for ending in ["put", "delete", "remove"] {
+        holds_uncached(async move |stage| {
+            let away = leave_with_a_block_each(&stage).await?;
+            let _b_is_away = leave_the_scraps_of_a(&stage, away).await?;
+            until_nothing(async || (scraps_at(&stage, C).await == 0).then(|| "no scrap".into()))
+                .await?;
+            match ending {
+                "put" => stage.put().await?,
+                _ => stage.client(WRITER).delete(KEY).await.expect("all are there"),
+            }
+            if ending == "remove" {
+                stage.client(WRITER).remove_bucket().await.expect("it is empty");
+            }
+            until_no_scrap_is_at(&stage, C).await
+        });
+    }
+}
+
+/// No member lists A's write. As for a whole copy, it takes two members with room, and any two.
+#[test]
+fn a_damaged_copy_goes_once_two_members_have_its_pieces_whichever_is_full() {
+    for full in [&[B][..], &[C], &[D], &[B, C], &[B, D], &[C, D]] {
+        holds_uncached(async move |stage| {
+            stage.add_newcomer().await?;
+            let _lost = fail_a_put(&stage, [B, C]).await;
+            let away = stage.isolate(A);
+            replace_a(&stage).await?;
+            rot_byte(&stage, &[A], 100).await;
+            for &node in full {
+                fill(&stage, node, 0).await;
+            }
+            drop(away);
+            sleep(ms(5000)).await;
+            let has_gone = stage.machine(A).drives()[0]
+                .contents()
+                .autopsy()
+                .stat(&stage.store_key(KEY))
+                .is_none_or(|it| it.size_bytes() != 200);
+            assert_eq!(has_gone, full.len() == 1, "{full:?} are full");
+            for &node in full {
+                unfill(&stage, node).await;
+            }
+            Ok(())
+        });
+    }
 }
 
 /// Rots two bytes. The one at `passing` can be read again once the function that this gives is called.

@@ -54,7 +54,7 @@ impl HandOver<'_> {
         Err(Refusal::Unreachable)
     }
 
-    /// Gives the member in `seat` each piece of an object that `reader` can read and it cannot.
+    /// Gives the member in `seat` each piece of an object or a part that `reader` can read and it cannot.
     pub(super) async fn leave_scraps(
         &self,
         route: &Route,
@@ -63,7 +63,7 @@ impl HandOver<'_> {
         reader: &Reader,
     ) -> Result<(), Refusal> {
         let (map, value) = (self.host.node.map(), *reader.stat());
-        if !key::is_object(key) || value.is_lost() {
+        if !key::has_scraps(key) || value.is_lost() {
             return Ok(());
         }
         let member = map.disk(route.disks[seat].disk).ok_or(Refusal::Unreachable)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use cairn_cluster::key::{self, Kind, Parsed};
+use cairn_cluster::key;
 use cairn_disk::{Device, Io, Priority, SimDisk, Sink};
 use cairn_store::{Config, Handle, Key, OpenError, Opened, Span, Start, Stat, Version};
 use parking_lot::Mutex;
@@ -126,7 +126,6 @@ impl Autopsy {
     fn scraps(&self, key: &Key, entry: Stat) -> Vec<std::ops::Range<u64>> {
         let attributes = |it: &Stat| it.object.map(|it| it.attributes);
         let range = |(scrap, stat): (&Key, &Stat)| {
-            Parsed::of(scrap).filter(|it| it.kind == Kind::Scrap)?;
             let (object, end) = key::scrap_of(scrap)?;
             let is_of_it = object == key
                 && stat.version.is_same_write(entry.version)
