@@ -36,7 +36,9 @@ impl Node {
             Op::Open { key, opener: Opener::Background, .. } => Some(key.clone()),
             _ => None,
         };
-        let limit = self.config.call_timeout(in_background.is_some());
+        // A disk that is down in the map may be answering all the same, but gets no longer than usual.
+        let is_up = route.disks[seat].presence == Presence::Up;
+        let limit = self.config.call_timeout(in_background.is_some() && is_up);
         let answer = pin!(self.env.runtime.within(limit, self.ask(route, seat, op)));
         let Some(key) = in_background else {
             return answer.await.unwrap_or(Err(Refusal::Unreachable));
@@ -49,14 +51,12 @@ impl Node {
         }
     }
 
-    /// Done when the disk in `seat` is lost, has gone down or has left the partition. A background call
-    /// has a long time limit, and a disk's repairs would all wait that long behind one that cannot be
-    /// answered.
+    /// Done when the disk in `seat` falls silent, is given up, is lost or leaves the partition. A
+    /// background call has a long time limit, and a disk's repairs would all wait that long behind one
+    /// that cannot be answered.
     async fn until_unseated(&self, route: &Route, seat: Seat) {
         let asked = &route.disks[seat];
-        // One that was asked though the map had it as down may be answering all the same.
-        let has_gone_down =
-            |it: &Member| asked.presence == Presence::Up && it.presence != Presence::Up;
+        let has_gone_down = |it: &Member| ![Presence::Up, asked.presence].contains(&it.presence);
         let is_there = |it: &Member| it.disk == asked.disk && !it.is_lost() && !has_gone_down(it);
         let is_seated = |map: &Map| {
             map.members(route.partition).is_some_and(|it| it.disks.iter().any(is_there))

@@ -1,10 +1,13 @@
 //! No background pass waits again and again for a disk that has stopped answering.
 
-use cairn_map::NodeId;
+use cairn_cluster::Operation;
+use cairn_map::{NodeId, Presence};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Hold, Message};
 use cairn_sim::cluster::{Crash, Layout, Workload, ms, until, until_nothing};
 
+use crate::handing_over::rot_byte;
 use crate::stage::*;
 
 const KEYS: usize = 160;
@@ -92,5 +95,46 @@ fn a_copy_does_not_wait_for_a_source_that_has_gone_down_since_it_was_asked() {
             ours.is_none_or(|it| it.size_bytes() != 200).then(|| "C lacks the object".into())
         })
         .await
+    });
+}
+
+/// Only B has a good copy, and is away. Gives the calls of A's repair to it, once there is one.
+async fn repair_without_b(stage: &Stage, presence: Presence) -> Result<Hold, Violation> {
+    stage.until_whole().await?;
+    stage.machine(B).crash(Crash::Power);
+    if presence == Presence::GivenUp {
+        stage.give_up(B).await?;
+    }
+    until("B is missed", || stage.disk(B).presence == presence).await?;
+    let is_of_repair = |text: String| ["Open ", "Hold "].iter().any(|it| text.starts_with(it));
+    let calls = stage
+        .network
+        .hold(move |it: &Message| (it.from, it.to) == (A, B) && is_of_repair((it.text)()));
+    rot_byte(stage, &[A, C], 0).await;
+    stage.operate(READER, Operation::Scrub).await.ok();
+    stage.until_caught(&calls, 1).await.map(|()| calls)
+}
+
+#[test]
+fn a_repair_waits_no_longer_than_usual_for_a_member_that_is_down() {
+    for presence in [Presence::Silent, Presence::GivenUp] {
+        holds_uncached(async move |stage| {
+            let calls = repair_without_b(&stage, presence).await?;
+            sleep(stage.layout.config.quorum_timeout + ms(5000)).await;
+            assert!(calls.caught() > 1, "the repair still waits for B");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_repair_stops_waiting_for_a_silent_member_when_that_is_given_up() {
+    holds_uncached(async |stage| {
+        let calls = repair_without_b(&stage, Presence::Silent).await?;
+        assert_eq!((calls.caught(), stage.disk(B).presence), (1, Presence::Silent));
+        stage.give_up(B).await?;
+        sleep(ms(5000)).await;
+        assert!(calls.caught() > 1, "the repair still waits for B");
+        Ok(())
     });
 }
