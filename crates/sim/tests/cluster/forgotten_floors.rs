@@ -1208,3 +1208,76 @@ fn a_floor_that_no_disk_has_noted_puts_no_live_object_in_dispute() {
         Ok(())
     });
 }
+
+/// In a doubt, D takes the first seat, and so is the member that a hand-over asks. It has neither a
+/// note of the floor nor the tombstone of [`KEY`], which is below the horizon. The other two have yet
+/// to drop that. Gives the node of the lost disk, which is down and has the value, and those two.
+async fn lose_a_disk_with_a_deleted_value(stage: &Stage) -> Result<[NodeId; 3], Violation> {
+    let (map, key) = (stage.map(), stage.store_key(KEY));
+    let seats = map.partition(PARTITION).expect("it is placed").seats;
+    let nodes @ [first, second, third] = seats.map(|it| map.seated(it).node);
+    let store = |node| stage.machine(node).replicas()[0].store.clone();
+    stage.let_reports_pass().await;
+    let old = stage.snapshot(first);
+    stage.client(WRITER).delete(KEY).await.expect("all are well");
+    sleep(ms(100)).await;
+    let tombstone = store(second).stat(key.clone()).await.expect("it is well").expect("it has one");
+    assert!(tombstone.object.is_none());
+    stage.raise_the_floor().await?;
+    let before_the_put = stage.snapshot(second);
+    put(stage, "later").await?;
+    let folders = folders(stage).await;
+    let stays_behind = stage.hold_rounds(third);
+    rebuild_from(stage, &folders).await?;
+    stage.roll_back(first, 0, old);
+    stage.bring_back(second, before_the_put);
+    stage.restart(third);
+    stage.order(Operation::DeclareLost(vec![seats[0]])).await?;
+    let is_found_out = || stage.disk(second).rolled_back.contains(PARTITION);
+    until("the roll-back is on record", is_found_out).await?;
+    drop(stays_behind);
+    until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+    stage.add_newcomer().await?;
+    until("D has the seat", || !stage.holders(KEY).contains(&seats[0])).await?;
+    for node in [second, third] {
+        // As if the crash had come before their garbage collection.
+        store(node).delete(key.clone(), tombstone.version).await.expect("it has room");
+    }
+    Ok(nodes)
+}
+
+#[test]
+fn a_hand_over_ends_though_tombstones_below_the_horizon_keep_its_value_out() {
+    for is_one_away in [false, true] {
+        holds(async move |stage| {
+            let kept = prepare(&stage, 0).await?;
+            let [lost, _, third] = lose_a_disk_with_a_deleted_value(&stage).await?;
+            let away = is_one_away.then(|| stage.isolate(third));
+            stage.machine(lost).start();
+            until("it is handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+            drop(away);
+            accept(&stage).await?;
+            stage.probe().await;
+            stage.raise_the_floor().await?;
+            assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+            until_served(&stage, KEPT, kept).await
+        });
+    }
+}
+
+#[test]
+fn so_it_does_if_the_value_was_disputed_before_those_tombstones_were_seen() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 0).await?;
+        let [lost, second, third] = lose_a_disk_with_a_deleted_value(&stage).await?;
+        let unseen = stage.hold(lost, [second, third], "LookUp");
+        stage.machine(lost).start();
+        until("D is given the value", || trace::counted("disputed") > 0).await?;
+        drop(unseen);
+        until("it is handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+        stage.probe().await;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        accept(&stage).await?;
+        until_served(&stage, KEPT, kept).await
+    });
+}
