@@ -100,6 +100,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
 | [A flood of downloads or copies takes a node over its memory for clients](a-flood-of-downloads-overshoots.md) | fixed |
 | [Under load, a lost disk's hand-over begins again and again](a-hand-over-begins-again-and-again.md) | fixed |
+| [A lost disk never finishes its hand-over, so `accept-survivors` is refused for ever](a-hidden-tombstone-stalls-a-hand-over.md) | fixed |
 | [A disk that hangs counts as up for ever, and is never rebuilt](a-hung-disk-counts-as-up.md) | fixed |
 | [A hung disk stalls the hand-over of leftovers, and with it its own rebuild](a-hung-disk-stalls-the-hand-over.md) | fixed |
 | [The last report of a dead node undoes `give-up`](a-last-report-undoes-give-up.md) | fixed |
@@ -112,6 +113,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`rebuild-registry` overwrites another cluster's registry](a-rebuild-overwrites-another-cluster.md) | fixed |
 | [A rebuild with too little room goes past 95%, and puts are refused](a-rebuild-takes-the-clients-room.md) | fixed |
 | [A rebuild or a drain waits for ever for one full disk, though others have room](a-rebuild-waits-for-a-full-disk.md) | fixed |
+| [A rebuild or a repair waits ten quorum timeouts for a member that has been given up](a-rebuild-waits-for-a-member-that-was-given-up.md) | fixed |
 | [A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it](a-repair-waits-for-a-lost-read.md) | fixed |
 | [A part that is sent again makes a completion hang, for minutes if it is large](a-repeated-part-hangs-a-completion.md) | fixed |
 | [After one start on blank drives, a restore never ends](a-restore-after-blank-drives.md) | fixed |
