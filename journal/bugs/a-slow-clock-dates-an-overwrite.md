@@ -14,4 +14,4 @@ It is not dated before the object that it replaces. If that one's date is in the
 **Cost.** Up to 12 bytes in an answer, and no further round trip while the clocks agree. Not timed.
 One wrong clock is masked. If half of those that are heard are ahead, an object gets a future date, and an overwrite in that very second shares it, as any two writes within a second do.
 
-Attacked: only read. An object that is dated over 15 minutes ahead is replaced by one with an earlier date. A [put after a delete](a-put-after-a-delete-is-dated-before-it.md) was later found not to be covered; that file has both.
+Attacked: only read. An object that is dated over 15 minutes ahead was replaced by one with an earlier date. A [put after a delete](a-put-after-a-delete-is-dated-before-it.md) was later found not to be covered; that file has both.

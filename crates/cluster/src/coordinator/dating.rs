@@ -8,28 +8,32 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::calls::Calls;
-use crate::Node;
+use crate::message::Dates;
 use crate::node::clock::{MAX_LEAD_MS, is_wild};
 use crate::route::{MAX_SEATS, Seat};
+use crate::{Instant, Node};
 
 /// Clients see dates in whole seconds.
 const SECOND_MS: u64 = 1000;
+/// The end of the year 9999. HTTP has no later date.
+const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
 /// What is known for dating a write.
 #[derive(Debug, Default, Clone, Copy)]
 pub(super) struct Dating {
-    /// The wall clocks of other nodes.
-    clocks_ms: [Option<u64>; MAX_SEATS],
-    /// The last date that each voter knows the key to have had.
-    dates_ms: [u64; MAX_SEATS],
+    /// The wall clocks of other nodes, and when each was heard.
+    clocks_ms: [Option<(u64, Instant)>; MAX_SEATS],
+    /// Each voter's bound on the dates of deleted objects.
+    deleted_ms: [u64; MAX_SEATS],
     replaced_ms: u64,
 }
 
 impl Dating {
-    pub fn note_vote(&mut self, calls: &Calls, seat: Seat, wall_ms: u64, modified_ms: u64) {
-        self.dates_ms[seat] = self.dates_ms[seat].max(modified_ms);
+    pub fn note_vote(&mut self, calls: &Calls, seat: Seat, wall_ms: u64, dates: Dates) {
+        self.note_replaced(dates.held_ms);
+        self.deleted_ms[seat] = self.deleted_ms[seat].max(dates.deleted_ms);
         if calls.route.disks[seat].node != calls.node.id {
-            self.clocks_ms[seat] = Some(wall_ms);
+            self.clocks_ms[seat] = Some((wall_ms, calls.node.now()));
         }
     }
 
@@ -41,8 +45,12 @@ impl Dating {
     /// The median of the clocks, or later if the key's last object was.
     pub async fn date_ms(self, node: &Arc<Node>) -> u64 {
         let own_ms = node.env.runtime.wall_ms();
+        // Or an object that was put since they were heard would seem to be from the future.
+        let aged = |(wall_ms, heard): (u64, Instant)| {
+            wall_ms.saturating_add((node.now() - heard).as_millis() as u64)
+        };
         let mut clocks_ms: SmallVec<[u64; MAX_SEATS + 1]> =
-            self.clocks_ms.into_iter().flatten().chain([own_ms]).collect();
+            self.clocks_ms.into_iter().flatten().map(aged).chain([own_ms]).collect();
         clocks_ms.sort_unstable();
         let mut now_ms = clocks_ms[clocks_ms.len() / 2];
         // Two that differ do not show which is wrong.
@@ -52,9 +60,10 @@ impl Dating {
         {
             now_ms = time.latest_ms;
         }
-        // A voter's date may be that of another key, so a wild one must have no effect.
-        let dates_ms = self.dates_ms.into_iter().filter(|&it| !is_wild(it, now_ms));
-        date_after(dates_ms.fold(self.replaced_ms, u64::max), now_ms)
+        // A bound may be the date of another key, so a wild one must have no effect.
+        let deleted_ms = self.deleted_ms.into_iter().filter(|&it| !is_wild(it, now_ms)).max();
+        let deleted_ms = deleted_ms.unwrap_or(0).min(now_ms.saturating_add(MAX_LEAD_MS));
+        date_after(self.replaced_ms.max(deleted_ms), now_ms)
     }
 }
 
@@ -65,7 +74,12 @@ fn date_after(replaced_ms: u64, now_ms: u64) -> u64 {
     }
     // A key that is written many times a second would otherwise run ahead without end.
     let limit_ms = now_ms.saturating_add(MAX_LEAD_MS);
-    replaced_ms.saturating_add(SECOND_MS).min(limit_ms)
+    let next_ms = replaced_ms.saturating_add(SECOND_MS).min(LAST_DATE_MS);
+    // Only a wrong clock takes a key past the limit, and its date must still not go back.
+    match replaced_ms > limit_ms.saturating_add(SECOND_MS) {
+        true => next_ms,
+        false => next_ms.min(limit_ms).max(replaced_ms),
+    }
 }
 
 #[cfg(test)]
@@ -80,5 +94,8 @@ mod tests {
         let last = (9_000..20_000).fold(17_000, date_after);
         assert_eq!(last, 19_999 + MAX_LEAD_MS);
         assert_eq!(date_after(last, 21_999), last + SECOND_MS);
+        assert_eq!(date_after(last, 19_500), last);
+        assert_eq!(date_after(last, 9_000), last + SECOND_MS);
+        assert_eq!(date_after(LAST_DATE_MS, 9_000), LAST_DATE_MS);
     }
 }

@@ -473,9 +473,9 @@ impl<'a> QuorumRead<'a> {
     fn record(&mut self, seat: Seat, response: Response) {
         match response {
             Ok(Reply::Stat(holding)) => self.tally.record(seat, holding),
-            Ok(Reply::Reserved { highest, wall_ms, modified_ms }) => {
+            Ok(Reply::Reserved { highest, wall_ms, dates }) => {
                 self.tally.record(seat, Some(Stat { version: highest, object: None }));
-                self.dating.note_vote(&self.calls, seat, wall_ms, modified_ms);
+                self.dating.note_vote(&self.calls, seat, wall_ms, dates);
             }
             Ok(Reply::Opened(holding, contents)) => {
                 self.tally.record(seat, holding);

@@ -256,8 +256,7 @@ pub(crate) enum Reply {
         highest: Version,
         /// What the voter's wall clock shows.
         wall_ms: u64,
-        /// The date of the object that it has, or a bound on those of the ones that it has deleted.
-        modified_ms: u64,
+        dates: Dates,
     },
     Unfinished(Box<Unfinished>),
     Queued,
@@ -275,6 +274,15 @@ pub(crate) enum Reply {
     Upkeep(Box<Answer>),
     /// In milliseconds since 1970.
     Clock(u64),
+}
+
+/// What a voter knows of the dates that a key has had, or 0.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Dates {
+    /// Of the object that it has.
+    pub held_ms: u64,
+    /// If it has none, a bound on those that it has deleted. It may be another key's date.
+    pub deleted_ms: u64,
 }
 
 /// The start of what a replica has opened.

@@ -92,6 +92,9 @@ impl Replica {
                     if holds(self.store.stat(key.clone()).await?, stat.version) {
                         return Ok(());
                     }
+                    if stat.object.is_none() {
+                        self.note_date_to_delete(key, stat.version).await?;
+                    }
                     let submit = self.stage(&self.store, key.clone(), stat, metadata, body);
                     staged = Some((stat.version, submit.await?));
                 }

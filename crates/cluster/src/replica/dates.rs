@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use cairn_store::{Key, Version};
+use cairn_store::{Key, Sight, Version};
 use tokio::sync::OnceCell;
 
 use super::Replica;
@@ -28,6 +28,10 @@ fn note_key() -> Key {
     key::local(b"deleted")
 }
 
+fn note_version(date_s: u64) -> Version {
+    Version { counter: date_s, ..Version::default() }
+}
+
 impl Replica {
     /// No earlier than the second of any object that was deleted from `key`.
     pub(super) async fn deleted_date_ms(&self, key: &Key) -> Result<u64, Refusal> {
@@ -35,7 +39,23 @@ impl Replica {
         Ok(self.store.removed_date_ms(key).max(of_any_key_ms))
     }
 
-    /// After a delete of `key`: has the date of what it removed outlast a restart.
+    /// Before a tombstone is written, as a crash just after it would take the date with it.
+    pub(super) async fn note_date_to_delete(
+        &self,
+        key: &Key,
+        version: Version,
+    ) -> Result<(), Refusal> {
+        if !key::is_object(key) {
+            return Ok(());
+        }
+        let held = self.store.stat_with(key.clone(), Sight::Past { epoch: 0 }).await?;
+        match held.filter(|it| it.version < version).and_then(|it| it.object) {
+            Some(object) => self.raise_date_note(object.attributes.modified_ms / 1000).await,
+            None => Ok(()),
+        }
+    }
+
+    /// After it is written, for an object that came in between.
     pub(super) async fn note_deleted_date(&self, key: &Key) -> Result<(), Refusal> {
         match key::is_object(key) {
             true => self.raise_date_note(self.store.removed_date_ms(key) / 1000).await,
@@ -57,23 +77,30 @@ impl Replica {
 
     async fn raise_date_note(&self, date_s: u64) -> Result<(), Refusal> {
         if date_s > self.noted_date_s().await? && !self.is_wild(date_s) {
-            let version = Version { counter: date_s, ..Version::default() };
-            self.store.delete_when_full(note_key(), version).await?;
+            self.store.delete_when_full(note_key(), note_version(date_s)).await?;
             self.date_note.durable_s.fetch_max(date_s, SeqCst);
         }
         Ok(())
     }
 
     async fn date_note(&self) -> Result<&DateNote, Refusal> {
-        self.date_note.read.get_or_try_init(|| Box::pin(self.read_date_note())).await?;
-        Ok(&self.date_note)
+        let note = &self.date_note;
+        note.read.get_or_try_init(|| Box::pin(self.read_date_note())).await?;
+        // The clock that let it in may have been put right since.
+        let date_s = note.durable_s.load(SeqCst);
+        if self.is_wild(date_s) {
+            self.store.forget(note_key(), note_version(date_s)).await?;
+            if note.durable_s.compare_exchange(date_s, 0, SeqCst, SeqCst).is_ok()
+                && self.is_wild(note.of_any_key_s.load(SeqCst))
+            {
+                note.of_any_key_s.store(0, SeqCst);
+            }
+        }
+        Ok(note)
     }
 
     async fn read_date_note(&self) -> Result<(), Refusal> {
-        let Some(note) = self.store.stat(note_key()).await? else { return Ok(()) };
-        if self.is_wild(note.version.counter) {
-            self.store.forget(note_key(), note.version).await?;
-        } else {
+        if let Some(note) = self.store.stat(note_key()).await? {
             self.date_note.durable_s.fetch_max(note.version.counter, SeqCst);
             self.date_note.of_any_key_s.fetch_max(note.version.counter, SeqCst);
         }

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Handler;
 use crate::key::{self, Kind, Parsed};
-use crate::message::{Refusal, Reply, Reservation, Response};
+use crate::message::{Dates, Refusal, Reply, Reservation, Response};
 use crate::route::Route;
 
 /// Keys that share a slot share its counter. That costs a write a second round trip if another key
@@ -103,17 +103,17 @@ impl Handler<'_> {
         if write.is_some_and(|version| version <= written) {
             self.replica.unfinished.finish(&key, written);
         }
-        let modified_ms = self.last_date_ms(&key, held).await?;
+        let dates = self.dates(&key, held).await?;
         let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
         Ok(Reply::Reserved {
             highest: written.max(Version { epoch, counter, ..Version::default() }),
             wall_ms: self.node.env.runtime.wall_ms(),
-            modified_ms,
+            dates,
         })
     }
 
     /// What an object must not be dated before, if it is written under `key` or through that claim.
-    async fn last_date_ms(&self, key: &Key, held: Option<Stat>) -> Result<u64, Refusal> {
+    async fn dates(&self, key: &Key, held: Option<Stat>) -> Result<Dates, Refusal> {
         let kind = Parsed::of(key).map(|it| it.kind);
         let (key, held) = if kind == Some(Kind::Claim) {
             let key = key::as_kind(key, Kind::Object);
@@ -122,11 +122,15 @@ impl Handler<'_> {
         } else {
             (key.clone(), held)
         };
+        let mut dates = Dates::default();
         match held.and_then(|it| it.object) {
-            Some(object) => Ok(object.attributes.modified_ms),
-            None if key::is_object(&key) => self.replica.deleted_date_ms(&key).await,
-            None => Ok(0),
+            Some(object) => dates.held_ms = object.attributes.modified_ms,
+            None if key::is_object(&key) => {
+                dates.deleted_ms = self.replica.deleted_date_ms(&key).await?;
+            }
+            None => {}
         }
+        Ok(dates)
     }
 }
 

@@ -124,6 +124,7 @@ impl Handler<'_> {
         self.refresh_cache(&key, version, &content);
         let Content::Object { attributes, metadata, body } = content else {
             let delete = |store: &Handle| Some(store.delete(key.clone(), version));
+            self.replica.note_date_to_delete(&key, version).await?;
             self.write(&key, version, delete).await?;
             return self.replica.note_deleted_date(&key).await.map(|()| Reply::Done);
         };
@@ -186,6 +187,9 @@ impl Handler<'_> {
     }
 
     pub(super) async fn take_over(&self, key: Key, version: Version, content: Content) -> Response {
+        if matches!(content, Content::Tombstone) {
+            self.replica.note_date_to_delete(&key, version).await?;
+        }
         let judged = self.replica.floors.judge(&key, version).await?;
         let submit = |_: &Route| match content {
             Content::Tombstone => Some(self.replica.store.delete(key.clone(), version)),

@@ -42,7 +42,7 @@ pub(super) enum Unenrolled {
          disk, or if it is gone for good run `cairn admin give-up {name}`"
     )]
     LacksDisk { name: String, address: String, disk: DiskId },
-    #[error("the registry restarted or went back while this node watched for its namesake")]
+    #[error("the reports of this node's namesake neither stood still nor kept coming")]
     WatchInterrupted,
 }
 
@@ -103,9 +103,10 @@ impl Host {
             let reports = env.registry.reports(Some(known.id)).await;
             reports.map(|reports| reports.first().map(|report| report.revision))
         };
-        let run = env.registry.run().await?.id;
         let before = last_report().await?;
-        self.sleep(self.upkeep.silent_after).await;
+        self.sleep(self.upkeep.silent_after / 2).await;
+        let midway = last_report().await?;
+        self.sleep(self.upkeep.silent_after / 2).await;
         // It may be cut off from the registry only. Or another node may have its address by now.
         let probe = self.node.call_remote(known.id, Request::Upkeep(Question::Probe.into()));
         let serves = match env.runtime.within(self.upkeep.peer_timeout, probe).await {
@@ -116,11 +117,11 @@ impl Host {
         };
         if !serves {
             let after = last_report().await?;
-            if after == before {
+            if before == midway && midway == after {
                 return Ok(());
             }
-            // A restore changes the report too. That shows neither a twin nor silence.
-            if after < before || env.registry.check_run().await?.id != run {
+            // A restore changes the report too, and so does a late one of this node's last run.
+            if midway <= before || after <= midway {
                 return Err(Unenrolled::WatchInterrupted);
             }
         }

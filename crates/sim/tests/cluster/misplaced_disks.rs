@@ -718,3 +718,19 @@ fn a_twin_at_another_address_ends_though_the_registry_restarts_during_its_wait()
         Ok(())
     });
 }
+
+#[test]
+fn a_node_that_has_moved_takes_no_later_snapshot_of_the_registry_for_a_twin() {
+    holds(async |stage| {
+        stage.let_reports_pass().await;
+        let earlier = stage.registry.backup();
+        stage.let_reports_pass().await;
+        stage.machine(A).crash(Crash::Power);
+        sleep(ms(100)).await;
+        let later = stage.registry.backup();
+        stage.registry.turn_back(earlier);
+        assert!(!ends_as_a_twin(&stage, || stage.registry.turn_back(later)).await, "it found one");
+        stage.machine(A).start();
+        Ok(())
+    });
+}
