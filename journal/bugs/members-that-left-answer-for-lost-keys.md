@@ -57,6 +57,20 @@ Attacked: a node that was stopped before it had said who has left saved the rebu
 The test is `nor_does_it_if_those_are_stopped_before_they_have_said_so`. These held: `nor_does_it_if_those_crash_before_they_have_said_so`, `members_that_have_left_cast_no_second_doubt_when_they_restart`
 and `puts_and_a_move_go_on_while_the_folder_of_another_member_hangs_or_fails`.
 
+## A member that had not left
+
+`cluster` seed 107832410235055 ended in a needless doubt. The registry forked during a move. The move ended in the history that was ratified, and the rebuild went on from that.
+A node had opened its disk in the other history, so its map seemed the later one, and it said that the new member had left. One roll-back then counted as two losses.
+
+Stamps cannot tell a later map from one of another history. So until its roll call ends, a rebuilt map keeps the trail of its copy. If that has all that is ratified in the node's map, no disk can have forgotten a partition since.
+The node then names only a member that its map shows as having left, or as removed (`Map::may_have_left`). In every other case it names as many as before.
+Nothing is lost by that: a member that is not named was still joining in the other history, and each write there needed two of the next three.
+
+The test is `a_member_that_took_its_seat_in_another_history_is_not_said_to_have_left`, in `restored.rs`. Without the rule it fails on all 24 seeds.
+
+**Cost.** The map is up to 128 KiB longer during a roll call. The trail is a new last field of format 9, which no release has written.
+A joiner whose move was cancelled in the other history is still named, as writes there may have passed it by.
+
 ## What is left
 
 The [needless doubt](#cost).

@@ -41,7 +41,7 @@ Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgo
 Two excuses are removed (1, 3), one is sound (11), and ten are narrowed to what is judged sound. **The check of acknowledgements** still believes that a harmed drive has flushed a write, unless its running store denies it. A campaign counts those apart.
 The test is `known_issue_harmed_drives_are_believed_to_have_flushed_whatever_is_acknowledged`.
 Asking the twins was tried, and is five lines. It agreed with 5,800 acknowledgements, and then refused `forks` seed 16: tags were acknowledged while one of the two flushed copies was marked as damaged, its medium having been swapped.
-Whether that should count as a flush is undecided, so the change was taken out.
+That [breaks no promise](#a-second-reading-of-2-6-9-and-12-and-of-discarded-bytes), so the change was too strict, and was taken out.
 
 These are not checked either:
 
@@ -108,3 +108,26 @@ These showed in 56,000 runs that all harmed several drives, many times as often 
   It now asks the twin: `a_failed_put_that_rots_on_two_drives_may_give_errors_though_no_autopsy_saw_it_reach_the_second`.
 - The twin itself missed 14 of 2,222 acknowledged writes that no autopsy found. A medium that is swapped takes the cached writes with it, so the next flush changed only the twin, and no state was kept.
   One is kept now, and the twin has found all of the next 5,800.
+
+## A second reading of 2, 6, 9 and 12, and of discarded bytes
+
+The question was whether a rule can refuse a right run. None was found that does. This is by argument, and no new fault was planted.
+
+| Rule | Why a right run passes |
+|---|---|
+| 2: a 404 lapses only with a write that is seen | The answer rested on two flushes. Each is in a state of its drive, or of the twin. |
+| 2: a read must have been possible | A write that has lapsed stays in the history with an unknown outcome, so a read of it can always be placed. |
+| 6: a write that is back binds again | Every quorum has it or a later one, whatever the 404 showed. Any write that can have followed explains an answer, and so does a new lapse. |
+| 9: only a twin vouches for a hidden flush | As for 2. |
+| 12: `was_buried` | `salvage` comes before each record of a loss. If the store has marked the value as damaged, the rule does not apply. If it marks it meanwhile, the link fails and no record is written. |
+| 12: `has_value_set_aside` | Every quorum lists the value, a copy can be read, and the finale retries. |
+| Discarded bytes | Only `Replica::discard` turns an entry into the record of a loss, and only if the others lack the write and have every acknowledged one. A write that was named must then have lapsed, or be on its way. |
+
+2 and 9 rest on the twin missing no flush. That is measured (5,800 of 5,800), and not proved. A miss gives a false report only in a run that also needs that very excuse.
+
+**The two that were loosened.** `lost_silently` and `is_beyond_repair` now treat a flush that the twin shows as they treat one that an autopsy shows. Every other condition stays, and a drive that was never harmed has no twin.
+They are looser in one way: the twin also completes a flush that failed on the real drive. So a drive that has both rot and failing flushes can count as a holder of a write that it never confirmed.
+
+**Tags with one good copy break no promise.** A change of tags links the object's bytes and does not read them, as the completion of an upload does. In that run both disks flushed the link, and the last answer of the swapped disk before it called its copy good.
+The store refuses to link a copy that it has marked (`a_part_that_has_rotted_or_has_no_bytes_is_not_linked_into_an_object`), so the mark came later. P1 promises two flushes, and not that no fault has yet to be found: it is as if the copy had rotted just after the answer.
+A check through the twins must therefore accept a marked entry, unless it is the record of a loss.

@@ -51,6 +51,12 @@ impl Trail {
         Landmark { epoch, digest: at.and_then(|at| self.digests.get(at as usize)).copied() }
     }
 
+    /// Whether both trails reach `epoch`, and show the same history up to it.
+    pub fn shares(&self, other: &Self, epoch: Epoch) -> bool {
+        let ours = self.landmark(epoch);
+        ours.digest.is_some() && ours == other.landmark(epoch)
+    }
+
     /// False if the digests show that `landmark` is of another history.
     pub fn agrees_with(&self, landmark: Landmark) -> bool {
         let digests = self.landmark(landmark.epoch).digest.zip(landmark.digest);

@@ -70,6 +70,8 @@ pub struct Map {
     pub(crate) unsure_removals: OrdSet<BucketId>,
     /// How many buckets each access key has created since it was last allowed to.
     pub(crate) creations: OrdMap<String, u64>,
+    /// During a roll call, the trail of the copy that this map was rebuilt from.
+    pub(crate) copys_trail: Trail,
 }
 
 impl Map {
@@ -108,6 +110,7 @@ impl Map {
             without_floors: Vec::new(),
             unsure_removals: OrdSet::new(),
             creations: OrdMap::new(),
+            copys_trail: Trail::default(),
         }
     }
 

@@ -22,6 +22,7 @@ impl Map {
         map.last_node.0 += ID_MARGIN;
         map.last_disk.0 += ID_MARGIN;
         map.catalog_changed_at = now;
+        map.copys_trail = self.trail.clone();
         map.unsure_removals = self.removed_buckets.clone();
         map.without_floors.push(Epoch(self.floor_rose_at.0 + 1)..now);
         let renewed = self.partitions().map(|(_, mut partition)| {
@@ -97,13 +98,37 @@ impl Map {
             if self.awaits_roll_call(id)
                 && self.partition(id).is_some_and(|it| it.floor <= saved.epoch)
             {
-                for disk in self.settled_members(id).filter(|&it| then.seat_of(it).is_none()) {
+                let has_left = |&it: &_| self.may_have_left(it, saved, piece, &then);
+                for disk in self.settled_members(id).filter(has_left) {
                     left.entry(disk).or_default().insert(id);
                 }
             }
         }
         let recall = |(disk, ids)| Change::RecallLeaving { disk, partitions: Vec::from_iter(ids) };
         left.into_iter().map(recall).collect()
+    }
+
+    /// Whether `member` may have given up its seat on the way to the `saved` map, which has partition
+    /// `id` as `then`. If that is of another history, the member may never have had the seat there.
+    ///
+    /// A disk forgets a partition only once its leaving is ratified. So if the copy had all that is
+    /// ratified in the saved map, that still shows every leaving which the copy lacks.
+    fn may_have_left(
+        &self,
+        member: DiskId,
+        saved: &Self,
+        id: PartitionId,
+        then: &Partition,
+    ) -> bool {
+        // A copy [without access](Self::without_access) understates it by one.
+        let is_understated = then.seated_at.0 == saved.ratified.0 + 1;
+        let ratified = if is_understated { then.seated_at } else { saved.ratified };
+        let is_seen_leaving = match saved.disk(member) {
+            Some(it) => it.leftover.contains(id),
+            None => member <= saved.last_disk,
+        };
+        then.seat_of(member).is_none()
+            && (is_seen_leaving || !self.copys_trail.shares(&saved.trail, ratified))
     }
 
     /// Whether a rebuild passed over this id, which the map lacks. If not, its disk was removed.

@@ -85,6 +85,7 @@ impl Map {
     fn end_roll_call_if_all_are_heard(&mut self) {
         if self.unheard().next().is_none() {
             self.roll_call.clear();
+            self.copys_trail = Default::default();
         }
     }
 

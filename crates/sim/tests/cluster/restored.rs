@@ -6,7 +6,7 @@ use cairn_map::{Epoch, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, REGISTRY};
-use cairn_sim::cluster::{Crash, Files, WINDOW_BYTES, ms, simulate_fork, until};
+use cairn_sim::cluster::{Crash, Files, Machine, WINDOW_BYTES, ms, simulate_fork, until};
 
 use crate::stage::*;
 
@@ -51,6 +51,45 @@ fn a_move_that_is_finished_in_one_history_and_abandoned_in_another_makes_no_two_
         drop(deaf);
         stage.order(Operation::DeclareLost(vec![joining])).await?;
         stage.probe().await;
+        Ok(())
+    });
+}
+
+/// B opens its disk in a history in which D is still joining, so its map seems the later one. It then
+/// goes back. That is one loss, and no cause for a doubt.
+#[test]
+fn a_member_that_took_its_seat_in_another_history_is_not_said_to_have_left() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let image = stage.snapshot(B);
+        let record = stage.hold_change(D, "FinishRound");
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        stage.until_caught(&record, 1).await?;
+        stage.let_reports_pass().await;
+        let (backup, most) = (stage.registry.backup(), [A, C, D, WRITER, READER]);
+        let away = stage.isolate(B);
+        record.release();
+        let has_ended = || stage.holders(KEY).len() == 3 && !stage.map().awaits_ratification();
+        until("the move has ended", has_ended).await?;
+        stage.let_reports_pass().await;
+
+        let apart = [B, REGISTRY].map(|it| stage.cut(it, most));
+        stage.registry.restore(backup);
+        drop(away);
+        // Or it would wait for the others, as one that went down with the registry.
+        sleep(ms(4000)).await;
+        let stamp = stage.disk(B).stamp;
+        stage.restart(B);
+        until("B has opened its disk", || stage.disk(B).stamp > stamp).await?;
+        stage.let_reports_pass().await;
+        stage.roll_back(B, 0, image);
+        drop(apart);
+
+        let late = vec![Machine::name(B)];
+        stage.order(Operation::RebuildRegistry { without: late.clone(), with: late }).await?;
+        stage.machine(B).start();
+        stage.until_whole().await?;
+        stage.client(READER).get(KEY).await.expect("two members have it");
         Ok(())
     });
 }
