@@ -15,3 +15,5 @@ While one thread started `true` in a loop, another was refused 26,662 times in 3
 
 Attacked: beside two threads that started children, none of 10,000 opens was refused, and no second registry got in. But an open that failed, as on a damaged file, still left the lock to closing:
 8,029 of 10,000 were then refused for the wrong reason. Now that ends it too (`so_it_does_if_the_registry_cannot_be_read`).
+
+Attacked again, by reading: it held. The guard exists only once the lock is taken, so an open that is refused unlocks nothing.

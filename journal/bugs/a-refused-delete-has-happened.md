@@ -49,4 +49,8 @@ If it loses that turn through a fault and is overtaken, it gets a 503.
 **Test.** In `multipart.rs`: `a_part_is_not_refused_if_a_completion_has_just_used_it`, `a_part_that_overlaps_an_ending_comes_wholly_before_it_or_wholly_after`,
 `a_part_that_replaces_another_and_has_lost_its_turn_is_told_nothing_untrue` and `a_part_that_begins_after_the_object_has_been_shown_is_refused`.
 
-**Cost.** Four more round trips for each part, with no flush. Parts of one key that replace other bytes are committed one at a time, and one that waits five seconds for its turn gets `SlowDown`. No format changes.
+**Cost.** Four more round trips for each part, with no flush. Parts of one key that replace other bytes are committed one at a time, until they have waited five seconds. No format changes.
+
+Attacked, by a scene: of 100 parts that replaced others at once, on disks that take 50 ms, 56 got `SlowDown` with no fault. A part whose turn does not come in time now goes on as one that has lost it
+(`many_parts_that_replace_others_at_once_all_succeed`). Such a crowd still keeps the key's other writers in the queue for up to five seconds.
+By reading, a part that got 200 is erased only once its upload is seen to have ended. A completion that overtakes it uses other bytes only if it lists another part's ETag, or their MD5 and size are the same.

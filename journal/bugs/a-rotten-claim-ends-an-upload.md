@@ -84,6 +84,9 @@ An earlier release's claim does not say which commit is its own, so its veto hol
 Attacked: it broke for a conditional completion that follows a conditional delete of an old object, on 24 seeds of 24. Its claim names the tombstone, but its version steps from the floor, so the returning disk looked for the veto under another id.
 A conditional completion that was not to replace the key's object now gets the wider veto too. The test is `a_disputed_upload_over_a_deleted_object_is_not_completed_after_its_abort`.
 
+Attacked, by a scene: an abort stalls, the commit is handed over and shown, and the late veto does not name it. It held: a commit that is handed over by a claim is born anew, in a later epoch than the veto's.
+`a_disputed_upload_is_not_completed_by_a_hand_over_that_its_abort_overtakes` now checks that. By reading, the wider veto held too: it reaches only commits of that key which the members lacked while all three answered and there was no doubt.
+
 ## What is left
 
 **A disputed upload cannot be completed**, so the client must send it again: `known_issue_an_upload_over_an_object_cannot_go_on_if_an_earlier_releases_claim_rots`.

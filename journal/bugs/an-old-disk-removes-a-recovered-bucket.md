@@ -93,6 +93,8 @@ Attacked: each rule had a hole.
 The rest held: `they_keep_that_put_while_two_of_them_are_away` and
 `what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_removed_again`. That return was judged a smaller harm than a lost put, as its reads give errors.
 
+Attacked again, by reading: the raising of the stamp held. It is the one that a round makes, it is tried until it succeeds, and a rebuild's leap of epochs does not set it off.
+
 ## What is left
 
 The put is still lost if other disks had taken the seats of those that are turned back. By reading, one such disk is enough, as it is seen to lack the put. With three, the test is

@@ -57,6 +57,8 @@ Attacked: a node that was stopped before it had said who has left saved the rebu
 The test is `nor_does_it_if_those_are_stopped_before_they_have_said_so`. These held: `nor_does_it_if_those_crash_before_they_have_said_so`, `members_that_have_left_cast_no_second_doubt_when_they_restart`
 and `puts_and_a_move_go_on_while_the_folder_of_another_member_hangs_or_fails`.
 
+Attacked again, by reading: the refusal to save cannot last. It holds only until the node has enrolled, and enrolling begins by naming those who left, which needs the registry and no saved map.
+
 ## A member that had not left
 
 `cluster` seed 107832410235055 ended in a needless doubt. The registry forked during a move. The move ended in the history that was ratified, and the rebuild went on from that.

@@ -35,3 +35,5 @@ Attacked: the wait was first counted by the time of day. A machine that starts w
 (`a_disk_that_is_restarted_every_four_minutes_is_scrubbed_though_it_always_opens_at_one_time`). Now no clock is read.
 A full disk is scrubbed between restarts too, and loses nothing when its power is cut at each step of a scrub (`a_full_disk_…`, in both files of tests).
 On real processes, with a cluster that 13e223f wrote, `scrub_every = 60s` and a power cut every ten seconds, a rotten object was mended within seven starts. Before the fix it was not.
+
+Attacked again, by reading: the halving held. No count overflows the shift, a wait that is already over is zero, and a count that cannot be written skips the wait.

@@ -252,6 +252,21 @@ async fn many_parts_at_once_do_not_each_wait_for_a_turn_and_a_flush() {
     assert_eq!(parts.iter().filter(|part| part.is_err()).count(), 0);
 }
 
+/// Each takes a turn, and there is no time for so many.
+#[tokio::test(start_paused = true)]
+async fn many_parts_that_replace_others_at_once_all_succeed() {
+    let stage = Stage::new().await;
+    let id = stage.begin("k").await;
+    (1..=3).for_each(|disk| stage.slow_disk(disk, 50 * HOP));
+    for size in [100, 101, WINDOW + 1] {
+        let parts = (1..=100).map(|number| stage.put_part(id, number, body(number.into(), size)));
+        let parts = futures::future::join_all(parts).await;
+        assert_eq!(parts.into_iter().find_map(Result::err), None, "of {size} bytes");
+    }
+    let parts = stage.client.list_parts(&stage.bucket, "k", id, 0, 1000).await.unwrap();
+    assert_eq!(Vec::from_iter(parts.iter().map(|it| it.1.size_bytes)), [WINDOW as u64 + 1; 100]);
+}
+
 /// The part is replaced at each moment of the completion in turn, and one member may link the old.
 #[tokio::test(start_paused = true)]
 async fn a_completion_goes_on_with_a_repeated_part_and_is_refused_for_a_changed_one() {

@@ -808,7 +808,7 @@ fn a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_ha
 
 /// As in [`put_into_a_removed_bucket`], but other disks have taken their seats since.
 #[test]
-#[should_panic(expected = "the bucket is gone")]
+#[should_panic(expected = "all say: the bucket is gone")]
 fn known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket()
  {
     holds(async |stage| {

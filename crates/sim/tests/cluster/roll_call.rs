@@ -201,7 +201,9 @@ fn so_is_one_that_is_known_only_to_a_disk_which_the_map_lacks() {
 
 /// The two have gone back to before their notes, and their successors speak for them.
 #[test]
-#[should_panic(expected = "until an operator accepts the survivors")]
+#[should_panic(
+    expected = "all say: after the rebuild, stuck since N.Ns: in N partitions two disks"
+)]
 fn known_issue_a_rebuild_needs_an_acceptance_if_only_the_successors_know_that_two_have_left() {
     holds_uncached(async |stage| rebuild_untold_of_two_nodes(&stage, Knows::ALateDisk).await);
 }
