@@ -1,5 +1,6 @@
 //! The registry goes down together with nodes, and nothing shows whether they were restored.
 
+use cairn_bench::history::Condition;
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::{Faults, Image};
 use cairn_map::registry::State;
@@ -9,6 +10,7 @@ use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Cut, Files, Layout, Value, ms, until, until_nothing};
 
+use crate::regressions::rot_at_a;
 use crate::stage::*;
 
 const FOUNDERS: [NodeId; 5] = [A, B, C, WRITER, READER];
@@ -126,6 +128,102 @@ fn a_write_of_a_lost_history_does_not_undo_one_that_was_acknowledged_later() {
             _ => Ok(()),
         }
     });
+}
+
+/// A keeps a write of a lost history, and is declared lost while it is away. B and C then take a put,
+/// and A returns. If `is_conditional`, both writes replace one version, and differ only in `born`.
+async fn outlive_a_lost_history(
+    stage: Stage,
+    is_conditional: bool,
+    rebuilds_first: bool,
+) -> Played {
+    let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+    for _ in 0..20 {
+        stage.restart(A);
+        until("it serves", || serves(&stage, A)).await?;
+    }
+    stage.until_whole().await?;
+    let (writer, is_old) = (stage.client(WRITER), Condition::Is(old.id));
+    match is_conditional {
+        true => writer.delete_if(KEY, is_old).await.expect("all are well"),
+        false => stage.put().await?,
+    }
+    backup.restore(&stage);
+    start(&stage, [B, C, WRITER, READER]);
+    if rebuilds_first {
+        let (without, with) = (vec!["n1".into()], Vec::new());
+        stage.order(Operation::RebuildRegistry { without, with }).await?;
+    }
+    stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+    until("both serve", || serves(&stage, B) && serves(&stage, C)).await?;
+    sleep(ms(3000)).await;
+    let later = match is_conditional {
+        true => writer.put_if(KEY, 300, is_old).await,
+        false => writer.put(KEY, 300).await,
+    };
+    let later = later.expect("B and C flush it");
+    stage.machine(A).start();
+    if !rebuilds_first {
+        stage.order(REBUILD).await?;
+    }
+    stage.until_whole().await?;
+    match stage.client(READER).get(KEY).await.expect("the cluster is whole") {
+        found if found == Some(later) => Ok(()),
+        _ => Err(Violation("a write of the lost history has replaced a later put".into())),
+    }
+}
+
+#[test]
+#[should_panic(expected = "all say: a write of the lost history has replaced a later put")]
+fn known_issue_a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_a_put() {
+    holds_uncached(async |stage| outlive_a_lost_history(stage, false, false).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: a write of the lost history has replaced a later put")]
+fn known_issue_a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_a_conditional_put()
+{
+    holds_uncached(async |stage| outlive_a_lost_history(stage, true, false).await);
+}
+
+#[test]
+fn a_lost_history_undoes_no_put_if_the_registry_is_rebuilt_before_its_disk_is_declared_lost() {
+    for is_conditional in [false, true] {
+        holds_uncached(async move |stage| {
+            outlive_a_lost_history(stage, is_conditional, true).await
+        });
+    }
+}
+
+/// All three flush a put, and it rots on A. All else then goes back, so A has the only record of it.
+async fn rebuild_with_only_a_rotten_copy(stage: Stage, has_left: bool) -> Played {
+    let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+    stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+    let no_hand_over = stage.cut(A, [B, C]);
+    rot_at_a(&stage).await;
+    if has_left {
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+    }
+    stage.let_reports_pass().await;
+    let others = [B, C, WRITER, READER];
+    Backup { registry: State::default(), ..backup }.restore_only(&stage, &others);
+    start(&stage, others);
+    drop(no_hand_over);
+    stage.order(REBUILD).await?;
+    sleep(ms(6000)).await;
+    expect_not(&stage, old).await?;
+    stage.put().await
+}
+
+#[test]
+fn a_members_rotten_copy_keeps_the_value_before_it_from_being_served_after_a_rebuild() {
+    holds_uncached(async |stage| rebuild_with_only_a_rotten_copy(stage, false).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
+fn known_issue_a_disk_that_has_left_erases_the_only_record_of_a_put_after_a_rebuild() {
+    holds_uncached(async |stage| rebuild_with_only_a_rotten_copy(stage, true).await);
 }
 
 /// All three flush the put, so the map does not change, and A has nothing to object to.
