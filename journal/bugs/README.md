@@ -23,6 +23,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **open** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
@@ -55,6 +56,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
+| [After a rebuild, a disk that has left erases the only record of a put](a-leaver-erases-the-only-record-of-a-put.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
