@@ -16,11 +16,10 @@ Until it has passed them, its writes sort below that history's. Conditions have 
 
 ## Attempts
 
-No change to the product has been tried yet.
-
-- **Leap over the lost epochs.** A rebuild does, by 2^24. With `rebuild-registry --without` before `declare-lost`, both scenes pass on 24 seeds of 24. So the likely fix is the same leap whenever a restarted registry is vouched for while a node is unheard
-  (`vouch_if_all_agree`, and `trust-registry`). That is a new kind of change in the log. A later rebuild must leap beyond it even from a copy that never saw it. And each power cut that a dead node outlasts would take a leap.
-- **Or refuse `declare-lost` and `forget` until the registry is vouched for**, and send the operator to the rebuild. That adds no mechanism, but turns a power cut that kills one machine into a rebuild.
+- **Tried, and not kept: a node that is written off must still be heard** (one line, in `unheard`). Both scenes then serve nothing until a rebuild, so no put is lost. But `declare-lost` no longer ends the wait after a real power cut,
+  and `an_operator_is_told_who_waits_for_whom_and_has_three_ways_to_end_the_wait` fails. The operator would turn to `trust-registry`, which reuses the epochs just the same.
+- **Not tried: leap over the lost epochs.** A rebuild does, by 2^24. With `rebuild-registry --without` before `declare-lost`, both scenes pass on 24 seeds of 24. So the likely fix is the same leap whenever a restarted registry is vouched for while a node is unheard
+  (`vouch_if_all_agree`, and `trust-registry`). The registry's log counts on consecutive epochs (`registry/api.rs`, `state.rs`, `etcd/log.rs`), so this would be a rebuild that the cluster starts itself, or a new format. A later rebuild must leap beyond it even from a copy that never saw it. And each power cut that a dead node outlasts would take a leap.
 - **To keep the disk lost in the rebuilt map is not enough**, by reading. A lost disk hands over whatever sorts above the members' versions, unless theirs is a conditional write with a later `born`.
 
 ## Test
