@@ -61,4 +61,11 @@ Attacked: three holes, all mended. The tests are in `handing_over.rs`, and the l
 
 Scraps also let a copy get round [a withheld put](a-put-is-shown-and-then-made-void.md#another-disk-had-the-put-too).
 They outlived rot, a destroyed member and a split, and went with a put, a delete and their bucket (`scraps_outlive_…`, `scraps_go_when_…`).
-By reading: no listing or export shows them, and one block is held at a time. A value that is already kept as salvage, and then rots in every copy, leaves no scraps.
+By reading: no listing or export shows them, and one block is held at a time.
+
+Attacked again: a value that was already kept as salvage, and then rotted in every copy, left no scraps. Two lost disks with a gap each erased it.
+Its pieces are now kept among the scraps of its object, which stay while that is damaged. So it takes no new kind of key, and costs the same room (`lost_disks_pool_the_blocks_of_a_value_that_rots_as_salvage_…`).
+The oracle counts those scraps, but still lets any damaged salvage be erased: only that scene checks it.
+
+A full member cannot keep its blocks as scraps, so it does not copy the loss until it has room (`a_full_member_keeps_its_blocks_…`). Scraps did not bring that wait: a round asks for room for the whole object before it tries any copy.
+It is the wait of [any disk that is too full to catch up](too-full-to-catch-up.md).

@@ -198,9 +198,14 @@ pub(crate) fn tagged_by(tags: &[u8]) -> Option<(Key, Tagged)> {
     Some((as_kind(object, Kind::Object), Tagged { id, version }))
 }
 
-/// Whether `key` is an object or a part, whose pieces may be kept as scraps.
-pub(crate) fn has_scraps(key: &[u8]) -> bool {
-    Parsed::of(key).is_some_and(|it| matches!(it.kind, Kind::Object | Kind::Part))
+/// The object or part among whose scraps the pieces of `key` are kept, if they ever are. A salvaged
+/// value is an earlier write of its object, and is wanted for as long as the scraps of one stay.
+pub fn owner_of_scraps(key: &Key) -> Option<Key> {
+    match Parsed::of(key)?.kind {
+        Kind::Object | Kind::Part => Some(key.clone()),
+        Kind::Salvage => Some(as_kind(key, Kind::Object)),
+        _ => None,
+    }
 }
 
 /// Where the bytes in `range` of `object` are kept as a scrap of one write. Those of its metadata are

@@ -44,15 +44,13 @@ pub(crate) async fn read(
     offset: Option<u64>,
 ) -> Result<Option<Bytes>, Error> {
     let own = read_at(store, key, |it| is_same_value(key, it, value), offset).await?;
-    if own.is_some() || !key::has_scraps(key) {
-        return Ok(own);
-    }
-    let scraps = key::scraps_around(key, offset);
+    let (None, Some(owner)) = (&own, key::owner_of_scraps(key)) else { return Ok(own) };
+    let scraps = key::scraps_around(&owner, offset);
     let mut next = Some(scraps.start);
     while let Some(start) = next {
         let page = store.scan_readable(start, Some(scraps.end.clone()), PAGE_ENTRIES).await?;
         for (scrap, stat) in page.entries {
-            let Some((_, end)) = key::scrap_of(&scrap).filter(|(of, _)| of == key) else {
+            let Some((_, end)) = key::scrap_of(&scrap).filter(|(of, _)| *of == owner) else {
                 continue;
             };
             let within = offset.map(|it| it.checked_sub(end.checked_sub(stat.size_bytes())?));

@@ -13,7 +13,7 @@ use cairn_store::{Key, Version};
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::full_disks::{fill, unfill};
 use crate::old_copies::delete_without_trace;
-use crate::regressions::rot_at;
+use crate::regressions::{lose_a_put_that_may_have_been_acknowledged, rot_at};
 use crate::returning_disks::{replace_a, rot_metadata_at};
 use crate::stage::*;
 
@@ -249,10 +249,14 @@ async fn leave_b_too(stage: &Stage, key: &Key, a_is_away: Cut) -> Result<[Cut; 2
     let (leaver, b_is_away) = (stage.disk(B).id, stage.isolate(B));
     stage.give_up(B).await?;
     until("B has left", || !stage.holders(KEY).contains(&leaver)).await?;
+    rot_a_block_each(stage, key).await;
+    Ok([a_is_away, b_is_away])
+}
+
+async fn rot_a_block_each(stage: &Stage, key: &Key) {
     rot_bytes_of(stage, key, &[A], &[100]).await;
     rot_bytes_of(stage, key, &[B], &[900]).await;
     rot_bytes_of(stage, key, &[C, D, E], &[100, 900]).await;
-    Ok([a_is_away, b_is_away])
 }
 
 async fn until_a_has_done_what_it_can(stage: &Stage) -> Played {
@@ -568,14 +572,21 @@ fn members_pool_the_blocks_of_a_conditional_write_that_was_finished_twice() {
     });
 }
 
+/// Only A, which is away, has the second block. C has the first once the function is called.
+async fn spoil_a_write_that_was_finished_twice(
+    stage: &Stage,
+) -> Result<(Cut, impl FnOnce() + use<>), Violation> {
+    let away = finish_a_write_without_a(stage).await?;
+    rot_byte(stage, &[A], 100).await;
+    rot_bytes(stage, &[B], &[100, 900]).await;
+    Ok((away, rot_for_a_while(stage, C, 100, 900).await))
+}
+
 /// No disk has the first block when A catches up, so a record of the loss takes the place of its copy.
 #[test]
 fn a_member_keeps_its_blocks_when_it_copies_the_loss_of_the_same_write() {
     holds_uncached(async |stage| {
-        let away = finish_a_write_without_a(&stage).await?;
-        rot_byte(&stage, &[A], 100).await;
-        rot_bytes(&stage, &[B], &[100, 900]).await;
-        let pass = rot_for_a_while(&stage, C, 100, 900).await;
+        let (away, pass) = spoil_a_write_that_was_finished_twice(&stage).await?;
         drop(away);
         until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
         pass();
@@ -625,4 +636,61 @@ fn disks_that_have_left_pool_the_blocks_of_a_value_that_is_salvaged() {
             Ok(())
         });
     }
+}
+
+/// The value was set aside before it rotted. A is gone for good before B comes.
+#[test]
+fn lost_disks_pool_the_blocks_of_a_value_that_rots_as_salvage_and_no_scrap_stays() {
+    for is_old in [false, true] {
+        holds_uncached(async move |stage| {
+            let value = stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+            stage.until_whole().await?;
+            lose_a_put_that_may_have_been_acknowledged(&stage).await?;
+            stage.machine(WRITER).start();
+            let salvage = key::as_kind(&stage.store_key(KEY), Kind::Salvage);
+            let has_it = |node| {
+                stage.machine(node).drives()[0].contents().autopsy().read(&salvage).is_some()
+            };
+            until("it is set aside", || [A, B, C].into_iter().all(has_it)).await?;
+            let lose = async |leaver, newcomer| {
+                stage.add_newcomer().await?;
+                let (disk, away) = (stage.disk(leaver).id, stage.isolate(leaver));
+                stage.order(Operation::DeclareLost(vec![disk])).await?;
+                let is_replaced = || !stage.holders(KEY).contains(&disk) && has_it(newcomer);
+                until("it is replaced", is_replaced).await.map(|()| away)
+            };
+            let (a_is_away, b_is_away) = (lose(A, D).await?, lose(B, E).await?);
+            rot_a_block_each(&stage, &salvage).await;
+            drop(a_is_away);
+            until("A has handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+            stage.wipe(A);
+            if is_old {
+                stage.raise_the_floor().await?;
+            }
+            sleep(stage.layout.config.sweep_every * 2).await;
+            drop(b_is_away);
+            until("B has handed over", || trace::counted("lost-disk-redundant") > 1).await?;
+            assert_eq!(stage.client(READER).get_salvaged(KEY).await, Ok(Some(value)));
+            stage.put().await?;
+            until_no_scrap_is_at(&stage, C).await
+        });
+    }
+}
+
+/// It has no room for scraps, nor would it have for a whole copy. So it waits.
+#[test]
+fn a_full_member_keeps_its_blocks_and_copies_the_loss_of_the_same_write_once_it_has_room() {
+    holds_uncached(async |stage| {
+        let (away, pass) = spoil_a_write_that_was_finished_twice(&stage).await?;
+        let own = version_at(&stage, A);
+        fill(&stage, A, 0).await;
+        drop(away);
+        stage.client(READER).get(KEY).await.expect_err("no disk has the first block");
+        sleep(ms(5000)).await;
+        assert_eq!((version_at(&stage, A), trace::counted("loss-copied")), (own, 0));
+        unfill(&stage, A).await;
+        until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
+        pass();
+        until_it_is_mended(&stage).await
+    });
 }

@@ -54,7 +54,7 @@ impl HandOver<'_> {
         Err(Refusal::Unreachable)
     }
 
-    /// Gives the member in `seat` each piece of an object or a part that `reader` can read and it cannot.
+    /// Gives the member in `seat` each piece that `reader` can read and it cannot.
     pub(super) async fn leave_scraps(
         &self,
         route: &Route,
@@ -63,9 +63,9 @@ impl HandOver<'_> {
         reader: &Reader,
     ) -> Result<(), Refusal> {
         let (map, value) = (self.host.node.map(), *reader.stat());
-        if !key::has_scraps(key) || value.is_lost() {
+        let Some(owner) = key::owner_of_scraps(key).filter(|_| !value.is_lost()) else {
             return Ok(());
-        }
+        };
         let member = map.disk(route.disks[seat].disk).ok_or(Refusal::Unreachable)?;
         let mut offset = None;
         loop {
@@ -73,7 +73,7 @@ impl HandOver<'_> {
             if piece.is_none() {
                 piece = pieces::read_from(reader, offset).await?;
                 if let Some(bytes) = piece.clone() {
-                    let scrap = pieces::scrap((key, value), offset, bytes, route.epoch);
+                    let scrap = pieces::scrap((&owner, value), offset, bytes, route.epoch);
                     self.give_scrap(route, seat, scrap).await?;
                 }
             }

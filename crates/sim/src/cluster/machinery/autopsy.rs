@@ -127,7 +127,7 @@ impl Autopsy {
         let attributes = |it: &Stat| it.object.map(|it| it.attributes);
         let range = |(scrap, stat): (&Key, &Stat)| {
             let (object, end) = key::scrap_of(scrap)?;
-            let is_of_it = object == key
+            let is_of_it = Some(object) == key::owner_of_scraps(key)
                 && stat.version.is_same_write(entry.version)
                 && attributes(stat) == attributes(&entry);
             (is_of_it && self.read(scrap).is_some()).then(|| end - stat.size_bytes()..end)
