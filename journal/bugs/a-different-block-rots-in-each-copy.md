@@ -1,6 +1,6 @@
 # An object can be neither read nor repaired if a different block rots in each copy
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: partly fixed.
 
 **How it showed.** One bit was flipped in each copy, in three different blocks of one window. Gets gave 500 or broke off, and a scrub mended nothing, though each block was intact on two disks.
 
@@ -69,3 +69,10 @@ The oracle counts those scraps, but still lets any damaged salvage be erased: on
 
 A full member cannot keep its blocks as scraps, so it does not copy the loss until it has room (`a_full_member_keeps_its_blocks_…`). Scraps did not bring that wait: a round asks for room for the whole object before it tries any copy.
 It is the wait of [any disk that is too full to catch up](too-full-to-catch-up.md).
+
+## What is left
+
+Both were found by reading, and neither has been staged. They concern only the older value that is kept beside a lost object.
+
+- `salvage` skips an older value that is already damaged, so the record of the loss overwrites its intact blocks.
+- Two damaged copies of a salvaged value that differ in `born` are not pooled directly.

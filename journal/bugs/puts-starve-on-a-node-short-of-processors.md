@@ -1,6 +1,6 @@
 # Overloaded and short of processors, a node serves gets and almost no large puts
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: partly fixed.
 
 ## How it showed
 
@@ -37,6 +37,8 @@ The scene on a pinned node, one run in each row, on a machine with over three ti
 | 4 | 0.36 | before | 18 (74) | 0 (72) | 307 |
 | 4 | 0.37 | **4 MiB a turn** | 46 (72) | 29 (77) | 4 |
 
+## What is left
+
 On less than half a core such a node still serves only about half of what it did before the flood. With three loops it was 47%, and the scene asks for 50%.
 We suppose that the rest goes to the bodies of puts that are read and [then refused](overload-with-large-objects.md#cost), a thousand in that run. We have not shown that, and tried no fix for it.
 
@@ -50,3 +52,5 @@ In `a_node_whose_turns_are_rare_sends_its_puts_before_they_time_out`, 12 puts of
 
 A node that is short of processors serves fewer gets, as puts now take their share. A connection with a backlog may keep its thread for 4 MiB, which is a few milliseconds.
 In two runs each of the `throughput` example, on the busy machine, no rate or latency differed by more than the runs did among themselves.
+
+Attacked: by reading only, and it held. A turn that ends with bytes unsent either wakes its task, waits on the socket, or returns to a caller that calls again at once.
