@@ -23,12 +23,12 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | **partly fixed** |
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **open** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
-| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
 | [With buffered I/O, what a failed flush left in the page cache is acknowledged later](a-failed-flush-leaves-writes-in-the-page-cache.md) | fixed |
 | [A former member hands a failed put over as a delete](a-failed-put-is-handed-over-as-a-delete.md) | fixed |
@@ -95,6 +95,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
+| [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | **partly fixed** |
 | [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
@@ -135,7 +136,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [On well-filled disks, moves wait for each other for ever](moves-wait-for-each-other.md) | fixed |
 | [One id on two drives of a node stops the roll call](one-id-on-two-drives.md) | fixed |
 | [Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas](overload-with-large-objects.md) | fixed |
-| [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | fixed |
 | [A node with no disks aborts when given one, and three bad settings pass](settings-that-crash-a-node.md) | fixed |
 | [A signal ends a node with nothing in its log, and SIGHUP is one of them](silent-death.md) | fixed |
 | [A slow get is cut off when its key is overwritten](slow-get-cut-off-by-an-overwrite.md) | fixed |
